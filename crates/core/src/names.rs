@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! _manifest.json                             the result
+//! _manifest.json.index                       where that lists each range of keys, if it is long
 //! part-JOB-00000000.dat                      its files, or .dat.zst, .csv.gz and so on
 //! part-JOB-00000001-1.dat                    a later edition of one, since the first was damaged
 //! _job/000001.job.json                       one generation: what it is,
@@ -26,6 +27,8 @@ use crate::form::Form;
 
 /// The name of the manifest.
 pub const MANIFEST: &str = "_manifest.json";
+/// The name of a long manifest's [index](crate::formats::manifest::ManifestIndex).
+pub const MANIFEST_INDEX: &str = "_manifest.json.index";
 /// What the names of a result's files start with.
 pub const PART: &str = "part-";
 /// The folder of the records that outlive a job.
@@ -68,9 +71,14 @@ impl JobId {
         format!("{}attempts/", self.work_folder())
     }
 
-    /// The name of the [`Receipt`](crate::commit::Receipt)s that a worker has gathered for its parts.
+    /// What the names start with of the [`Receipt`](crate::commit::Receipt)s that workers have gathered.
     pub fn receipts(self) -> String {
         format!("{}receipts", self.work_folder())
+    }
+
+    /// The folder of the sheets on which workers write its manifest.
+    pub fn sheets_folder(self) -> String {
+        format!("{}sheets/", self.work_folder())
     }
 
     /// The folder of the flags that its slow workers raise.

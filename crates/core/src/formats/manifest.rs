@@ -1,17 +1,21 @@
-//! The manifest, and the proof that must pass before there is one.
+//! The manifest, which lists the files of a result.
+
+mod index;
+mod proof;
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::index::{Excerpt, Hashed, ManifestIndex, Section};
+pub use self::proof::{Expected, Subtotal};
 use super::Damage;
-use super::job::Job;
 use crate::commit::Renamed;
 use crate::form::Form;
-use crate::names::{JobId, Series, edition_of, first_edition};
-use crate::records::{Checksum, Edges, Fixed, Layout, Summary, Ties, Totals};
-use crate::safeguard::Safeguard;
-use crate::table::{Column, Compression, Profile, Table, key};
+use crate::names::{JobId, edition_of, first_edition};
+use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
+use crate::table::{Column, Profile, Table};
 
 /// The manifest's own version. Other programs read it, so it does not move with the other formats.
 /// This is that of a result whose files are the input's fixed-width records, end to end.
@@ -93,155 +97,27 @@ pub struct File {
     pub crc32: Option<u32>,
 }
 
-/// What the parts of a job must add up to.
+/// All that a [`Manifest`] says, with the number of its files in place of their list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Expected {
-    /// The job.
-    pub job: JobId,
-    /// How its records are read and written.
-    pub form: Form,
-    /// Its columns, if they are known.
-    pub schema: Vec<Column>,
-    /// What its rows showed of their columns, if the parts are Parquet.
-    pub profile: Option<Profile>,
-    /// What was done about equal keys.
-    pub ties: Ties,
-    /// Up to how many bytes of records a group must lie in one of them.
-    #[serde(default)]
-    pub together_bytes: u64,
-    /// How many there are, with those that came out blank.
-    pub parts: u32,
-    /// The size of the input.
-    pub bytes: u64,
-    /// What the workers read from it. Nothing if the comparison has been made already: by the one
-    /// worker of a job of one pass, or by the driver that committed.
-    pub read: Option<Totals>,
-    /// Files beside the input that were not sorted.
-    pub skipped: Vec<String>,
+pub struct Overview {
+    /// It lists no files.
+    head: Manifest,
+    /// How many files the result has.
+    pub files: u64,
 }
 
-impl Expected {
-    /// For `job`, whose result has so many `parts`.
-    pub fn new(job: &Job, parts: u32, read: Option<Totals>) -> Self {
-        Self {
-            job: job.id,
-            form: job.form.clone(),
-            schema: Vec::new(),
-            profile: None,
-            ties: job.plan.ties,
-            together_bytes: 0,
-            parts,
-            bytes: job.bytes(),
-            read,
-            skipped: job.skipped.clone(),
-        }
+impl From<Manifest> for Overview {
+    fn from(mut head: Manifest) -> Self {
+        let files = std::mem::take(&mut head.files).len() as u64;
+        Self { head, files }
     }
+}
 
-    /// The manifest of the named `files`, if their summaries show that they hold what the workers
-    /// read from the input, that this was all of the input, and that they hold it in order.
-    pub fn prove(&self, files: Vec<(String, Summary)>) -> Result<Manifest, Damage> {
-        let (names, parts): (Vec<_>, Vec<_>) = files.into_iter().unzip();
-        Damage::unless(
-            parts.iter().all(|part| part.disorder.is_none()),
-            "a file is out of order",
-        )?;
-        let encoded = || parts.iter().filter_map(|part| part.encoded.as_deref());
-        let taken = |part: &Summary| part.encoded.as_ref().map_or(part.totals, |it| it.taken);
-        let taken: Totals = parts.iter().map(taken).sum();
-        if let Some(read) = self.read.filter(|&read| read != taken)
-            && !Safeguard::Proof.is_removed()
-        {
-            return Err(Damage::new(format!(
-                "the files hold {taken}, but the input had {read}"
-            )));
-        }
-        let kept: Totals = parts.iter().map(|part| part.totals).sum();
-        let dropped: Totals = encoded().map(|encoded| encoded.dropped).sum();
-        let dropped_nulls = encoded().fold(0, |sum, it| it.dropped_nulls.saturating_add(sum));
-        // A table's rows are summed in another form when they are taken.
-        let adds_up = || {
-            !self.form.layout().is_fixed() || [kept, dropped].into_iter().sum::<Totals>() == taken
-        };
-        Damage::unless(
-            kept.records.checked_add(dropped.records) == Some(taken.records) && adds_up(),
-            "the records that were kept and dropped are not those that were read",
-        )?;
-        Damage::unless(
-            !self.form.layout().is_fixed()
-                || taken.records.checked_mul(self.form.layout().unit()) == Some(self.bytes),
-            "the count of records does not match the input's size",
-        )?;
-        let files = parts.into_iter().zip(names);
-        let files: Vec<_> = files
-            .filter(|(part, _)| self.is_plain() || part.totals.records > 0)
-            .map(|(part, name)| self.file(name, part))
-            .collect();
-        let manifest = Manifest {
-            format: match self.form.compression() {
-                Compression::None if self.is_plain() => PLAIN_FORMAT,
-                Compression::None => ENCODED_FORMAT,
-                _ => COMPRESSED_FORMAT,
-            },
-            records: kept.records,
-            bytes: files
-                .iter()
-                .map(|file| file.bytes)
-                .fold(0, u64::saturating_add),
-            checksum: kept.checksum,
-            form: self.form.clone(),
-            schema: self.schema.clone(),
-            profile: self.profile.clone(),
-            ties: self.ties,
-            dropped: self.ties.unique.then_some(dropped),
-            dropped_nulls: (dropped_nulls > 0).then_some(dropped_nulls),
-            skipped: self.skipped.clone(),
-            job: files.is_empty().then_some(self.job),
-            files,
-        };
-        manifest.check().map(|()| manifest)
-    }
+impl Deref for Overview {
+    type Target = Manifest;
 
-    /// Why `files` that hold the input in order are still not what was asked for, if they are not.
-    pub fn objection(&self, files: &[(String, Summary)]) -> Option<String> {
-        let edges =
-            |(_, part): &(_, Summary)| part.encoded.as_ref().map(|it| it.edges).unwrap_or_default();
-        let at = Edges::needless_division(files.iter().map(edges), self.together_bytes)?;
-        let (name, part) = files[at].clone();
-        let values = self.file(name, part).last_values;
-        let value = values.into_iter().next().flatten();
-        Some(format!(
-            "the rows of the value {} have too many duplicates to be kept in one file as those are \
-             dropped; sort with only --unique, and then sort that result with --keep-together",
-            value.map_or("null".to_owned(), |value| format!("{value:?}"))
-        ))
-    }
-
-    /// Whether the parts are the input's fixed-width records, end to end, and so are never blank.
-    pub fn is_plain(&self) -> bool {
-        self.form.is_plain() && self.ties.are_ignored()
-    }
-
-    /// The name of the first edition of the part of `cell`.
-    pub fn name(&self, cell: u32) -> String {
-        Series::Parts.file_name(self.job, cell, &self.form)
-    }
-
-    fn file(&self, path: String, part: Summary) -> File {
-        let values = |encoded| match self.form.table() {
-            Some(table) => key::decode_in(&self.schema, &table.keys, encoded),
-            None => Vec::new(),
-        };
-        File {
-            path,
-            bytes: part.file_bytes(&self.form.layout()),
-            records: part.totals.records,
-            checksum: part.totals.checksum,
-            first_values: values(&part.first_key),
-            last_values: values(&part.last_key),
-            crc32: part.encoded.map(|encoded| encoded.crc32),
-            first_key: part.first_key,
-            last_key: part.last_key,
-        }
+    fn deref(&self) -> &Manifest {
+        &self.head
     }
 }
 
@@ -324,7 +200,7 @@ impl Manifest {
         let mut bytes = self.encode_unsealed();
         bytes.pop();
         let crc32 = crc32fast::hash(&bytes);
-        bytes.extend(format!("{SEAL}{crc32}}}").bytes());
+        bytes.extend(seal_of(crc32).bytes());
         bytes
     }
 
@@ -340,16 +216,7 @@ impl Manifest {
 
     /// Parses a manifest, and checks that it agrees with itself.
     pub fn decode(bytes: &[u8]) -> Result<Self, Damage> {
-        #[derive(Deserialize)]
-        struct Version {
-            format: u64,
-        }
-        let Version { format } = serde_json::from_slice(bytes).map_err(Damage::new)?;
-        if !matches!(format, PLAIN_FORMAT..=COMPRESSED_FORMAT) {
-            return Err(Damage::new(format!(
-                "it has format {format}, and this version of skysort reads format {COMPRESSED_FORMAT}"
-            )));
-        }
+        check_format(bytes)?;
         Damage::unless(
             split_seal(bytes)
                 .is_none_or(|(sealed, crc32)| crc32 == u64::from(crc32fast::hash(sealed))),
@@ -360,18 +227,7 @@ impl Manifest {
     }
 
     fn check(&self) -> Result<(), Damage> {
-        let holds = |bytes, records: u64| {
-            let record_bytes = records.checked_mul(self.form.layout().unit());
-            record_bytes.is_some_and(|it| it == bytes || self.stored_layout().is_none())
-        };
-        Damage::unless(
-            self.form.compression().is_none() != (self.format == COMPRESSED_FORMAT),
-            "its compression does not fit its format",
-        )?;
-        Damage::unless(
-            self.files.is_empty() || self.form.table().is_none_or(has_its_keys),
-            "a key is none of its columns",
-        )?;
+        self.check_head(!self.files.is_empty())?;
         let written: Totals = self.files.iter().map(File::totals).sum();
         if written != self.totals() {
             return Err(Damage::new(format!(
@@ -379,38 +235,81 @@ impl Manifest {
                 self.totals()
             )));
         }
-        Damage::unless(
-            holds(self.bytes, self.records),
-            "the count of records does not match the input's size",
-        )?;
-        for file in &self.files {
-            Damage::unless(
-                holds(file.bytes, file.records),
-                "a file's count of records does not match its size",
-            )?;
-            let inside =
-                !file.path.contains(['/', '\\']) && !matches!(&file.path[..], "" | "." | "..");
-            Damage::unless(inside, "a file lies outside the manifest's folder")?;
-            let whole_keys = [&file.first_key, &file.last_key].iter().all(|key| {
-                !self.form.layout().is_fixed() || key.len() == self.form.layout().key_size()
-            });
-            Damage::unless(
-                whole_keys && file.first_key <= file.last_key,
-                "a file's keys are not a range",
-            )?;
-        }
-        match self
-            .files
-            .windows(2)
-            .find(|pair| pair[0].last_key > pair[1].first_key || pair[0].path >= pair[1].path)
-        {
-            Some(pair) => Err(Damage::new(format!(
-                "{} and {} are out of order",
-                pair[0].path, pair[1].path
-            ))),
-            None => Ok(()),
-        }
+        check_files(&self.form, &self.files)
     }
+
+    /// Checks the fields that come before the list of a result which `has_files`, or has none.
+    fn check_head(&self, has_files: bool) -> Result<(), Damage> {
+        Damage::unless(
+            self.form.compression().is_none() != (self.format == COMPRESSED_FORMAT),
+            "its compression does not fit its format",
+        )?;
+        Damage::unless(
+            !has_files || self.form.table().is_none_or(has_its_keys),
+            "a key is none of its columns",
+        )?;
+        Damage::unless(
+            can_hold(&self.form, self.bytes, self.records),
+            "the count of records does not match the input's size",
+        )
+    }
+}
+
+/// Fails unless this version reads the manifest that has these `bytes`.
+fn check_format(bytes: &[u8]) -> Result<(), Damage> {
+    #[derive(Deserialize)]
+    struct Version {
+        format: u64,
+    }
+    match serde_json::from_slice(bytes).map_err(Damage::new)? {
+        Version {
+            format: PLAIN_FORMAT..=COMPRESSED_FORMAT,
+        } => Ok(()),
+        Version { format } => Err(Damage::new(format!(
+            "it has format {format}, and this version of skysort reads format {COMPRESSED_FORMAT}"
+        ))),
+    }
+}
+
+/// Whether so many `bytes` can be so many `records` of this `form`.
+fn can_hold(form: &Form, bytes: u64, records: u64) -> bool {
+    let record_bytes = records.checked_mul(form.layout().unit());
+    record_bytes.is_some_and(|it| it == bytes || !form.is_plain())
+}
+
+/// Checks that each of `files`, whose records have `form`, agrees with itself and follows the one before.
+fn check_files(form: &Form, files: &[File]) -> Result<(), Damage> {
+    let layout = form.layout();
+    for file in files {
+        Damage::unless(
+            can_hold(form, file.bytes, file.records),
+            "a file's count of records does not match its size",
+        )?;
+        let inside = !file.path.contains(['/', '\\']) && !matches!(&file.path[..], "" | "." | "..");
+        Damage::unless(inside, "a file lies outside the manifest's folder")?;
+        let whole_keys = [&file.first_key, &file.last_key]
+            .iter()
+            .all(|key| !layout.is_fixed() || key.len() == layout.key_size());
+        Damage::unless(
+            whole_keys && file.first_key <= file.last_key,
+            "a file's keys are not a range",
+        )?;
+    }
+    match files
+        .windows(2)
+        .find(|pair| pair[0].last_key > pair[1].first_key || pair[0].path >= pair[1].path)
+    {
+        Some(pair) => Err(Damage::new(format!(
+            "{} and {} are out of order",
+            pair[0].path, pair[1].path
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// The end of a manifest whose other bytes have `crc32`.
+fn seal_of(crc32: u32) -> String {
+    format!("{SEAL}{crc32}}}")
 }
 
 /// The bytes that a manifest's checksum covers, and that checksum, if it ends with one.

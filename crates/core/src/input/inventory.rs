@@ -16,7 +16,7 @@ use super::file::{folders, split_name};
 use super::results::{check_record_size, find_listed};
 use super::{InputFile, Matcher, Refusal, Results, Roster, StorageClass, is_hidden, is_part};
 use crate::formats::manifest::{File, Manifest};
-use crate::names::{Generation, MANIFEST, PART, RECORDS, WORK, without_extension};
+use crate::names::{Generation, MANIFEST, MANIFEST_INDEX, PART, RECORDS, WORK, without_extension};
 use crate::records::Layout;
 use crate::table::is_same_name;
 
@@ -322,6 +322,8 @@ fn is_record_of_result(results: &BTreeSet<String>, path: &str) -> bool {
     folders(path).any(|folder| {
         let name = &path[folder.len()..];
         results.contains(folder)
-            && (name == MANIFEST || name.starts_with(RECORDS) || name.starts_with(WORK))
+            && (matches!(name, MANIFEST | MANIFEST_INDEX)
+                || name.starts_with(RECORDS)
+                || name.starts_with(WORK))
     })
 }

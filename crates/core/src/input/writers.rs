@@ -3,7 +3,7 @@
 use super::databricks::{COMMITTED, STARTED};
 use super::file::{folders, split_name};
 use super::{InputFile, Refusal};
-use crate::names::{MANIFEST, RECORDS};
+use crate::names::{MANIFEST, MANIFEST_INDEX, RECORDS};
 
 /// Where Hadoop and Spark keep what a job has not committed.
 const TEMPORARY: &str = "_temporary";
@@ -14,7 +14,13 @@ pub const UNLOAD_HEAD_BYTES: u64 = 256;
 /// Whether skysort, Hadoop, Spark, Hive or Impala keeps records or uncommitted files under `name`. In a
 /// folder they are hidden, but a shell's `*` names them.
 pub fn is_bookkeeping(name: &str) -> bool {
-    let names = [MANIFEST, "_SUCCESS", "_metadata", "_common_metadata"];
+    let names = [
+        MANIFEST,
+        MANIFEST_INDEX,
+        "_SUCCESS",
+        "_metadata",
+        "_common_metadata",
+    ];
     let starts = [COMMITTED, STARTED];
     names.contains(&name) || starts.iter().any(|it| name.starts_with(it)) || is_staging(name)
 }

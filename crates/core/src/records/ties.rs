@@ -28,7 +28,7 @@ pub struct Reach {
 }
 
 /// What a file keeps of the groups at its two ends, in bytes of records.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edges {
     /// Of the group that an earlier file began, if it goes on with that.
     pub continued: u64,

@@ -14,3 +14,4 @@ mod plans;
 mod proof;
 mod rows;
 mod samples;
+mod subtotals;
