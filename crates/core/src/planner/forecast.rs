@@ -6,7 +6,7 @@
 //!
 //! The constants are fitted to simulated jobs of 1 GB to 10 TB (journal/planner.md).
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Problem;
 use super::pass::{self, Pass, round_trip_s};
@@ -71,7 +71,7 @@ const DELEGATION_ROUND_TRIPS: f64 = 4.5;
 const PART_S: f64 = 25e-6;
 
 /// What a plan is expected to take.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
     /// Seconds to the manifest.
     pub seconds: f64,
