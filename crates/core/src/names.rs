@@ -33,6 +33,8 @@ pub const MANIFEST_INDEX: &str = "_manifest.json.index";
 pub const PART: &str = "part-";
 /// The folder of the records that outlive a job.
 pub const RECORDS: &str = "_job/";
+/// What the names of a relay's records start with.
+pub const RELAYS: &str = "_job/relay-";
 /// The folder of intermediates.
 pub const WORK: &str = "_work/";
 /// The folder of flags, within a job's.

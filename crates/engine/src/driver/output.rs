@@ -16,7 +16,9 @@ use skysort_core::formats::session::JobFiles;
 use skysort_core::input::{InputFile, is_list};
 use skysort_core::lifecycle::Action::Observe;
 use skysort_core::lifecycle::{Command, Question};
-use skysort_core::names::{Generation, JobId, MANIFEST, PART, RECORDS, Scratch, Series, WORK};
+use skysort_core::names::{
+    Generation, JobId, MANIFEST, MANIFEST_INDEX, PART, RECORDS, RELAYS, Scratch, Series, WORK,
+};
 use skysort_core::step::{Kind, Step, StepId};
 
 pub(super) use self::result::{Whole, remade};
@@ -355,13 +357,15 @@ pub(super) fn files_of(job: &Job) -> JobFiles {
 }
 
 /// Folder markers, what file managers and killed writers leave, the list of an input whose
-/// job was never started, and a session that its driver has saved after OUTPUT was emptied.
+/// job was never started, a relay's records, and a session or an index that was saved after OUTPUT was
+/// emptied.
 pub(super) fn is_harmless(file: &InputFile) -> bool {
     let is_marker = file.bytes == 0 && (file.path.is_empty() || file.path.ends_with('/'));
     let is_temporary =
         file.path.starts_with(&format!("{RECORDS}.")) || file.path == probe::probe_name(WORK);
     let is_stray = is_list(&file.path) || Generation::is_session(&file.path);
-    is_marker || is_temporary || file.path == ".DS_Store" || is_stray
+    let is_of_no_job = file.path.starts_with(RELAYS) || file.path == MANIFEST_INDEX;
+    is_marker || is_temporary || file.path == ".DS_Store" || is_stray || is_of_no_job
 }
 
 pub(super) fn not_empty(output: &Output, file: &InputFile) -> Error {

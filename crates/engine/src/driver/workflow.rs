@@ -34,6 +34,9 @@ pub(super) trait Workflow: Send {
     /// Takes in what a worker of `step` reported, in its reply or in its record.
     fn handle_report(&mut self, _step: StepId, _report: &Report) {}
 
+    /// Takes in that a listing has found these `cells` of `step`, which their worker had not reported.
+    fn handle_found(&mut self, _step: StepId, _cells: &[u32]) {}
+
     /// Takes in that all the cells of `step` are stored.
     fn handle_complete(&mut self, _step: StepId) {}
 

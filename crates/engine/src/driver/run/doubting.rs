@@ -76,6 +76,10 @@ impl Workflow for Doubting<'_> {
         self.inner.objects(step)
     }
 
+    fn handle_found(&mut self, step: StepId, cells: &[u32]) {
+        self.inner.handle_found(step, cells);
+    }
+
     fn handle_complete(&mut self, step: StepId) {
         self.inner.handle_complete(step);
     }

@@ -77,7 +77,7 @@ pub(super) enum Answer {
     Flags(Vec<Ticket>),
     HasEnded(bool),
     /// The cells that were found, and of the first split that was not, how many spills.
-    Peek(Ticket, Vec<u32>, Option<(StepId, u32, u32)>),
+    Peek(Ticket, StepId, Vec<u32>, Option<(u32, u32)>),
 }
 
 impl<'a, 'l> EventLoop<'a, 'l> {
@@ -404,11 +404,9 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 spilling.zip(span.cells.clone().find(|it| !stored.contains(it)))
             {
                 let found = timeout_at(deadline, reads.spills(job, series, cell)).await;
-                spills = found
-                    .ok()
-                    .map(|found| (span.step, cell, found.len() as u32));
+                spills = found.ok().map(|found| (cell, found.len() as u32));
             }
-            Answer::Peek(ticket, stored, spills)
+            Answer::Peek(ticket, span.step, stored, spills)
         });
     }
 
@@ -456,8 +454,9 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             Ok(Answer::HasEnded(true)) => return Err(Stop::Ended),
             Ok(Answer::HasEnded(false)) => {}
             Ok(Answer::Flags(listed)) => self.scheduler.handle_flags(now, listed),
-            Ok(Answer::Peek(ticket, stored, spills)) => {
-                if let Some((step, cell, count)) = spills {
+            Ok(Answer::Peek(ticket, step, stored, spills)) => {
+                self.workflow.handle_found(step, &stored);
+                if let Some((cell, count)) = spills {
                     self.scheduler.handle_spills(step, cell, count);
                 }
                 self.scheduler.handle_listing(now, ticket, &stored);
