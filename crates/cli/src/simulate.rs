@@ -36,6 +36,9 @@ pub struct Simulate {
     /// Size of the input's files, likewise
     #[arg(long, value_name = "SIZE", default_value = "1GB", value_parser = parse_positive_size)]
     input_file_size: u64,
+    /// Lay them out as Firehose does: with random names, in a folder for each hour of a week
+    #[arg(long)]
+    hourly_folders: bool,
     /// Distribution of the keys
     #[arg(long, default_value = "uniform", value_parser = flags::keys())]
     keys: Keys,
@@ -117,6 +120,7 @@ impl Simulate {
         let prices = Prices::lambda(self.conditions.functions.arch.unwrap_or_default());
         let run = skysort_sim::simulate(&Scenario {
             input_file_bytes: self.input_file_size,
+            hourly_folders: self.hourly_folders,
             layout,
             table,
             compression: self

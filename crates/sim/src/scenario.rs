@@ -27,6 +27,8 @@ pub struct Scenario {
     pub bytes: u64,
     /// The size of its files, likewise.
     pub input_file_bytes: u64,
+    /// Whether those have random names in a folder for each hour of a week, or are numbered in one.
+    pub hourly_folders: bool,
     /// How it divides into records, unless it is a table.
     pub layout: Layout,
     /// The table that it is, if it is one.
@@ -89,6 +91,7 @@ impl Scenario {
         Self {
             bytes,
             input_file_bytes: 1_000_000_000,
+            hourly_folders: false,
             layout: Layout::default(),
             table: None,
             compression: Compression::None,

@@ -132,7 +132,7 @@ impl Tenant {
                 is_corrupt: false,
                 written_at: self.world.elapsed(),
             };
-            let key = format!("{}data-0123456789ab-{file:08}.dat", self.input());
+            let key = self.input() + &data.path(file);
             objects.insert(&key, object);
         }
     }

@@ -20,6 +20,7 @@ pub struct Data {
     generator: Generator,
     layout: Layout,
     files: u32,
+    hourly_folders: bool,
     /// What each file is, if the input is a table.
     pub table: Option<ClickFile>,
 }
@@ -40,12 +41,25 @@ impl Data {
             generator,
             layout: scenario.layout,
             files,
+            hourly_folders: scenario.hourly_folders,
             table: scenario.table.map(table),
         }
     }
 
     pub fn files(&self) -> u32 {
         self.files
+    }
+
+    /// The name of `file` in the input's folder.
+    pub fn path(&self, file: u32) -> String {
+        if !self.hourly_folders {
+            return format!("data-0123456789ab-{file:08}.dat");
+        }
+        let at = rank(7 * 86_400, self.files, file);
+        let (day, hour, minute, second) = (1 + at / 86_400, at / 3600 % 24, at / 60 % 60, at % 60);
+        let id = u128::from(file).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
+        let time = format!("2027-01-{day:02}-{hour:02}-{minute:02}-{second:02}");
+        format!("2027/01/{day:02}/{hour:02}/clicks-1-{time}-{id:032x}")
     }
 
     pub fn records(&self) -> u64 {
