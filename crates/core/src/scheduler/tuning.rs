@@ -165,6 +165,17 @@ tuning! {
     /// How fast the worst share of refused writes is forgotten. It lasts from one pass to the next.
     worst_half_life: Duration = Duration::from_secs(80),
 
+    // Readers of many files
+
+    /// A round of theirs ends once this many of their records have been read.
+    least_readers_heard: u32 = 24,
+    /// One reader in this many rewrites its record within a round, so that rounds are short.
+    readers_per_sampler: u64 = 8,
+    /// With this many times fewer readers, each must be faster if their number was the trouble.
+    telling_thinning: f64 = 1.5,
+    /// Readers are stopped once they are this many times their window. Each loses a cell's work.
+    most_crowding: f64 = 1.25,
+
     // Span sizing
 
     /// How long a horizon is used before it is worked out again.
