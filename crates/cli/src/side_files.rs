@@ -191,7 +191,7 @@ fn is_of_job(path: &Path) -> bool {
         let is_in = |folder| path.starts_with(output.join(folder));
         (is_in(RECORDS) || is_in(WORK)) && output.join(RECORDS).is_dir()
     };
-    name == MANIFEST || is_part(&name) || path.ancestors().any(is_in_job)
+    name.starts_with(MANIFEST) || is_part(&name) || path.ancestors().any(is_in_job)
 }
 
 /// The input files that the jobs in `output` have recorded.

@@ -186,7 +186,7 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
         });
     }
     let data = figures::data(manifest.records, manifest.bytes);
-    let files = human::count(manifest.files.len(), "file");
+    let files = human::count(manifest.files, "file");
     match sorted.already {
         true => println!("Already sorted: {data} in {files}."),
         false => println!(

@@ -6,7 +6,7 @@ use clap::Args;
 use serde::Serialize;
 use skysort_engine::job::{JobId, Outcome};
 use skysort_engine::plan::Plan;
-use skysort_engine::result::{Checksum, Manifest};
+use skysort_engine::result::{Checksum, Overview};
 use skysort_engine::{Error, ErrorKind, Location, State};
 
 use crate::advice::Adviser;
@@ -47,7 +47,7 @@ impl Status {
                 ) =>
             {
                 let manifest = job.result().await.map_err(|_| error.clone())?;
-                print_result(&manifest, &error, self.json);
+                print_result(&manifest.into(), &error, self.json);
                 return Ok(());
             }
             status => status?,
@@ -78,9 +78,9 @@ fn row(name: &str, text: String) {
     println!("{name:8} {}", human::printable(&text));
 }
 
-fn result_row(manifest: &Manifest) {
+fn result_row(manifest: &Overview) {
     let records = human::count(manifest.records, "record");
-    let files = human::count(manifest.files.len(), "file");
+    let files = human::count(manifest.files, "file");
     row(
         "Result",
         format!("{records} in {files}, with checksum {}", manifest.checksum),
@@ -88,7 +88,7 @@ fn result_row(manifest: &Manifest) {
 }
 
 /// All that can be said of a result whose job's records have this `error`.
-fn print_result(manifest: &Manifest, error: &Error, json: bool) {
+fn print_result(manifest: &Overview, error: &Error, json: bool) {
     let state = state::name(State::Committed);
     if json {
         return figures::print_json(&serde_json::json!({

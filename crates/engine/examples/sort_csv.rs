@@ -26,8 +26,11 @@ async fn sort() -> Result<(), Box<dyn Error>> {
     let mut spec = JobSpec::new([input.display()], output.display());
     spec.order.by = vec!["user".parse()?];
     let sorted = client.sort(&spec, SortOptions::default()).await?;
+    assert_eq!((sorted.manifest.records, sorted.manifest.files), (3, 1));
 
-    let rows = fs::read_to_string(output.join(&sorted.manifest.files[0].path))?;
+    let location = output.to_string_lossy().parse()?;
+    let manifest = client.job(&location).result().await?;
+    let rows = fs::read_to_string(output.join(&manifest.files[0].path))?;
     assert_eq!(rows, "user,page\n9,home\n10,cart\n10,pay\n");
     print!("{rows}");
 

@@ -4,6 +4,7 @@
 //! one whose listing and manifest would take seconds over the driver's link.
 
 mod examining;
+mod index;
 mod inspector;
 mod mending;
 mod read_back;
@@ -16,12 +17,13 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use skysort_core::commit::{Editions, Etags, Finding, Inspection, Receipt, Renamed};
 use skysort_core::formats::Damage;
 use skysort_core::formats::job::Outcome;
-use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex};
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::{Generation, MANIFEST, Series, WORK, first_edition};
 use skysort_core::report::Report;
 use tokio::time::{Instant, timeout};
 
+pub(crate) use self::index::{Indexed, store_index};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
 pub(crate) use self::mending::mend;
 pub(crate) use self::read_back::{Kept, holds, read_back};
@@ -159,6 +161,7 @@ impl Parts {
             }
         };
         let renamed = manifest.renamed();
+        let index = ManifestIndex::of(&manifest).filter(|it| it.whole().crc32 == crc32);
         let Some(bytes) = self.encode_as_committed(manifest, crc32) else {
             let error = "its files are not those that it committed to";
             return Ok(Finding::Disproved(error.to_owned()).into());
@@ -175,6 +178,9 @@ impl Parts {
         };
         let ((), (tally, listed)) =
             tokio::try_join!(read_manifest_back(&store, &payload, &prefix), check)?;
+        if let Some(index) = &index {
+            store_index(&store, index).await?;
+        }
         if let Some(manifest) = &tally.manifest {
             store.delete(&manifest.superseded(listed.keys())).await?;
         }

@@ -62,7 +62,7 @@ pub mod spec {
 /// What a sort leaves: its [`Manifest`](result::Manifest), and how its files and keys are read.
 pub mod result {
     pub use skysort_core::form::Form;
-    pub use skysort_core::formats::manifest::{File, Manifest};
+    pub use skysort_core::formats::manifest::{File, Manifest, Overview};
     pub use skysort_core::names::MANIFEST;
     pub use skysort_core::records::{Checksum, Fixed, Layout, Totals};
     pub use skysort_core::table::{Column, Key, Table, key};

@@ -115,7 +115,7 @@ impl Command {
 
     pub async fn status(&self) -> Result<(Location, Status)> {
         let output = self.output();
-        let status = self.client.job(&output).status().await?;
+        let status = self.client.job(&output).status_with_files().await?;
         Ok((output, status))
     }
 

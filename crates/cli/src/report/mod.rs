@@ -42,7 +42,7 @@ pub struct Report {
 impl Report {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, output) = self.job.open()?;
-        let status = client.job(&output).status().await?;
+        let status = client.job(&output).status_with_files().await?;
         let page = render(&output, &status, false).into_string();
         let mut out = self.out;
         if out.is_none() && std::io::stdout().is_terminal() {

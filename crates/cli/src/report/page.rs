@@ -20,7 +20,6 @@ pub fn render(output: &Location, status: &Status, is_simulated: bool) -> Markup 
     let record_bytes = job.form.layout().decoded_bytes(job.bytes()) as f64;
     let passes = Pass::all(&history, stored.map(|share| share * record_bytes));
     let costly = incidents::ranked(&history);
-    let result = status.manifest.as_ref().filter(|it| !it.files.is_empty());
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -49,7 +48,7 @@ pub fn render(output: &Location, status: &Status, is_simulated: bool) -> Markup 
                     @if !costly.is_empty() { (incidents::section(&costly)) }
                     (charts::requests(&history))
                 }
-                @if let Some(manifest) = result { (charts::balance(&manifest.files)) }
+                @if !status.result_files.is_empty() { (charts::balance(&status.result_files)) }
                 @if output.is_s3() { (bill::section(&status.bill)) }
                 (plan(status))
                 (names(job, &status.first_files))

@@ -4,6 +4,7 @@
 //! file before it is being written.
 
 mod bounds;
+mod choosing;
 mod download;
 mod held;
 
@@ -12,14 +13,13 @@ use std::sync::Arc;
 
 use skysort_core::cost::download_dollars;
 use skysort_core::form::Form;
-use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::manifest::Overview;
 use tokio::sync::mpsc;
 
 pub use self::bounds::KeyBounds;
 use self::download::{gather, read_ahead};
 use self::held::Held;
 use super::Client;
-use super::verify::committed;
 use crate::error::{ErrorKind, Result};
 use crate::store::Location;
 
@@ -37,16 +37,14 @@ impl Client {
     pub async fn cat(
         &self,
         output: &Location,
-        choose: impl FnOnce(&Manifest) -> Result<KeyBounds>,
+        choose: impl FnOnce(&Overview) -> Result<KeyBounds>,
         out: impl Write + Send + 'static,
     ) -> Result<()> {
         self.interruptible(async {
             let folder = self.access(output, &[]).await?.output();
-            let (manifest, _) = committed(&folder).await?;
-            let bounds = choose(&manifest)?;
+            let (bounds, manifest) = folder.within(choose).await?;
             let layout = manifest.stored_layout();
-            let mut files = manifest.files;
-            files.retain(|file| bounds.overlap(file));
+            let files = manifest.files;
             if output.is_s3() {
                 self.announce_download(files.iter().map(|file| file.bytes).sum());
             }

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use skysort_core::commit::{Destination, Etags, Finding};
 use skysort_core::formats::job::{Cause, Job, Outcome};
-use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::formats::manifest::{Expected, Manifest, Overview};
 use skysort_core::input::Waivers;
 use skysort_core::names::Series;
 use skysort_core::step::Step;
@@ -46,7 +46,7 @@ const MAX_REPAIRS: u32 = 5;
 pub(super) struct Ending {
     pub outcome: Outcome,
     /// Its manifest, if it has committed and the driver has that at hand.
-    pub manifest: Option<Manifest>,
+    pub manifest: Option<Overview>,
     /// Those of its parts at their last check, if it has committed.
     pub etags: Option<Etags>,
     /// When this driver knew the job to have ended, and its manifest to be stored.
@@ -68,7 +68,7 @@ impl Ending {
     pub fn committed(manifest_crc32: u32, whole: Whole) -> Self {
         Self {
             outcome: Outcome::Committed { manifest_crc32 },
-            manifest: Some(whole.manifest),
+            manifest: Some(whole.manifest.into()),
             etags: Some(whole.etags),
             at: Instant::now(),
         }
@@ -341,7 +341,7 @@ impl<'a> Committer<'a> {
                 outcome: Outcome::Committed {
                     manifest_crc32: crc32,
                 },
-                manifest: tally.manifest,
+                manifest: tally.manifest.map(Overview::from),
                 etags: Some(etags),
                 at: tally.published_at.unwrap_or_else(Instant::now),
             }));

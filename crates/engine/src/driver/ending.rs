@@ -5,7 +5,7 @@ use std::fmt::Display;
 use rustix::io::Errno;
 use skysort_core::commit::Etags;
 use skysort_core::formats::job::{Cause, Outcome};
-use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::manifest::Overview;
 use skysort_core::formats::sealed::seal;
 use skysort_core::lifecycle::{
     Action, Command, Doubt, Fact, Facts, Listing, Record, Refusal, State, decide,
@@ -32,7 +32,7 @@ pub(super) struct Errand<'a> {
     /// Those of the parts, if they have just passed their last check.
     pub checked: Option<Etags>,
     /// The manifest, if that has been read.
-    pub manifest: Option<Manifest>,
+    pub manifest: Option<Overview>,
     /// The result, if that has been published and checked.
     pub whole: Option<Whole>,
     /// What the last check has against the result.

@@ -1,11 +1,10 @@
 //! `files`: where a committed result's records lie, for other programs to read.
 
 use serde::Serialize;
-use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::manifest::Overview;
 use skysort_core::table::Format;
 
 use super::environment::S3Address;
-use super::verify::committed;
 use super::{Client, KeyBounds};
 use crate::error::Result;
 use crate::store::Location;
@@ -26,13 +25,12 @@ impl Client {
     pub async fn files(
         &self,
         output: &Location,
-        choose: impl FnOnce(&Manifest) -> Result<KeyBounds>,
+        choose: impl FnOnce(&Overview) -> Result<KeyBounds>,
     ) -> Result<ResultFiles> {
         self.interruptible(async {
             let folder = self.access(output, &[]).await?.output();
-            let (manifest, _) = committed(&folder).await?;
-            let bounds = choose(&manifest)?;
-            let chosen = manifest.files.iter().filter(|file| bounds.overlap(file));
+            let (_, manifest) = folder.within(choose).await?;
+            let chosen = manifest.files.iter();
             Ok(ResultFiles {
                 files: chosen.map(|file| folder.store.url(&file.path)).collect(),
                 format: manifest.form.table().map(|table| table.output),

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use serde::Serialize;
 use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
-use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::manifest::{File, Manifest, Overview};
 use skysort_core::formats::session::Session;
 use skysort_core::input::{Files, InputFile};
 use skysort_core::lifecycle::Command;
@@ -53,7 +53,9 @@ pub struct Status {
     /// How it ended, if it has.
     pub outcome: Option<Outcome>,
     /// Its result, if that is stored.
-    pub manifest: Option<Manifest>,
+    pub manifest: Option<Overview>,
+    /// The files of that result, if they were [asked for](JobHandle::status_with_files).
+    pub result_files: Vec<File>,
     /// How much of each pass is done.
     pub passes: Vec<PassProgress>,
     /// What its intermediates and parts take in the store, if it has not ended and they are few
@@ -113,11 +115,26 @@ impl JobHandle<'_> {
                 workers: table.running(),
                 outcome,
                 manifest: errand.manifest.filter(|_| state == State::Committed),
+                result_files: Vec::new(),
                 sessions,
                 bill: table.bill(),
             })
         })
         .await
+    }
+
+    /// The same, with the result's list of files, which can take many megabytes.
+    pub async fn status_with_files(&self) -> Result<Status> {
+        let mut status = self.status().await?;
+        if status.manifest.is_some() {
+            let read = async {
+                let output = self.client.access(&self.location, &[]).await?.output();
+                output.manifest().await
+            };
+            let manifest = self.client.interruptible(read).await?;
+            status.result_files = manifest.map(|it| it.files).unwrap_or_default();
+        }
+        Ok(status)
     }
 
     /// The result, if its files exist and have their sizes. This needs none of the job's records.

@@ -41,7 +41,7 @@ impl Errand<'_> {
             (Question::Parts, _) => Fact::Parts(output.parts(stored).await?),
             (Question::HasManifest, _) => Fact::Holds(store.head(MANIFEST).await?.is_some()),
             (Question::IsPublished(crc32), _) => {
-                self.manifest = output.published(stored.job()?.id, crc32).await?;
+                self.manifest = output.overview(stored.job()?.id, crc32).await?;
                 Fact::Holds(self.manifest.is_some())
             }
             (Question::WasPublished, Some(job)) => Fact::Holds(self.was_published(job).await?),

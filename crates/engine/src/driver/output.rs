@@ -235,8 +235,13 @@ impl Output {
 
     /// The same, unread.
     pub async fn manifest_file(&self) -> Result<Option<InputFile>> {
-        let head = self.store.head(MANIFEST).await?;
-        Ok(head.map(|head| InputFile::new(MANIFEST.to_owned(), head.bytes, head.etag)))
+        self.file(MANIFEST).await
+    }
+
+    /// The file called `name`, if there is one.
+    pub async fn file(&self, name: &str) -> Result<Option<InputFile>> {
+        let head = self.store.head(name).await?;
+        Ok(head.map(|head| InputFile::new(name.to_owned(), head.bytes, head.etag)))
     }
 
     /// The manifest, which must have `crc32`.

@@ -8,7 +8,7 @@ use skysort_core::cost::Bill;
 use skysort_core::form::Form;
 use skysort_core::formats::Protocol;
 use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
-use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::manifest::Overview;
 use skysort_core::formats::session::{Asked, Request};
 use skysort_core::input::{Input, Share};
 use skysort_core::lifecycle::Command;
@@ -64,8 +64,8 @@ pub struct Preview {
 pub struct Sorted {
     /// Where its manifest is.
     pub manifest_path: String,
-    /// The manifest.
-    pub manifest: Manifest,
+    /// What that says. [`Client::files`] gives the files that it lists.
+    pub manifest: Overview,
     /// How many passes it took.
     pub passes: usize,
     /// From the start of this command to the manifest.
@@ -242,7 +242,7 @@ impl Client {
         let manifest = async {
             match (manifest, &outcome) {
                 (None, Outcome::Committed { manifest_crc32 }) => {
-                    output.published(job.id, *manifest_crc32).await
+                    output.overview(job.id, *manifest_crc32).await
                 }
                 (manifest, _) => Ok(manifest),
             }

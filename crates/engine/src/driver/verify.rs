@@ -84,6 +84,13 @@ impl Client {
                     output.store.url(&name)
                 ));
             }
+            if output.lacking_index(&manifest).await?.is_some() {
+                self.notice(format!(
+                    "the manifest's index is missing or wrong, so a lookup by key reads the whole \
+                     manifest; `skysort clean {}` stores it",
+                    output.url()
+                ));
+            }
             for (part, listed) in parts.iter_mut().zip(&manifest.files) {
                 part.expand(&manifest, listed);
                 // Only this tells damage from a misread in a file that is not read slot by slot.

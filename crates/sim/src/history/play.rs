@@ -183,7 +183,7 @@ impl<'a> Play<'a> {
 
     fn check_sort(&self, result: &Result<Sorted>) {
         match result {
-            Ok(sorted) if self.manifest().as_ref() != Some(&sorted.manifest) => {
+            Ok(sorted) if self.manifest().map(Into::into).as_ref() != Some(&sorted.manifest) => {
                 self.fail("success was reported without the job's manifest".to_owned())
             }
             Err(error) if is_final(result) && !self.may_fail_for_good() => self.fail(format!(

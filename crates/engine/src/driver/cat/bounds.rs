@@ -1,6 +1,5 @@
 //! Which keys to write.
 
-use skysort_core::formats::manifest::File;
 use skysort_core::records::Layout;
 
 /// A range of keys, with both its ends. An end stands for every key that starts with it, so the
@@ -23,10 +22,10 @@ impl KeyBounds {
         !self.start_after(key) && !self.end_before(key)
     }
 
-    /// Whether `file` can hold such a key. The manifest may have only the start of its last key.
-    pub(in crate::driver) fn overlap(&self, file: &File) -> bool {
-        let last = &file.last_key;
-        !self.end_before(&file.first_key) && (self.from <= *last || self.from.starts_with(last))
+    /// Whether files whose keys go from `first` to `last` can hold such a key. The manifest may have
+    /// only the start of the last.
+    pub(super) fn overlap(&self, first: &[u8], last: &[u8]) -> bool {
+        !self.end_before(first) && (*self.from <= *last || self.from.starts_with(last))
     }
 
     /// Those of the sorted fixed-width `records` that have such a key.

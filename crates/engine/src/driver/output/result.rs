@@ -7,13 +7,13 @@ use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::AttemptTable;
 use skysort_core::commit::{Etags, Finding};
 use skysort_core::formats::job::Job;
-use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex, Overview};
 use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, JobId, PART, Series};
 use skysort_core::scheduler::Reason;
 
 use super::{Output, StoredJob, load};
-use crate::commit::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Parts, Proof};
+use crate::commit::{Checked, Indexed, Inspector, MOST_DOWNLOAD_BYTES, Parts, Proof, store_index};
 use crate::driver::input::result_files;
 use crate::driver::sessions::{Purpose, Sessions};
 use crate::driver::stages::Stages;
@@ -138,8 +138,9 @@ impl Output {
         ))
     }
 
-    /// Deletes the editions that the manifest has superseded, and fails if other files beside the result
-    /// are named as parts. Whoever reads `part-*` would take them for a part of it.
+    /// Deletes the editions that the manifest has superseded, and stores its index if it lacks one. Fails
+    /// if other files beside the result are named as parts.
+    /// Whoever reads `part-*` would take them for a part of it.
     pub async fn remove_strays(&self) -> Result<u64> {
         let (manifest, found) =
             tokio::try_join!(self.manifest(), self.store.list(PART).err_into())?;
@@ -148,6 +149,9 @@ impl Output {
         };
         let superseded = manifest.superseded(found.iter().map(|it| &it.path));
         self.store.delete(&superseded).await?;
+        if let Some(index) = self.lacking_index(&manifest).await? {
+            store_index(&self.store, &index).await?;
+        }
         let is_stray = |name: &String| {
             JobId::of_part(name).is_some()
                 && manifest.file(name).is_none()
@@ -233,6 +237,28 @@ impl Output {
         } else {
             Err(self.removed())
         }
+    }
+
+    /// Its overview, for which a long manifest is not read whole.
+    pub async fn overview(&self, job: JobId, crc32: u32) -> Result<Option<Overview>> {
+        let is_own = |it: &Indexed| it.index.job == job && it.index.whole().crc32 == crc32;
+        Ok(match Indexed::open(&self.store).await?.filter(is_own) {
+            Some(indexed) => Some(indexed.overview),
+            None => self.published(job, crc32).await?.map(Overview::from),
+        })
+    }
+
+    /// The index of the stored `manifest`, if that should have one and has none that is true.
+    pub async fn lacking_index(&self, manifest: &Manifest) -> Result<Option<ManifestIndex>> {
+        let Some(index) = ManifestIndex::of(manifest) else {
+            return Ok(None);
+        };
+        let stored = Indexed::open(&self.store).await?;
+        if stored.is_some_and(|it| it.index.describes(manifest)) {
+            return Ok(None);
+        }
+        // An earlier version may have stored this manifest as other bytes.
+        Ok((Indexed::open_by(&self.store, index).await?).map(|it| it.index))
     }
 
     /// The error of a job that has committed to parts that are not all there.

@@ -1,0 +1,49 @@
+//! Finding the files of a result that can hold some keys.
+
+use futures::future::try_join_all;
+use skysort_core::formats::manifest::{File, Manifest, Overview};
+use skysort_core::input::InputFile;
+
+use super::KeyBounds;
+use crate::commit::Indexed;
+use crate::driver::output::Output;
+use crate::driver::verify::committed;
+use crate::error::Result;
+
+/// Up to so many files are looked up one by one, which is less traffic than a page of a listing.
+const MOST_LOOKED_UP: usize = 200;
+
+impl Output {
+    /// The bounds that `choose` gives, and the manifest less the files that can hold no key within
+    /// them. The files that are left exist, and have their sizes.
+    pub(in crate::driver) async fn within(
+        &self,
+        choose: impl FnOnce(&Overview) -> Result<KeyBounds>,
+    ) -> Result<(KeyBounds, Manifest)> {
+        let Some(indexed) = Indexed::open(&self.store).await? else {
+            let (mut manifest, _) = committed(self).await?;
+            let bounds = choose(&manifest.clone().into())?;
+            (manifest.files).retain(|it| bounds.overlap(&it.first_key, &it.last_key));
+            return Ok((bounds, manifest));
+        };
+        let bounds = choose(&indexed.overview)?;
+        let sections = indexed.files(&self.store, |first, last| bounds.overlap(first, last));
+        let mut files = sections.await?;
+        files.retain(|it| bounds.overlap(&it.first_key, &it.last_key));
+        let manifest = Manifest {
+            files,
+            ..Manifest::clone(&indexed.overview)
+        };
+        match manifest.files.len() {
+            ..=MOST_LOOKED_UP => self.files(&manifest, self.look_up(&manifest.files).await?)?,
+            _ => self.check_files(&manifest).await?,
+        };
+        Ok((bounds, manifest))
+    }
+
+    /// Those of `files` that exist.
+    async fn look_up(&self, files: &[File]) -> Result<Vec<InputFile>> {
+        let heads = Vec::from_iter(files.iter().map(|it| self.file(&it.path)));
+        Ok(try_join_all(heads).await?.into_iter().flatten().collect())
+    }
+}
