@@ -89,9 +89,24 @@ pub async fn run(host: &Host, task: Task) -> Report {
         };
         worker.produce().await
     };
-    Invocation::new(task, stores, &output)
+    let launch = task.heartbeat.as_ref().and_then(|it| it.launch);
+    let report = Invocation::new(task, stores, &output)
         .run(scenario.conditions.functions.timeout, model)
-        .await
+        .await;
+    tracing::debug!(
+        kind = ?launch.map(|it| it.kind),
+        pass = launch.map(|it| it.pass),
+        reason = ?launch.map(|it| it.reason),
+        cells = launch.map(|it| it.cells),
+        done = report.done.len(),
+        mib = host.memory_bytes >> 20,
+        end_s = machine.world().elapsed().as_secs_f32(),
+        elapsed_s = report.elapsed.as_secs_f32(),
+        gets = report.usage.requests.get,
+        puts = report.usage.requests.put,
+        "a simulated worker has ended"
+    );
+    report
 }
 
 /// A connection carries one receive window in each round trip, if its own rate allows.
