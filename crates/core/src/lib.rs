@@ -23,6 +23,7 @@ pub mod cuts;
 pub mod facts;
 pub mod form;
 pub mod formats;
+pub mod functions;
 pub mod group;
 pub mod input;
 pub mod lifecycle;

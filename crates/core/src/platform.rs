@@ -159,6 +159,16 @@ impl Platform {
         }
     }
 
+    /// This platform of one function, with its workers spread over this many `functions`.
+    #[must_use]
+    pub fn on_functions(self, functions: u32) -> Self {
+        Self {
+            burst_workers: self.burst_workers * functions,
+            new_workers_per_s: self.new_workers_per_s * f64::from(functions),
+            ..self
+        }
+    }
+
     /// The sizes of memory that a stage can choose from, smallest first.
     pub fn memory_choices(&self) -> impl Iterator<Item = u64> {
         let smaller = self.smaller_sizes.bytes();

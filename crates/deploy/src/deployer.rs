@@ -449,7 +449,11 @@ impl Deployer {
         };
         let settings = Settings {
             memory_mib,
-            offer: Offer { sizes, scratch },
+            offer: Offer {
+                sizes,
+                scratch,
+                ..Offer::default()
+            },
             other_variables: earlier
                 .map(|it| it.other_variables.clone())
                 .unwrap_or_default(),

@@ -1,4 +1,4 @@
-//! A Lambda function's configuration: its limits, sizes, scratch buckets and measured speeds.
+//! A Lambda function's configuration: its limits, its measured speeds and what it offers.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -8,7 +8,6 @@ use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_lambda::{Client, types};
 use skysort_core::cost::Architecture;
 use skysort_core::measured::Measured;
-use skysort_core::names::Scratch;
 use skysort_core::platform::{MemorySizes, Platform};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,12 +22,13 @@ const PAUSE: Duration = Duration::from_secs(1);
 const SHORTEST_TRY: Duration = Duration::from_secs(5);
 const LONGEST_TRY: Duration = Duration::from_secs(30);
 
-/// Asks for as long as `patience`, if Lambda does not answer.
+/// Gives the function's limits, and as much of its offer as can be used. It asks for as long as
+/// `patience`, if Lambda does not answer.
 pub(super) async fn look_up(
     client: &Client,
     function: &str,
     patience: Duration,
-) -> Result<(Platform, Scratch)> {
+) -> Result<(Platform, Offer)> {
     let started = Instant::now();
     loop {
         let limit = (patience.saturating_sub(started.elapsed())).clamp(SHORTEST_TRY, LONGEST_TRY);
@@ -49,7 +49,7 @@ pub(super) async fn look_up(
     }
 }
 
-async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scratch)> {
+async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Offer)> {
     let (settings, reserved, account) = tokio::join!(
         client
             .get_function_configuration()
@@ -79,14 +79,24 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scra
     };
     let memory_bytes = (memory_mib as u64) << 20;
     let variables = variables(settings.environment(), function)?;
-    let offer = Offer::from_variables(&variables);
-    // The sizes hold the function's latest code, which a version that the user named need not.
-    let smaller_mib: Vec<_> = (offer.sizes.bytes())
-        .filter(|bytes| *bytes < memory_bytes && unqualified(function) == function)
-        .map(|bytes| bytes >> 20)
-        .collect();
+    let mut offer = Offer::from_variables(&variables);
+    // The sizes and the other functions hold the latest code, which a named version need not.
+    if unqualified(function) != function {
+        offer = Offer {
+            scratch: offer.scratch,
+            ..Offer::default()
+        };
+    }
+    // Concurrency that is reserved is also a limit, which other functions would get round.
+    if reserved.reserved_concurrent_executions.is_some() {
+        offer.extra_functions = 0;
+    }
+    let smaller = offer.sizes.bytes().filter(|&bytes| bytes < memory_bytes);
+    offer.sizes = MemorySizes::of(&Vec::from_iter(smaller.map(|bytes| bytes >> 20)));
+    offer.driver =
+        (offer.driver).map(|name| format!("{}{name}", &function[..name_start(function)]));
     let platform = Platform {
-        smaller_sizes: MemorySizes::of(&smaller_mib),
+        smaller_sizes: offer.sizes,
         architecture: match settings.architectures() {
             [types::Architecture::Arm64] => Architecture::Arm64,
             _ => Architecture::X86_64,
@@ -94,16 +104,14 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scra
         scratch_buckets: offer.scratch.count,
         ..Platform::lambda(concurrency as u32, memory_bytes, timeout_s.into())
     };
+    let platform = platform.on_functions(1 + offer.extra_functions);
     let measured = variables.get(MEASURED).and_then(|it| Measured::decode(it));
     let platform = measured.map_or(platform, |it| platform.with_measured(&it));
     tracing::debug!(function, ?platform, "looked up the function");
     // `deploy` makes the buckets in the function's account, which is the fifth field of its ARN.
     let account = (settings.function_arn()).and_then(|arn| arn.split(':').nth(4));
-    let scratch = Scratch {
-        owner: (account.filter(|_| offer.scratch.count > 0)).map(str::to_owned),
-        ..offer.scratch
-    };
-    Ok((platform, scratch))
+    offer.scratch.owner = (account.filter(|_| offer.scratch.count > 0)).map(str::to_owned);
+    Ok((platform, offer))
 }
 
 /// Stores `measured` among the function's variables, unless they change meanwhile.
@@ -143,11 +151,14 @@ fn variables(
     Ok(variables.cloned().unwrap_or_default())
 }
 
+/// Where the name begins in `name` and in `arn:…:function:name`.
+fn name_start(function: &str) -> usize {
+    (function.find(":function:")).map_or(0, |at| at + ":function:".len())
+}
+
 /// `name:alias` and `arn:…:function:name:alias`, without the alias.
 fn unqualified(function: &str) -> &str {
-    let name_start = function
-        .find(":function:")
-        .map_or(0, |at| at + ":function:".len());
+    let name_start = name_start(function);
     function[name_start..]
         .find(':')
         .map_or(function, |colon| &function[..name_start + colon])

@@ -2,9 +2,11 @@
 //! died.
 
 mod connections;
+mod drivers;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -13,10 +15,12 @@ use aws_sdk_lambda::Client;
 use aws_sdk_lambda::config::http::HttpResponse;
 use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_lambda::operation::invoke::{InvokeError, InvokeOutput};
-use aws_sdk_lambda::types::LogType;
+use aws_sdk_lambda::types::{InvocationType, LogType};
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use connections::Connections;
+use drivers::DriverFunction;
 use serde::Deserialize;
+use skysort_core::functions::{Spread, worker_function};
 use skysort_core::measured::Measured;
 use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
@@ -24,8 +28,8 @@ use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
 use super::function::{failure, keep, look_up};
-use super::offer::alias;
-use super::{Invoker, reported};
+use super::offer::{Offer, alias};
+use super::{Drivers, Invoker, reported};
 use crate::aws::{self, SdkConfig};
 use crate::error::{ErrorKind, Result};
 use crate::http::was_sent;
@@ -37,11 +41,22 @@ const MOST_TASK_BYTES: usize = 6 << 20;
 /// How much of a crashed worker's output its error repeats. The job's records keep each error.
 const MOST_OUTPUT_BYTES: usize = 600;
 
+/// A deployment's functions.
 pub(crate) struct Lambda {
+    /// The first of them, as the user named it.
     function: String,
     platform: Platform,
-    scratch: Scratch,
+    offer: Offer,
+    spread: Spread,
+    caller: Caller,
+    drivers: Option<Arc<dyn Drivers>>,
+}
+
+/// Sends Invoke requests, and tells what became of them.
+struct Caller {
     connections: Connections,
+    /// How long it waits for a reply.
+    longest: Duration,
     /// Whether a worker has crashed. Only then do replies bring workers' output, since each would
     /// take up to 5 kB more of the driver's link.
     has_crashed: AtomicBool,
@@ -55,13 +70,18 @@ impl Lambda {
         patience: Duration,
     ) -> Result<(Self, Platform)> {
         let client = Client::new(&aws::config_for(config, "Lambda"));
-        let (platform, scratch) = look_up(&client, function, patience).await?;
+        let (platform, offer) = look_up(&client, function, patience).await?;
+        let drivers = offer.driver.clone().map(|name| {
+            let caller = Caller::new(config, &platform);
+            Arc::new(DriverFunction { name, caller }) as _
+        });
         let lambda = Self {
             function: function.to_owned(),
             platform,
-            scratch,
-            connections: Connections::new(config, platform.concurrency),
-            has_crashed: AtomicBool::new(false),
+            spread: Spread::new(1 + offer.extra_functions),
+            offer,
+            caller: Caller::new(config, &platform),
+            drivers,
         };
         Ok((lambda, platform))
     }
@@ -73,16 +93,48 @@ impl Lambda {
         task: Vec<u8>,
     ) -> Result<Result<Vec<u8>, Reply>, Stop> {
         let size = self.platform.billed_bytes(memory_bytes);
-        let qualifier = (size < self.platform.billed_memory_bytes).then(|| alias(size));
-        let (connection, bytes) = (self.connections.take(), task.len());
+        let alias = (size < self.platform.billed_memory_bytes).then(|| alias(size));
+        let pick = self.spread.pick(size);
+        let function = worker_function(&self.function, pick.function);
+        let answer = self.caller.invoke(&function, alias, None, task).await?;
+        Ok(answer.inspect_err(|reply| pick.settle(reply)))
+    }
+
+    /// Has the function keep `measured`, for all who look it up later.
+    pub async fn keep(&self, config: &SdkConfig, measured: &Measured) -> Result<()> {
+        let client = Client::new(&aws::config_for(config, "Lambda"));
+        let kept = tokio::time::timeout(REPLY_GRACE, keep(&client, &self.function, measured)).await;
+        kept.unwrap_or_else(|_| Err(ErrorKind::Outage.error("Lambda did not answer")))
+    }
+}
+
+impl Caller {
+    fn new(config: &SdkConfig, platform: &Platform) -> Self {
+        Self {
+            connections: Connections::new(config, platform.concurrency),
+            longest: Duration::from_secs_f64(platform.timeout_s) + REPLY_GRACE,
+            has_crashed: AtomicBool::new(false),
+        }
+    }
+
+    /// Sends one request, which is synchronous unless it has a `kind`. Gives the answer, or else what
+    /// became of the invocation.
+    async fn invoke(
+        &self,
+        function: &str,
+        alias: Option<String>,
+        kind: Option<InvocationType>,
+        payload: Vec<u8>,
+    ) -> Result<Result<Vec<u8>, Reply>, Stop> {
+        let (connection, bytes) = (self.connections.take(), payload.len());
         let invoke = (connection.client)
             .invoke()
-            .function_name(&self.function)
-            .set_qualifier(qualifier.clone())
+            .function_name(function)
+            .set_qualifier(alias.clone())
+            .set_invocation_type(kind)
             .set_log_type(self.has_crashed.load(Relaxed).then_some(LogType::Tail))
-            .payload(task.into());
-        let longest = Duration::from_secs_f64(self.platform.timeout_s) + REPLY_GRACE;
-        let answer = tokio::time::timeout(longest, invoke.send()).await;
+            .payload(payload.into());
+        let answer = tokio::time::timeout(self.longest, invoke.send()).await;
         if matches!(answer, Ok(Ok(_) | Err(SdkError::ServiceError(_)))) {
             connection.note_answer();
         }
@@ -91,19 +143,12 @@ impl Lambda {
                 Some(_) => Err(Reply::Died(self.cause_of_death(&reply))),
                 None => Ok(reply.payload.unwrap_or_default().into_inner()),
             },
-            Ok(Err(error)) => Err(match qualifier {
-                Some(alias) => unserved(&error, &format!("{}:{alias}", self.function), bytes)?,
-                None => unserved(&error, &self.function, bytes)?,
+            Ok(Err(error)) => Err(match alias {
+                Some(alias) => unserved(&error, &format!("{function}:{alias}"), bytes)?,
+                None => unserved(&error, function, bytes)?,
             }),
             Err(_) => Err(Reply::Died("the worker never replied".to_owned())),
         })
-    }
-
-    /// Has the function keep `measured`, for all who look it up later.
-    pub async fn keep(&self, config: &SdkConfig, measured: &Measured) -> Result<()> {
-        let client = Client::new(&aws::config_for(config, "Lambda"));
-        let kept = tokio::time::timeout(REPLY_GRACE, keep(&client, &self.function, measured)).await;
-        kept.unwrap_or_else(|_| Err(ErrorKind::Outage.error("Lambda did not answer")))
     }
 
     /// Why the worker of `reply` died, with the end of its output if that was asked for.
@@ -152,7 +197,11 @@ impl Invoker for Lambda {
     }
 
     fn scratch(&self) -> Scratch {
-        self.scratch.clone()
+        self.offer.scratch.clone()
+    }
+
+    fn drivers(&self) -> Option<Arc<dyn Drivers>> {
+        self.drivers.clone()
     }
 }
 

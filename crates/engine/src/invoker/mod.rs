@@ -6,6 +6,8 @@ pub(crate) mod lines;
 pub mod offer;
 mod processes;
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 pub(crate) use lambda::{Lambda, ran_out_of_memory};
 pub(crate) use processes::Processes;
@@ -29,8 +31,24 @@ pub trait Invoker: Send + Sync {
         Scratch::default()
     }
 
+    /// The function that runs drivers beside its workers, if there is one.
+    fn drivers(&self) -> Option<Arc<dyn Drivers>> {
+        None
+    }
+
     /// Ends the workers that can be ended. No invocation may be under way.
     async fn stop(&self) {}
+}
+
+/// A way to run drivers in a function. Each method tries once, and gives a [`Reply`] that says what
+/// became of an invocation with no answer. It fails only if no driver can be run until a person acts.
+#[async_trait]
+pub trait Drivers: Send + Sync {
+    /// Runs a driver, and waits for its answer. The driver runs on if this is dropped.
+    async fn call(&self, payload: Vec<u8>) -> Result<Result<Vec<u8>, Reply>, Stop>;
+
+    /// Queues an event, for which a driver may then run once, twice or never.
+    async fn send(&self, payload: Vec<u8>) -> Result<Result<(), Reply>, Stop>;
 }
 
 fn reported(payload: &[u8]) -> Reply {

@@ -1,8 +1,9 @@
-//! How a function tells drivers of its smaller sizes and its scratch buckets: by variables in its
-//! configuration.
+//! How a function tells drivers of its smaller sizes, its scratch buckets and the other functions of
+//! its deployment: by variables in its configuration.
 
 use std::collections::HashMap;
 
+use skysort_core::functions::MOST_WORKER_FUNCTIONS;
 use skysort_core::names::Scratch;
 use skysort_core::platform::MemorySizes;
 
@@ -13,6 +14,8 @@ pub const TIMEOUT_SECONDS: i32 = 900;
 
 const SIZES: &str = "SKYSORT_SIZES";
 const SCRATCH: &str = "SKYSORT_SCRATCH";
+const EXTRA_FUNCTIONS: &str = "SKYSORT_EXTRA_FUNCTIONS";
+const DRIVER_FUNCTION: &str = "SKYSORT_DRIVER_FUNCTION";
 
 /// What a function offers besides workers of its own size. A function with no variables offers
 /// nothing.
@@ -22,6 +25,10 @@ pub struct Offer {
     pub sizes: MemorySizes,
     /// The buckets for intermediates.
     pub scratch: Scratch,
+    /// How many more functions have the same workers and sizes.
+    pub extra_functions: u32,
+    /// The name of the function that runs drivers.
+    pub driver: Option<String>,
 }
 
 /// The alias of the version that has `memory_bytes`.
@@ -49,7 +56,10 @@ impl Offer {
             owner: None,
         });
         let scratch = scratch.filter(|scratch| scratch.buckets().eq(list(SCRATCH)));
+        let extras = list(EXTRA_FUNCTIONS).find_map(|count| count.parse().ok());
         Self {
+            extra_functions: extras.filter(|&it| it < MOST_WORKER_FUNCTIONS).unwrap_or(0),
+            driver: variables.get(DRIVER_FUNCTION).cloned(),
             sizes: MemorySizes::of(&sizes),
             scratch: scratch.unwrap_or_default(),
         }
@@ -63,8 +73,14 @@ impl Offer {
             .map(|bytes| (bytes >> 20).to_string())
             .collect();
         let buckets: Vec<_> = self.scratch.buckets().collect();
-        let lists = [(SIZES, sizes), (SCRATCH, buckets)].into_iter();
-        lists
+        let extras = (self.extra_functions > 0).then(|| self.extra_functions.to_string());
+        let lists = [
+            (SIZES, sizes),
+            (SCRATCH, buckets),
+            (EXTRA_FUNCTIONS, Vec::from_iter(extras)),
+            (DRIVER_FUNCTION, Vec::from_iter(self.driver.clone())),
+        ];
+        (lists.into_iter())
             .filter(|(_, list)| !list.is_empty())
             .map(|(name, list)| (name.to_owned(), list.join(",")))
             .collect()
@@ -84,6 +100,8 @@ mod tests {
                 count: 2,
                 owner: None,
             },
+            extra_functions: 3,
+            driver: Some("a-driver".to_owned()),
         };
         let variables = offer.variables();
         assert_eq!(variables[SIZES], "384,512");

@@ -94,7 +94,7 @@ async fn invocations_that_trickle_out_share_a_bounded_number_of_connections() {
     tokio::time::pause();
     let mut held = Vec::new();
     for _ in 0..500 {
-        held.push(lambda.connections.take());
+        held.push(lambda.caller.connections.take());
         tokio::time::advance(Duration::from_secs(3)).await;
     }
     held.sort_by_key(std::sync::Arc::as_ptr);
