@@ -44,8 +44,10 @@ mod front;
 mod member;
 
 pub use cloud::Cloud;
+pub use functions::{Function, ScaleUp};
 pub use messages::UploadMoment;
 pub use options::{
-    Conditions, FunctionConditions, Options, Partitions, StoreFaults, from_arguments,
+    Conditions, DriverConditions, FunctionConditions, Options, Partitions, StoreFaults, Strike,
+    from_arguments,
 };
 pub use workers::{WorkerHandle, WorkerPass, Workers};

@@ -213,6 +213,8 @@ pub struct Charge {
 pub enum Order {
     /// A worker's name and the bytes of its memory.
     Enrol(String, u64),
+    /// The name of a driver that runs in a function.
+    EnrolDriver(String),
     Slow(String, f64),
     WatchUploads(String),
     Dismiss(String),

@@ -7,6 +7,8 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use anyhow::Context;
+
 use crate::{
     annex::Annex,
     clients::FrontState,
@@ -102,6 +104,19 @@ impl Workers {
     pub async fn enrol(&self, name: &str, memory_bytes: u64) -> anyhow::Result<WorkerPass> {
         let desk = self.free_desk().await?;
         desk.tell(Order::Enrol(name.to_owned(), memory_bytes));
+        Ok(self.pass(name, desk))
+    }
+
+    /// Registers a driver that runs in a function. It gets this process's front, since an annex does
+    /// not serve Lambda.
+    pub(crate) fn enrol_driver(&self, name: &str) -> anyhow::Result<WorkerPass> {
+        let desk = self.desks.lock().unwrap().first().cloned();
+        let desk = desk.context("the cloud is stopping")?;
+        desk.tell(Order::EnrolDriver(name.to_owned()));
+        Ok(self.pass(name, desk))
+    }
+
+    fn pass(&self, name: &str, desk: Arc<Desk>) -> WorkerPass {
         let access_key = format!("{WORKER_KEY_PREFIX}{name}");
         let mut env = desk.env.clone();
         env.insert(
@@ -109,14 +124,14 @@ impl Workers {
             self.setup.secret.derive(&access_key),
         );
         env.insert("AWS_ACCESS_KEY_ID".to_owned(), access_key);
-        Ok(WorkerPass {
+        WorkerPass {
             env,
             handle: WorkerHandle {
                 name: name.to_owned(),
                 desk,
                 hooks: self.hooks.clone(),
             },
-        })
+        }
     }
 
     async fn free_desk(&self) -> anyhow::Result<Arc<Desk>> {

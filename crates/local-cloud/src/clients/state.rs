@@ -20,8 +20,10 @@ use crate::{
 };
 
 pub struct Client {
-    /// `None` for all clients that are not workers.
+    /// `None` for all clients that run in no function.
     pub worker: Option<String>,
+    /// Whether it may use Lambda, as all may but workers.
+    pub may_invoke: bool,
     pub link: Arc<Link>,
     /// Whether the launcher wants to hear how this worker's uploads progress.
     pub watched: AtomicBool,
@@ -51,6 +53,7 @@ impl FrontState {
             bucket_changes: 0.into(),
             others: Arc::new(Client {
                 worker: None,
+                may_invoke: true,
                 link,
                 watched: false.into(),
             }),
@@ -64,7 +67,15 @@ impl FrontState {
         match order {
             Order::Enrol(name, memory_bytes) => {
                 let worker = self.new_worker(name.clone(), self.conditions.link_of(memory_bytes));
-                self.workers.write().unwrap().insert(name, worker);
+                self.workers.write().unwrap().insert(name, worker.into());
+            }
+            Order::EnrolDriver(name) => {
+                let link = self.conditions.functions.drivers.driver_link;
+                let driver = Client {
+                    may_invoke: true,
+                    ..self.new_worker(name.clone(), link)
+                };
+                self.workers.write().unwrap().insert(name, driver.into());
             }
             Order::Slow(name, factor) => self.client(Some(&name)).link.set_slowdown(factor),
             Order::WatchUploads(name) => self
@@ -90,7 +101,10 @@ impl FrontState {
             .unwrap()
             .get(name)
             .cloned()
-            .unwrap_or_else(|| self.new_worker(name.to_owned(), self.conditions.link))
+            .unwrap_or_else(|| {
+                self.new_worker(name.to_owned(), self.conditions.link)
+                    .into()
+            })
     }
 
     pub fn round_trip(&self, client: &Client) -> Duration {
@@ -113,13 +127,14 @@ impl FrontState {
         }
     }
 
-    fn new_worker(&self, name: String, link_bytes_per_s: f64) -> Arc<Client> {
+    fn new_worker(&self, name: String, link_bytes_per_s: f64) -> Client {
         let link = Arc::new(Link::new(link_bytes_per_s, self.conditions.shared_link));
-        Arc::new(Client {
+        Client {
             worker: Some(name),
+            may_invoke: false,
             link,
             watched: false.into(),
-        })
+        }
     }
 
     pub fn faults(&self) -> Arc<StoreFaults> {

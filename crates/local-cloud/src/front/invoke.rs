@@ -47,6 +47,13 @@ pub async fn handle(
             "The signature is wrong.",
         );
     }
+    if !client.may_invoke {
+        return refuse(
+            StatusCode::FORBIDDEN,
+            "AccessDeniedException",
+            "The workers' role has no right to use Lambda.",
+        );
+    }
     if client.worker.is_none() && state.faults().expired_credentials {
         return refuse(
             StatusCode::FORBIDDEN,

@@ -8,7 +8,7 @@ use http::{HeaderValue, Method, Request, Response, StatusCode};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
-use super::function::{self, Function, Version};
+use super::function::{self, Deployment, Version};
 
 /// The limit on a synchronous request, and on any response.
 pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
@@ -43,7 +43,7 @@ pub enum Operation {
     Answered(Answer),
 }
 
-pub fn parse(request: Request<Bytes>, function: &Function) -> Operation {
+pub fn parse(request: Request<Bytes>, deployment: &Deployment) -> Operation {
     let (head, payload) = request.into_parts();
     let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
     let route: Vec<_> = path.trim_matches('/').split('/').collect();
@@ -55,7 +55,7 @@ pub fn parse(request: Request<Bytes>, function: &Function) -> Operation {
         [_, "functions", name, ..] => name,
         _ => function::NAME,
     };
-    let Some(version) = function.find(name, qualifier.as_deref()) else {
+    let Some(version) = deployment.find(name, qualifier.as_deref()) else {
         let qualifier = qualifier.map(|qualifier| format!(":{qualifier}"));
         let message = format!(
             "Function not found: {name}{}",
@@ -77,13 +77,13 @@ pub fn parse(request: Request<Bytes>, function: &Function) -> Operation {
             return parse_invoke(kind, version, payload);
         }
         (&Method::GET, ["2015-03-31", "functions", _, "configuration"]) => {
-            found(function.configuration(version))
+            found(deployment.configuration(version))
         }
         (&Method::PUT, ["2015-03-31", "functions", _, "configuration"]) => {
             match new_variables(&payload) {
                 Some(variables) => {
-                    function.set_variables(variables);
-                    found(function.configuration(version))
+                    deployment.set_variables(version.function, variables);
+                    found(deployment.configuration(version))
                 }
                 None => error(
                     StatusCode::BAD_REQUEST,
@@ -93,16 +93,16 @@ pub fn parse(request: Request<Bytes>, function: &Function) -> Operation {
             }
         }
         (&Method::GET, ["2015-03-31", "functions", _]) => {
-            found(json!({"Configuration": function.configuration(version)}))
+            found(json!({"Configuration": deployment.configuration(version)}))
         }
         // No concurrency is reserved for the function.
         (&Method::GET, ["2019-09-30", "functions", _, "concurrency"]) => found(json!({})),
         (&Method::GET, ["2016-08-19", "account-settings"]) => found(json!({
             "AccountLimit": {
-                "ConcurrentExecutions": function.concurrency(),
-                "UnreservedConcurrentExecutions": function.concurrency(),
+                "ConcurrentExecutions": deployment.concurrency(),
+                "UnreservedConcurrentExecutions": deployment.concurrency(),
             },
-            "AccountUsage": {"FunctionCount": 1},
+            "AccountUsage": {"FunctionCount": deployment.functions().count()},
         })),
         _ => {
             let message = format!("The stand-in cloud does not serve {} {path}", head.method);

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
-use crate::options::FunctionConditions;
+use crate::options::{FunctionConditions, Strike};
 
 /// A fault, named in the log as its option is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -29,6 +29,8 @@ pub enum Fault {
     KillAfterPut,
     MassKill,
     OtherVersion,
+    KillDriver,
+    PauseDriver,
 }
 
 /// The faults drawn for one invocation.
@@ -39,6 +41,8 @@ pub struct Draw {
     /// Faults that strike at a moment, each with the fraction of the invocation's life at which it
     /// does.
     pub timed: Vec<(Fault, f64)>,
+    /// What happens to a driver, and how long after its start.
+    pub strike: Option<(Strike, Duration)>,
     /// Seeds the upload faults of a worker that starts for this invocation.
     pub rng: StdRng,
 }
@@ -77,6 +81,25 @@ impl Draw {
             other_version,
             mass_kill,
             timed,
+            strike: None,
+            rng,
+        }
+    }
+
+    /// Drivers are numbered apart from workers, and have faults of their own.
+    pub fn for_driver(
+        conditions: &FunctionConditions,
+        seed: u64,
+        launcher: usize,
+        number: u64,
+    ) -> Self {
+        let mut rng = StdRng::seed_from_u64(hash((seed, launcher, !number)));
+        Self {
+            slow: false,
+            other_version: false,
+            mass_kill: false,
+            timed: Vec::new(),
+            strike: conditions.drivers.strike(number, &mut rng),
             rng,
         }
     }

@@ -5,10 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use http::{Request, StatusCode};
+use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep};
 
 use super::api::{self, Answer, Invoke};
-use super::launcher::{Launcher, QUEUE_POLL};
+use super::launcher::Launcher;
 use super::log::Trigger;
 use super::routes::{Outcome, Routes};
 use crate::workers::Workers;
@@ -23,6 +24,7 @@ pub struct Front {
     workers: Arc<Workers>,
     launcher: Arc<Launcher>,
     routes: Mutex<Routes>,
+    event_dice: Mutex<StdRng>,
 }
 
 impl Front {
@@ -33,6 +35,7 @@ impl Front {
         );
         Self {
             workers,
+            event_dice: Mutex::new(StdRng::seed_from_u64(launcher.seed)),
             launcher,
             routes: Mutex::new(routes),
         }
@@ -48,14 +51,21 @@ impl Front {
         }
     }
 
-    /// Runs an event once, as soon as the limits allow.
+    /// Queues an event, and offers it again while it is throttled.
     pub fn enqueue(self: &Arc<Self>, invoke: Invoke) {
-        let this = self.clone();
-        self.launcher.spawn(async move {
-            while this.route(&invoke, Trigger::Event).await.is_none() {
-                sleep(QUEUE_POLL).await;
-            }
-        });
+        let conditions = &self.launcher.conditions.drivers;
+        let deliveries = conditions.deliveries(&mut *self.event_dice.lock().unwrap());
+        for waits in deliveries {
+            let (this, invoke) = (self.clone(), invoke.clone());
+            self.launcher.spawn(async move {
+                for wait in waits {
+                    sleep(wait).await;
+                    if this.route(&invoke, Trigger::Event).await.is_some() {
+                        break;
+                    }
+                }
+            });
+        }
     }
 
     /// Answers an offer that another member's front makes to this machine's launcher.
@@ -68,9 +78,9 @@ impl Front {
         let version = offer
             .headers()
             .get(VERSION_HEADER)
-            .and_then(|name| self.launcher.function.version(name.to_str().ok()?));
+            .and_then(|name| self.launcher.deployment.find(name.to_str().ok()?, None));
         let Some(version) = version else {
-            return api::service_error("The members differ in --memory.");
+            return api::service_error("The members differ in --memory, or in their functions.");
         };
         let payload = offer.into_body();
         match self.launcher.invoke(Invoke { version, payload }, trigger) {
@@ -84,10 +94,11 @@ impl Front {
     /// Gives `None` if no launcher took the invocation.
     async fn route(&self, invoke: &Invoke, trigger: Trigger) -> Option<Answer> {
         let fleet = self.workers.fleet();
+        let function = invoke.version.function;
         for _ in fleet.launchers() {
-            let index = self.routes.lock().unwrap().pick(Instant::now())?;
+            let index = self.routes.lock().unwrap().pick(function, Instant::now())?;
             let member = fleet.launchers()[index];
-            let mut offer = Request::post("/invoke").header(VERSION_HEADER, invoke.version.name());
+            let mut offer = Request::post("/invoke").header(VERSION_HEADER, invoke.version.arn());
             if trigger == Trigger::Event {
                 offer = offer.header(EVENT_HEADER, "true");
             }
@@ -117,7 +128,7 @@ impl Front {
             self.routes
                 .lock()
                 .unwrap()
-                .settle(index, outcome, Instant::now());
+                .settle(index, function, outcome, Instant::now());
             if answer.is_some() {
                 return answer;
             }

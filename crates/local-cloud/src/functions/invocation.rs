@@ -13,7 +13,7 @@ use super::faults::{Draw, Fault, Kind};
 use super::pace::Pace;
 use super::runtime_api::{Call, Event};
 use super::worker::Worker;
-use crate::options::FunctionConditions;
+use crate::options::{FunctionConditions, Strike};
 
 /// The memory that comes with one processor on Lambda.
 const PROCESSOR_BYTES: u64 = 1769 << 20;
@@ -133,6 +133,7 @@ impl Invocation {
         let deadline = self.started + conditions.timeout;
         let mut event = Some(Event {
             request_id: self.request_id.clone(),
+            function_arn: self.request.version.arn(),
             deadline: SystemTime::now() + deadline.saturating_duration_since(Instant::now()),
             payload: self.request.payload.clone(),
         });
@@ -181,6 +182,7 @@ impl Invocation {
                 (!self.draw.timed.is_empty())
                     .then_some(now + FAULT_POLL.max(self.started.elapsed() / 200)),
                 self.mass_kill_at(host),
+                self.draw.strike.map(|(_, after)| self.started + after),
             ];
             let wake_at = wake_at
                 .into_iter()
@@ -238,6 +240,18 @@ impl Invocation {
             self.note(Fault::MassKill);
             return Some(self.killed());
         }
+        let age = self.started.elapsed();
+        match self.draw.strike.take_if(|(_, after)| *after <= age) {
+            Some((Strike::Kill, _)) => {
+                self.note(Fault::KillDriver);
+                return Some(self.killed());
+            }
+            Some((Strike::Pause, _)) => {
+                self.note(Fault::PauseDriver);
+                self.pause(host);
+            }
+            None => {}
+        }
         if self.draw.timed.is_empty() {
             return None;
         }
@@ -261,15 +275,17 @@ impl Invocation {
                 Fault::InvokeTwice => {
                     host.invoke_again(self.request_id.clone(), self.request.clone())
                 }
-                Fault::Pause => self
-                    .pace
-                    .pause_until(Instant::now() + host.conditions().pause_for),
+                Fault::Pause => self.pause(host),
                 Fault::OutOfMemory => return Some(self.out_of_memory()),
                 Fault::Vanish => return Some((Fate::Vanished, Bytes::new())),
                 _ => return Some(self.killed()),
             }
         }
         None
+    }
+
+    fn pause(&mut self, host: &impl Host) {
+        (self.pace).pause_until(Instant::now() + host.conditions().pause_for);
     }
 
     fn note(&mut self, fault: Fault) {

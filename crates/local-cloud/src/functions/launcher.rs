@@ -16,7 +16,7 @@ use tokio_util::task::TaskTracker;
 use super::admission::{Admission, Throttle, share_of};
 use super::api::{Invoke, Reply};
 use super::faults::{Draw, Fault, Kind, Lengths};
-use super::function::{Function, Version};
+use super::function::{Deployment, Version};
 use super::invocation::{Ending, Fate, Host, Invocation};
 use super::log::{self, Entry, InvocationLog, Trigger};
 use super::process::Group;
@@ -26,13 +26,13 @@ use crate::{
     workers::Workers,
 };
 
-/// How often a queued event asks for a slot, and idle workers are looked over.
-pub const QUEUE_POLL: Duration = Duration::from_millis(100);
+/// How often a duplicate asks for a slot, and idle workers are looked over.
+const QUEUE_POLL: Duration = Duration::from_millis(100);
 
 pub struct Launcher {
     pub conditions: FunctionConditions,
-    pub function: Function,
-    seed: u64,
+    pub deployment: Deployment,
+    pub seed: u64,
     /// Its number in the fleet, which sets its workers' names and faults apart.
     member: usize,
     program: PathBuf,
@@ -48,7 +48,8 @@ pub struct Launcher {
 
 struct State {
     admission: Admission<Worker>,
-    admitted: u64,
+    workers_admitted: u64,
+    drivers_admitted: u64,
     lengths: Lengths,
 }
 
@@ -74,13 +75,9 @@ impl Launcher {
         let launchers = store.fleet().launchers();
         let index = launchers.iter().position(|&launcher| launcher == member);
         let share = |total| index.map_or(0, |index| share_of(total, index, launchers.len()));
-        let admission = Admission::new(
-            share(conditions.concurrency),
-            share(conditions.scale_up),
-            Instant::now(),
-        );
+        let admission = Admission::new(share(conditions.concurrency), share(conditions.scale_up));
         let launcher = Arc::new(Self {
-            function: Function::new(cloud),
+            deployment: Deployment::new(cloud),
             seed: cloud.seed,
             member,
             program,
@@ -93,7 +90,8 @@ impl Launcher {
                 .transpose()?,
             state: Mutex::new(State {
                 admission,
-                admitted: 0,
+                workers_admitted: 0,
+                drivers_admitted: 0,
                 lengths: Lengths::default(),
             }),
             workers_started: AtomicU64::new(0),
@@ -147,15 +145,7 @@ impl Launcher {
         trigger: Trigger,
         request_id: String,
     ) -> Result<oneshot::Receiver<Reply>, Throttle> {
-        let mut state = self.state.lock().unwrap();
-        let mut draw = Draw::new(&self.conditions, self.seed, self.member, state.admitted);
-        let warm = state.admission.admit(Instant::now(), |worker| {
-            worker.version == invoke.version && worker.other_version == draw.other_version
-        })?;
-        state.admitted += 1;
-        drop(state);
-
-        self.first_invocation.get_or_init(Instant::now);
+        let (mut draw, warm) = self.take_slot(invoke.version)?;
         draw.timed
             .retain(|&(fault, _)| fault != Fault::InvokeTwice || trigger != Trigger::Duplicate);
         let this = self.clone();
@@ -173,6 +163,23 @@ impl Launcher {
             }
         });
         Ok(reply)
+    }
+
+    /// Gives the faults of an invocation that may start, and a warm worker for it if there is one.
+    fn take_slot(&self, version: Version) -> Result<(Draw, Option<Worker>), Throttle> {
+        let state = &mut *self.state.lock().unwrap();
+        let (admitted, draw): (_, fn(_, _, _, _) -> _) = match version.runs_drivers() {
+            true => (&mut state.drivers_admitted, Draw::for_driver),
+            false => (&mut state.workers_admitted, Draw::new),
+        };
+        let draw = draw(&self.conditions, self.seed, self.member, *admitted);
+        let fits = |it: &Worker| it.version == version && it.other_version == draw.other_version;
+        let warm = (state.admission).admit(version.function, Instant::now(), fits)?;
+        *admitted += 1;
+        if !version.runs_drivers() {
+            self.first_invocation.get_or_init(Instant::now);
+        }
+        Ok((draw, warm))
     }
 
     /// Runs an admitted invocation, logs it and frees its slot.
@@ -214,6 +221,7 @@ impl Launcher {
             let after = worker.as_ref().map_or(before, |worker| worker.usage);
             log.write(&Entry {
                 request_id: &invocation.request_id,
+                function: invocation.request.version.function.name(),
                 trigger,
                 worker: worker.as_ref().map(|worker| &*worker.name),
                 pid,
@@ -250,7 +258,8 @@ impl Launcher {
 
     async fn start_worker(&self, version: Version, draw: &mut Draw) -> anyhow::Result<Worker> {
         let name = format!(
-            "w{}-{}",
+            "{}{}-{}",
+            if version.runs_drivers() { 'd' } else { 'w' },
             self.member,
             self.workers_started.fetch_add(1, Ordering::Relaxed)
         );
@@ -260,11 +269,14 @@ impl Launcher {
             .as_ref()
             .filter(|_| draw.other_version);
         let blueprint = Blueprint {
-            pass: self.store.enrol(&name, version.memory_bytes).await?,
+            pass: match version.runs_drivers() {
+                true => self.store.enrol_driver(&name)?,
+                false => self.store.enrol(&name, version.memory_bytes).await?,
+            },
             name,
             program: other.unwrap_or(&self.program),
             version,
-            variables: self.function.variables(),
+            variables: self.deployment.variables(version.function),
             other_version: draw.other_version,
             process_group: self.group.id(),
             rng: StdRng::seed_from_u64(draw.rng.random()),

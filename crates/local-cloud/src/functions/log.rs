@@ -24,6 +24,7 @@ pub enum Trigger {
 #[derive(Serialize)]
 pub struct Entry<'a> {
     pub request_id: &'a str,
+    pub function: String,
     pub trigger: Trigger,
     pub worker: Option<&'a str>,
     pub pid: Option<u32>,

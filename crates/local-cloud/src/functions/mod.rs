@@ -26,9 +26,11 @@ use bytes::Bytes;
 use http::{Request, Response, StatusCode};
 use http_body_util::Full;
 
+pub use self::admission::ScaleUp;
 use self::api::Operation;
 pub use self::api::error;
 use self::front::Front;
+pub use self::function::Function;
 use self::launcher::Launcher;
 use crate::{options::Conditions, workers::Workers};
 
@@ -54,7 +56,7 @@ impl Functions {
 
     /// Answers a request whose signature for the service `lambda` has been checked.
     pub async fn handle(&self, request: Request<Bytes>) -> Response<Full<Bytes>> {
-        let answer = match api::parse(request, &self.launcher.function) {
+        let answer = match api::parse(request, &self.launcher.deployment) {
             Operation::Answered(answer) => answer,
             Operation::Invoke(invoke) => self.front.invoke(invoke).await,
             Operation::Enqueue(invoke) => {

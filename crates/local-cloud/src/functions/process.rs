@@ -69,12 +69,27 @@ pub struct Usage {
     pub cpu_time: Duration,
 }
 
+/// What holds a process back.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// Whether it has Lambda's 1,024 descriptors.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+    pub caps_descriptors: bool,
+    /// Whether it runs at a lower priority than the stand-in.
+    pub yields_to_store: bool,
+}
+
 /// A running worker program. Dropping it kills it.
 pub struct Process(Child);
 
 impl Process {
     /// Starts `program` in `group`, with no arguments and no environment but `env`.
-    pub fn spawn(program: &Path, env: Vec<(OsString, OsString)>, group: i32) -> io::Result<Self> {
+    pub fn spawn(
+        program: &Path,
+        env: Vec<(OsString, OsString)>,
+        group: i32,
+        limits: Limits,
+    ) -> io::Result<Self> {
         let child = Command::new(program)
             .env_clear()
             .envs(env)
@@ -84,7 +99,7 @@ impl Process {
             .kill_on_drop(true)
             .spawn()?;
         #[cfg(target_os = "linux")]
-        {
+        if limits.caps_descriptors {
             use rustix::process::{Resource, Rlimit, prlimit};
             const DESCRIPTORS: Option<u64> = Some(1024);
             prlimit(
@@ -98,7 +113,9 @@ impl Process {
         }
         // A real store has machines of its own. Here thousands of busy workers would starve it of
         // CPU.
-        setpriority_process(pid_of(&child), getpriority_process(None)? + NICENESS)?;
+        if limits.yields_to_store {
+            setpriority_process(pid_of(&child), getpriority_process(None)? + NICENESS)?;
+        }
         Ok(Self(child))
     }
 

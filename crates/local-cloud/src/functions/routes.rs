@@ -4,13 +4,16 @@
 //! coordinator and under any partition. What a front knows here is only a hint that saves it from
 //! asking launchers that would refuse.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::admission::share_of;
+use super::function::Function;
 
-/// How long a launcher that refused is left alone. Without this, each retry of a throttled caller
+/// How long a launcher that refused is not asked for the same function. Without
+/// this, each retry of a throttled caller
 /// would go round the whole fleet.
 const AFTER_REFUSAL: Duration = Duration::from_millis(200);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -29,7 +32,8 @@ pub struct Routes(Vec<Route>);
 struct Route {
     slots: usize,
     offered: usize,
-    avoid_until: Option<Instant>,
+    /// For each function, since one may be scaling up while another has room.
+    avoid_until: BTreeMap<Function, Instant>,
 }
 
 impl Routes {
@@ -37,15 +41,19 @@ impl Routes {
         let route = |index| Route {
             slots: share_of(concurrency, index, launchers),
             offered: 0,
-            avoid_until: None,
+            avoid_until: BTreeMap::new(),
         };
         Self((0..launchers).map(route).collect())
     }
 
     /// Picks the least busy launcher that may have room. Each pick must be settled.
-    pub fn pick(&mut self, now: Instant) -> Option<usize> {
+    pub fn pick(&mut self, function: Function, now: Instant) -> Option<usize> {
         let open = |route: &Route| {
-            route.offered < route.slots && route.avoid_until.is_none_or(|until| until <= now)
+            route.offered < route.slots
+                && route
+                    .avoid_until
+                    .get(&function)
+                    .is_none_or(|&until| until <= now)
         };
         let candidates = self
             .0
@@ -57,14 +65,15 @@ impl Routes {
         Some(index)
     }
 
-    pub fn settle(&mut self, index: usize, outcome: Outcome, now: Instant) {
+    pub fn settle(&mut self, index: usize, function: Function, outcome: Outcome, now: Instant) {
         let route = &mut self.0[index];
         route.offered -= 1;
-        route.avoid_until = match outcome {
-            Outcome::Ran => None,
-            Outcome::Refused => Some(now + AFTER_REFUSAL),
-            Outcome::Unreachable => Some(now + AFTER_FAILURE),
+        let rest = match outcome {
+            Outcome::Ran => return route.avoid_until.clear(),
+            Outcome::Refused => AFTER_REFUSAL,
+            Outcome::Unreachable => AFTER_FAILURE,
         };
+        route.avoid_until.insert(function, now + rest);
     }
 }
 
@@ -72,8 +81,10 @@ impl Routes {
 mod tests {
     use super::*;
 
+    const FIRST: Function = Function::Workers(0);
+
     fn pick_all(routes: &mut Routes, now: Instant) -> Vec<usize> {
-        std::iter::from_fn(|| routes.pick(now)).collect()
+        std::iter::from_fn(|| routes.pick(FIRST, now)).collect()
     }
 
     #[test]
@@ -88,8 +99,8 @@ mod tests {
     fn a_dead_launcher_is_skipped_and_tried_again_later() {
         let mut routes = Routes::new(4, 2);
         let now = Instant::now();
-        assert_eq!(routes.pick(now), Some(0));
-        routes.settle(0, Outcome::Unreachable, now);
+        assert_eq!(routes.pick(FIRST, now), Some(0));
+        routes.settle(0, FIRST, Outcome::Unreachable, now);
         assert_eq!(pick_all(&mut routes, now + AFTER_REFUSAL), [1, 1]);
         assert_eq!(pick_all(&mut routes, now + AFTER_FAILURE), [0, 0]);
     }

@@ -19,11 +19,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::api::{Answer, json_response};
-use super::function;
 
 /// What a worker is given to do.
 pub struct Event {
     pub request_id: String,
+    pub function_arn: String,
     pub deadline: SystemTime,
     pub payload: Bytes,
 }
@@ -117,7 +117,7 @@ async fn answer(request: Request<Incoming>, calls: &mpsc::Sender<Call>) -> Optio
                     "Lambda-Runtime-Deadline-Ms",
                     event.deadline.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64,
                 )
-                .header("Lambda-Runtime-Invoked-Function-Arn", function::ARN)
+                .header("Lambda-Runtime-Invoked-Function-Arn", event.function_arn)
                 .body(event.payload)
                 .ok()
         }

@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 use tokio::sync::{mpsc, oneshot};
 
 use super::faults::Fault;
-use super::function::{self, Version};
-use super::process::{Process, Usage};
+use super::function::Version;
+use super::process::{Limits, Process, Usage};
 use super::runtime_api::{Event, RuntimeApi};
 use crate::{messages::UploadMoment, options::FunctionConditions, workers::WorkerPass};
 
@@ -81,7 +81,7 @@ impl Worker {
 
         let lambda = [
             ("AWS_LAMBDA_RUNTIME_API", &*runtime.address.to_string()),
-            ("AWS_LAMBDA_FUNCTION_NAME", function::NAME),
+            ("AWS_LAMBDA_FUNCTION_NAME", &version.function.name()),
             ("AWS_LAMBDA_FUNCTION_VERSION", &version.name()),
             (
                 "AWS_LAMBDA_FUNCTION_MEMORY_SIZE",
@@ -90,7 +90,7 @@ impl Worker {
             ("AWS_LAMBDA_INITIALIZATION_TYPE", "on-demand"),
             (
                 "AWS_LAMBDA_LOG_GROUP_NAME",
-                &format!("/aws/lambda/{}", function::NAME),
+                &format!("/aws/lambda/{}", version.function.name()),
             ),
             ("AWS_LAMBDA_LOG_STREAM_NAME", &name),
             ("AWS_EC2_METADATA_DISABLED", "true"),
@@ -114,9 +114,15 @@ impl Worker {
             )
             .collect();
 
+        // Over plain HTTP a driver needs a connection for each worker, where Lambda's HTTP/2 has one for 100.
+        let is_plain = pass.env["AWS_ENDPOINT_URL"].starts_with("http:");
+        let limits = Limits {
+            caps_descriptors: !(version.runs_drivers() && is_plain),
+            yields_to_store: !version.runs_drivers(),
+        };
         let path = program.to_owned();
         let process =
-            tokio::task::spawn_blocking(move || Process::spawn(&path, env, process_group))
+            tokio::task::spawn_blocking(move || Process::spawn(&path, env, process_group, limits))
                 .await?
                 .with_context(|| format!("cannot start the worker {}", program.display()))?;
         Ok(Self {

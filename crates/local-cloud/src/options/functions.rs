@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use clap::Args;
 use skysort_core::cost::Architecture;
+use skysort_core::functions::{MOST_WORKER_FUNCTIONS, worker_functions_for};
 use skysort_units::{parse_share, parse_size, parse_time};
 
+use super::drivers::DriverConditions;
 use super::parse::from_arguments;
 
 /// The function's limits and faults. A share is a probability from 0 to 1, drawn for each
@@ -38,7 +40,11 @@ pub struct FunctionConditions {
     #[arg(long, value_name = "TIME", default_value = "15m", value_parser = parse_time)]
     pub timeout: Duration,
 
-    /// New workers that may start every 10 seconds; further invocations that need one get 429
+    /// Functions that run workers [default: as many as `deploy` makes for --concurrency]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MOST_WORKER_FUNCTIONS)))]
+    pub functions: Option<u32>,
+
+    /// New workers that each function may start every 10 seconds; further invocations that need one get 429
     #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     pub scale_up: u32,
 
@@ -102,6 +108,10 @@ pub struct FunctionConditions {
     /// Write a JSON line for each invocation, as it ends
     #[arg(long, value_name = "FILE")]
     pub invocation_log: Option<PathBuf>,
+
+    /// The function that runs drivers.
+    #[command(flatten)]
+    pub drivers: DriverConditions,
 }
 
 impl FunctionConditions {
@@ -109,6 +119,11 @@ impl FunctionConditions {
     pub const SLOWDOWN: u32 = 5;
     /// The period over which `scale_up` is counted.
     pub const SCALE_UP_PERIOD: Duration = Duration::from_secs(10);
+
+    /// How many functions run workers.
+    pub fn worker_functions(&self) -> u32 {
+        (self.functions).unwrap_or_else(|| worker_functions_for(self.concurrency))
+    }
 }
 
 impl Default for FunctionConditions {

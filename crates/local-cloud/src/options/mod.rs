@@ -1,6 +1,7 @@
 //! The options of `skysort local-cloud`, and the conditions that it shares with the simulator.
 
 mod conditions;
+mod drivers;
 mod faults;
 mod functions;
 mod parse;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     conditions::{Conditions, Partitions},
+    drivers::{DriverConditions, Strike},
     faults::StoreFaults,
     functions::FunctionConditions,
     parse::from_arguments,

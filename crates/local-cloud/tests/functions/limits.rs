@@ -204,6 +204,8 @@ pub async fn new_workers_are_rationed() {
             .await
             .is_too_many_requests_exception()
     );
+    let other = rig.request(json!({})).function_name("skysort-extra-3");
+    other.qualifier("mib-512").send().await.unwrap();
     rig.release();
     assert!(held.await.unwrap());
     rig.invoke(json!({})).await.unwrap();

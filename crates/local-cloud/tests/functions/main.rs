@@ -3,6 +3,7 @@
 //! This program is also the function, and the stand-in that one test kills; so it has a `main` of
 //! its own.
 
+mod drivers;
 mod faults;
 mod harness;
 mod limits;
@@ -48,6 +49,10 @@ fn main() {
         limits::workers_end_when_the_cloud_stops,
         limits::workers_end_when_the_cloud_is_killed,
         limits::a_fleet_shares_one_quota_and_skips_a_dead_launcher,
+        drivers::a_driver_has_its_own_memory_and_only_drivers_may_invoke,
+        drivers::drivers_and_workers_are_struck_apart,
+        drivers::an_event_can_run_twice_or_never,
+        drivers::an_older_deployment_has_one_function,
         faults::every_victim_is_hit_however_short_its_life,
         faults::a_kill_strikes_in_mid_run,
         faults::a_vanished_invocation_frees_its_slot_and_never_answers,

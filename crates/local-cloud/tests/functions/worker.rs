@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use aws_sdk_lambda::error::ProvideErrorMetadata;
 use lambda_runtime::{Error, LambdaEvent, service_fn};
 use serde_json::{Value, json};
 
-use crate::harness::s3_client;
+use crate::harness::{lambda_client, s3_client};
 
 pub async fn serve() {
     lambda_runtime::run(service_fn(handle)).await.unwrap();
@@ -54,7 +55,16 @@ async fn handle(event: LambdaEvent<Value>) -> Result<Value, Error> {
             .collect();
         files.len()
     });
+    let mut invoked = None;
+    if let Some(name) = order["invoke"].as_str() {
+        let lambda = lambda_client(&std::env::vars().collect());
+        invoked = match lambda.invoke().function_name(name).send().await {
+            Ok(_) => Some("ok".to_owned()),
+            Err(error) => error.code().map(str::to_owned),
+        };
+    }
     Ok(json!({
+        "invoked": invoked,
         "pid": std::process::id(),
         "program": std::env::args().next(),
         "variables": std::env::vars().map(|(name, _)| name).collect::<Vec<_>>(),
