@@ -18,6 +18,26 @@ PAGE = {
 MEASURES = {f"measure_{number}": ("BIGINT", f"{{random}} % {10 ** (1 + number % 8)}") for number in range(30)}
 LABELS = {f"label_{number}": ("VARCHAR", f"md5(({{random}} % {10 ** (1 + number % 5)})::TEXT)") for number in range(20)}
 
+# An event as an analytics library sends it: about 25 values in objects three deep, and up to three items.
+CONTEXT = (
+    "STRUCT(session STRUCT(id VARCHAR, number BIGINT), page STRUCT(path VARCHAR, referrer VARCHAR), "
+    "device STRUCT(os VARCHAR, agent VARCHAR, screen STRUCT(width BIGINT, height BIGINT), is_mobile BOOLEAN), "
+    "place STRUCT(country VARCHAR, latitude DOUBLE, longitude DOUBLE))",
+    "((printf('%016x', {random}), {random} % 40), "
+    "('/products/' || floor(pow(1e5, hash({random}, 1) / 2^64))::BIGINT, "
+    "['https://www.google.com/', 'https://news.example.org/', NULL][1 + ({random} % 3)::INT]), "
+    "(['iOS', 'Android', 'Windows', 'macOS'][1 + ({random} // 3 % 4)::INT], "
+    "printf('Mozilla/5.0 AppleWebKit/537.36 (KHTML, like Gecko) Chrome/%d.0.0.0 Safari/537.36', 120 + {random} % 11), "
+    "(360 + 120 * ({random} % 13), 640 + 80 * ({random} % 7)), {random} // 3 % 4 < 2), "
+    "(['US', 'DE', 'IN', 'BR', 'JP'][1 + ({random} // 64 % 5)::INT], "
+    "(hash({random}, 2) % 900000) / 1e4, (hash({random}, 3) % 1800000) / 1e4))",
+)
+ITEMS = (
+    "STRUCT(sku VARCHAR, price DOUBLE, quantity BIGINT)[]",
+    "[('SKU-' || hash({random}, n) % 50000, hash({random}, n, 1) % 20000 / 100, 1 + hash({random}, n, 2) % 3) "
+    "FOR n IN range(({random} % 4)::INT)]",
+)
+
 
 @dataclass(frozen=True)
 class Shape:
@@ -35,6 +55,7 @@ SHAPES = {
     "narrow": Shape(USER | DURATION, ("user_id", "duration_ms"), 18),
     "wide": Shape(USER | TIME | PAGE | MEASURES | LABELS, ("user_id", "ts"), 925),
     "urls": Shape(USER | TIME | PAGE | DURATION, ("url", "ts"), 115),
+    "nested": Shape(USER | TIME | PAGE | {"context": CONTEXT, "items": ITEMS}, ("user_id", "ts"), 300),
 }
 
 # The extensions of the input and of the result. Some engines compress text on one thread, which `gzip-in` spares them.
@@ -42,6 +63,8 @@ FORMATS = {
     "csv": ("csv", "csv"),
     "gzip": ("jsonl.gz", "jsonl.gz"),
     "gzip-in": ("jsonl.gz", "jsonl"),
+    "gzip-to-parquet": ("jsonl.gz", "parquet"),
+    "csv-to-parquet": ("csv", "parquet"),
     "parquet": ("parquet", "parquet"),
 }
 

@@ -39,6 +39,7 @@ def skysort(job: Job) -> Sort:
     command = [str(job.binary), "sort", str(job.source), str(job.result), "--by", job.order]
     command += ["--workers", str(job.cores), "--memory", str(job.memory_bytes // job.cores)]
     command += ["--compress", "none"] * (job.result_extension == "jsonl")
+    command += ["--to", "parquet"] * (job.result_extension == "parquet" != job.source_extension)
 
     def sort() -> None:
         done = subprocess.run(command, env={"AWS_EC2_METADATA_DISABLED": "true"}, capture_output=True, text=True)
