@@ -71,7 +71,7 @@ pub fn clicks_profile(table: &Table) -> Option<Profile> {
     for number in 0..sample.records {
         let mut line = Vec::new();
         sample.write_click(table.format, number, &mut line);
-        profiler.observe(&line).expect("a click is well formed");
+        profiler.add(&line).expect("a click is well formed");
     }
     Some(merge_profiles(table, &[&profiler.take()]).expect("one profile agrees with itself"))
 }

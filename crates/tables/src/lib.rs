@@ -21,6 +21,7 @@ mod parquet;
 mod print;
 mod spellings;
 mod text;
+mod typed;
 mod types;
 
 pub use census::doubt_about;

@@ -11,6 +11,7 @@ mod row;
 mod sort;
 mod summary;
 mod ties;
+mod token;
 
 pub use fixed::{Fixed, LayoutError};
 pub(crate) use framing::common_prefix;
@@ -22,3 +23,4 @@ pub use row::Row;
 pub use sort::{Sorted, Sorter};
 pub use summary::{Checksum, Encoded, Summary, Totals};
 pub use ties::{Divider, Edges, Reach, Ties};
+pub use token::{APPENDED_BYTES, TYPED, Token, append};

@@ -250,6 +250,10 @@ pub struct Guesses {
     /// which a key may need a type.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
+    /// For JSON that goes to Parquet, the text that stood before values, such as `,"id":`, and a number
+    /// for where. Rows refer to these by their places. They affect no result.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub leads: Vec<(u16, String)>,
 }
 
 impl Guesses {

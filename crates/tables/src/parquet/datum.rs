@@ -12,6 +12,7 @@
 
 use parquet::basic::Type as Physical;
 use parquet::schema::types::ColumnDescriptor;
+pub(super) use skysort_core::records::append;
 
 /// The size of the schema's id.
 pub(super) const ID_BYTES: usize = 4;
@@ -127,21 +128,6 @@ pub(super) fn leading_number(bytes: &[u8], size: usize) -> u64 {
     match bytes.first_chunk() {
         Some(word) => u64::from_le_bytes(*word) & ((1u128 << (8 * size)) - 1) as u64,
         None => number(&bytes[..size]),
-    }
-}
-
-/// Appends the first `size` bytes of `source`. Most values are short, and copying a fixed block and
-/// giving back the excess is several times as fast as a call to `memcpy`.
-#[inline(always)]
-pub(super) fn append(out: &mut Vec<u8>, source: &[u8], size: usize) {
-    const BLOCK: usize = 64;
-    match source.first_chunk::<BLOCK>() {
-        Some(block) if size <= BLOCK => {
-            let end = out.len() + size;
-            out.extend_from_slice(block);
-            out.truncate(end);
-        }
-        _ => out.extend_from_slice(&source[..size]),
     }
 }
 

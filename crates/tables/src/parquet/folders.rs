@@ -73,7 +73,7 @@ pub(crate) fn column_of_type(
     }));
     let mut profiler = Profiler::new(&table);
     for value in values {
-        let outcome = profiler.observe(&record(Some(value)));
+        let outcome = profiler.add(&record(Some(value)));
         outcome.map_err(|what| Error::Input(format!("the folder {name}={value}: {what}")))?;
     }
     let profile = profiler.take();

@@ -147,12 +147,12 @@ impl Decoder {
                     first_line::check_start(table, record.bytes())
                         .map_err(|what| Stop::fault(record.start(), what))?;
                 }
-                let row = maker.row(&record, counter)?;
+                let mut row = maker.row(&record, counter)?;
                 counter.locate(|| format!("{path}, {}", window.place(offset, record.start())));
                 if let Some(profiler) = profiler {
-                    (profiler.observe(row.payload))
+                    let place = || format!("{name}, {}", window.place(offset, record.start()));
+                    row.payload = (profiler.observe(row.payload, place))
                         .map_err(|what| Stop::fault(record.start(), what))?;
-                    profiler.locate(|| format!("{name}, {}", window.place(offset, record.start())));
                 }
                 Ok(take(row)?)
             };

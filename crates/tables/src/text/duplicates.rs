@@ -10,6 +10,7 @@ use super::keys::{Value, by_with};
 use super::lines;
 use super::scanner::{Record, Scanner};
 use crate::Error;
+use crate::typed::Typer;
 
 /// Watches rows in their sorted order, of which only the first of each key is kept.
 ///
@@ -19,6 +20,8 @@ use crate::Error;
 pub struct Duplicates {
     table: Table,
     scanner: Scanner,
+    /// What gives back the text of a row, if the result is Parquet.
+    typer: Option<Typer>,
     /// The places of the keys whose types may have made different values equal.
     watched: Vec<usize>,
     /// Those of the keys that folders give to fields, where an empty value is read as a null.
@@ -51,6 +54,7 @@ impl Duplicates {
             Self {
                 table: table.clone(),
                 scanner: Scanner::new(table),
+                typer: (table.output == Format::Parquet).then(|| Typer::new(table)),
                 watched,
                 folders,
                 kept: Vec::new(),
@@ -71,19 +75,23 @@ impl Duplicates {
         if payload == self.kept {
             return Ok(());
         }
+        let text = |payload| match &self.typer {
+            Some(typer) => typer.text(payload),
+            None => payload.into(),
+        };
         if self.kept_keys.is_empty() {
             self.kept_keys.resize(self.table.keys.len(), Vec::new());
             visit(
                 &self.table,
                 &mut self.scanner,
-                &self.kept,
+                &text(&self.kept),
                 |index, written| {
                     written.clone_into(&mut self.kept_keys[index]);
                 },
             );
         }
-        let mut clash = None;
-        visit(&self.table, &mut self.scanner, payload, |index, written| {
+        let (record, mut clash) = (text(payload), None);
+        visit(&self.table, &mut self.scanner, &record, |index, written| {
             let kept = &self.kept_keys[index];
             if written != kept
                 && self.watched.contains(&index)

@@ -20,6 +20,7 @@ use super::names::{
 use super::scanner::Record;
 use super::stored::guess_stored_keys;
 use crate::census::Counter;
+use crate::typed::{Learner, Typer};
 use crate::{Error, Inferred, Listing};
 
 /// How many bytes of rows are returned, from all the files together.
@@ -112,6 +113,9 @@ pub fn infer(
     check_spellings(&table).map_err(in_file)?;
     guess_types(&mut table, &asked, listing, heads)?;
     guess_stored_keys(&mut table, listing, heads)?;
+    if (table.format, table.output) == (Format::Jsonl, Format::Parquet) {
+        table.guesses.leads = sample_leads(&table, heads);
+    }
     let mut counter = Counter::new(&table);
     let (rows, expansion) = sample_rows(&table, heads, &mut counter)?;
     judge_sample(&mut table, &counter.take(), listing, heads)?;
@@ -211,6 +215,18 @@ fn syntaxes(request: &Request, named: Option<Format>, text: &[u8]) -> Vec<Syntax
     separators.into_iter().flat_map(with_quotes).collect()
 }
 
+/// The leads to pin for the JSON of `table`. A fault in `heads` only makes them fewer.
+fn sample_leads(table: &Table, heads: &[Head<'_>]) -> Vec<(u16, String)> {
+    let mut learner = Learner::new(table);
+    for head in heads {
+        let _ = head.scan(table, |record: Record<'_>| {
+            learner.add(record.bytes());
+            Ok(())
+        });
+    }
+    learner.finish()
+}
+
 /// The first rows of each file, and how many bytes of rows a stored byte gives. All their keys are
 /// added to `counter`.
 fn sample_rows(
@@ -219,13 +235,18 @@ fn sample_rows(
     counter: &mut Counter,
 ) -> Result<(Vec<u8>, f64), Error> {
     let mut maker = RowMaker::new(table);
+    let mut typer = (table.output == Format::Parquet).then(|| Typer::new(table));
     let mut rows = Vec::new();
     let (mut all_row_bytes, mut all_stored_bytes) = (0.0, 0.0);
     for head in heads {
         let mut row_bytes = 0;
         maker.start_file(head.path);
         let scanned_bytes = head.scan(table, |record: Record<'_>| {
-            let row = maker.row(&record, counter)?;
+            let mut row = maker.row(&record, counter)?;
+            if let Some(typer) = &mut typer {
+                typer.parse(row.payload);
+                row.payload = typer.payload(row.payload);
+            }
             counter.locate(|| head.place(record.start()));
             if row_bytes < SAMPLED_ROW_BYTES / heads.len() && rows.len() < SAMPLED_ROW_BYTES {
                 row.write(&mut rows);

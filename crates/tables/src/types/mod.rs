@@ -85,7 +85,7 @@ impl BitOr for Types {
 }
 
 /// The most places that the part of a version has. Zeros at the end of a longer fraction say nothing.
-const VERSION_PLACES: usize = 3;
+pub const VERSION_PLACES: usize = 3;
 
 /// The precision of a decimal that is inferred, which is the most that Spark and DuckDB allow.
 pub const DECIMAL_DIGITS: u8 = 38;

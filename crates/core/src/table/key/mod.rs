@@ -14,7 +14,7 @@ pub use number::{
     decimal, float, integer, is_rounding_of, number, significant_digits, split_digits,
 };
 pub use text::text;
-pub use timestamp::{Timestamp, instant, timestamp};
+pub use timestamp::{Timestamp, calendar, instant, timestamp};
 
 use super::{Column, Key, KeyType};
 

@@ -174,16 +174,23 @@ pub(super) fn decode(encoded: &[u8]) -> String {
     parsed.and_then(rfc_3339).unwrap_or(number)
 }
 
-fn rfc_3339(nanoseconds: i128) -> Option<String> {
-    let seconds = i64::try_from(nanoseconds.div_euclid(NANOS_PER_SECOND)).ok()?;
+/// The year, month, day, hour, minute and second that are so many `seconds` after 1970 began.
+pub fn calendar(seconds: i64) -> [i64; 6] {
     let days = seconds.div_euclid(SECONDS_PER_DAY);
     // 400 years have 146,097 days, which tells the year to within one.
     let near = 1970 + (days * 400).div_euclid(146_097);
-    let year = (near - 1..=near + 1).rfind(|&year| first_day(year, 1) <= days)?;
-    let month = (1..=12).rfind(|&month| first_day(year, month) <= days)?;
+    let year = (near..near + 2).rfind(|&year| first_day(year, 1) <= days);
+    let year = year.unwrap_or(near - 1);
+    let early = (days - first_day(year, 1)) / 31 + 1;
+    let month = early + i64::from(first_day(year, early + 1) <= days);
     let day = days - first_day(year, month) + 1;
     let time = seconds.rem_euclid(SECONDS_PER_DAY);
-    let (hour, minute, second) = (time / 3600, time / 60 % 60, time % 60);
+    [year, month, day, time / 3600, time / 60 % 60, time % 60]
+}
+
+fn rfc_3339(nanoseconds: i128) -> Option<String> {
+    let seconds = i64::try_from(nanoseconds.div_euclid(NANOS_PER_SECOND)).ok()?;
+    let [year, month, day, hour, minute, second] = calendar(seconds);
     let fraction = format!(".{:09}", nanoseconds.rem_euclid(NANOS_PER_SECOND));
     let fraction = fraction.trim_end_matches("000").trim_end_matches('.');
     Some(format!(

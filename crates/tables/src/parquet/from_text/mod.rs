@@ -1,12 +1,14 @@
 //! Making Parquet rows of text records.
 //!
-//! In the first pass a [`Profiler`] sees every record, and narrows down the types that each column
-//! could have. In the last, a [`Shredder`] parses each record as the types that were left.
+//! In the first pass a [`Profiler`] makes a [typed row](crate::typed) of every record, and narrows down
+//! the types that each column could have. In the last, a [`Shredder`] gives each value the type that
+//! was left.
 
 mod causes;
 mod names;
 mod profiler;
 mod scalar;
+mod settled;
 mod shape;
 mod shredder;
 

@@ -1,34 +1,48 @@
 //! Learning the columns of text records, and their types, from all of them.
 
-use std::borrow::Cow;
-
-use skysort_core::table::{ColumnType, Format, KeyType, Profile, Table, is_same_name};
+use skysort_core::table::{ColumnType, Format, Key, KeyType, Profile, Table, is_same_name};
 
 use super::causes::Causes;
+use super::settled::Settled;
 use super::shape::{Breadth, Fields, MAX_STRUCT_FIELDS, Shape, position};
 use super::{
     MAX_LEAVES, OTHER_NUMBERS, add_named, least_fields, no_common_unit, no_doubles,
     too_many_columns,
 };
 use crate::parquet::profile::Seen;
-use crate::text::csv::Syntax;
+use crate::text::csv::Field;
 use crate::text::fault::excerpt;
-use crate::text::{json, lines};
+use crate::text::json;
+use crate::typed::{Item, Leads, Reader, Typer, kind};
 use crate::types::{Type, Types, given, value};
-
-/// Objects and arrays below this many others stay JSON.
-const MAX_DEPTH: usize = 16;
 
 /// The fields that are tracked at once. Many may yet turn out to be the keys of a map.
 const MAX_TRACKED_FIELDS: usize = 10 * MAX_LEAVES;
 
-/// Makes the [`Profile`] of text records whose result is Parquet.
+/// Makes the payloads and the [`Profile`] of text records whose result is Parquet.
 pub struct Profiler {
     table: Table,
+    typer: Typer,
+    settled: Settled,
     fields: Fields,
     causes: Causes,
+    /// That of each of the `fields` so far.
+    roles: Vec<Role>,
+    /// The index of the field that each pinned lead names, in its own object, once that is known.
+    indexes: Vec<Option<u32>>,
     /// How many fields there may be before they are counted again.
     spare_fields: usize,
+    /// For the text of a value.
+    room: Vec<u8>,
+}
+
+/// What a top-level column is to the sort.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Other,
+    Key,
+    /// A key that was taken for doubles, in which the spelling of a long number matters.
+    DoubleKey,
 }
 
 /// Why an object cannot be a struct.
@@ -40,118 +54,59 @@ enum Unfit {
 impl Profiler {
     /// For the records of `table`.
     pub fn new(table: &Table) -> Self {
+        let typer = Typer::new(table);
         Self {
             table: table.clone(),
+            settled: Settled::new(table.format == Format::Jsonl),
             fields: match table.format {
                 Format::Jsonl => Fields::default(),
                 _ => least_fields(table),
             },
             causes: Causes::default(),
+            roles: Vec::new(),
+            indexes: vec![None; typer.leads().count()],
             spare_fields: MAX_TRACKED_FIELDS,
+            room: Vec::new(),
+            typer,
         }
+    }
+
+    /// [Adds](Self::add) `record`, and gives the payload of its row. `place` says where the record is,
+    /// and is called only if that is worth naming.
+    #[inline]
+    pub fn observe<'a>(
+        &'a mut self,
+        record: &'a [u8],
+        place: impl FnOnce() -> String,
+    ) -> Result<&'a [u8], String> {
+        self.add(record)?;
+        self.causes.locate(place);
+        Ok(self.typer.payload(record))
     }
 
     /// Takes a well-formed `record` into account, or says why Parquet cannot hold it.
-    #[inline]
-    pub fn observe(&mut self, record: &[u8]) -> Result<(), String> {
-        match (self.table.format, Syntax::of(&self.table)) {
-            (Format::Jsonl, _) => self.observe_json(record),
-            (_, Some(syntax)) => self.observe_flat(syntax.fields(record).map(|field| field.text)),
-            _ => self.observe_flat(lines::fields(record, self.table.folders.len()).map(Cow::from)),
+    pub fn add(&mut self, record: &[u8]) -> Result<(), String> {
+        let (mut reader, leads) = self.typer.parse(record);
+        let mut walk = Walk {
+            table: &self.table,
+            leads,
+            settled: &self.settled,
+            causes: &mut self.causes,
+            roles: &mut self.roles,
+            indexes: &mut self.indexes,
+            spare_fields: &mut self.spare_fields,
+            room: &mut self.room,
+            misfit: Ok(()),
+        };
+        if self.table.format != Format::Jsonl {
+            return walk.flat_record(&mut self.fields, reader);
         }
-    }
-
-    /// Says where the last record is. `place` is called only if the record is worth naming.
-    #[inline]
-    pub fn locate(&mut self, place: impl FnOnce() -> String) {
-        self.causes.locate(place);
-    }
-
-    /// What the records since the last call have shown.
-    pub fn take(&mut self) -> Profile {
-        let Self {
-            mut fields, causes, ..
-        } = std::mem::replace(self, Self::new(&self.table));
-        add_named(&self.table, &mut fields);
-        Seen::Fields(fields).into_profile_with(&causes)
-    }
-
-    #[inline]
-    fn observe_flat<'a>(
-        &mut self,
-        values: impl Iterator<Item = Cow<'a, [u8]>>,
-    ) -> Result<(), String> {
-        let own_columns = self.fields.0.len().saturating_sub(self.table.folders.len());
-        for (index, ((name, shape), written)) in self.fields.0.iter_mut().zip(values).enumerate() {
-            match (shape.breadth(), &mut *shape) {
-                _ if written.is_empty() => {}
-                (Breadth::Text, _) if !self.table.guesses.doubles.contains(name) => {}
-                (_, Shape::Given(given, types)) => {
-                    observe_given(&self.table, name, *given, types, &written)?;
-                }
-                (was, _) => {
-                    // A folder's values get the type that they would have beside Parquet files.
-                    match index < own_columns {
-                        true => shape.add_field(&written),
-                        false => shape.narrow(|types| types.fitting(&written)),
-                    }
-                    keep_order_of_key(&self.table, name, shape, written.trim_ascii())?;
-                    if was != Breadth::Text && shape.breadth() == Breadth::Text {
-                        self.causes.note(name, &written, was);
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn observe_json(&mut self, record: &[u8]) -> Result<(), String> {
         if json::has_half_pair(record) {
             return Err(unfit(
                 "the record has half of a surrogate pair, such as \\ud83d",
             ));
         }
-        let (table, causes) = (&self.table, &mut self.causes);
-        let mut walk = Walk {
-            table,
-            spare_fields: &mut self.spare_fields,
-            misfit: Ok(()),
-        };
-        let outcome = walk.object(
-            &mut self.fields,
-            record,
-            MAX_LEAVES,
-            |walk, name, shape, written| {
-                let was = shape.breadth();
-                if was == Breadth::Unknown {
-                    match given_type(table, name) {
-                        Ok(Some(given)) => *shape = Shape::given(given),
-                        Ok(None) => {}
-                        Err(doubt) => walk.misfit = Err(doubt),
-                    }
-                }
-                if let Shape::Given(given, types) = shape {
-                    return walk.given(name, *given, types, written);
-                }
-                walk.value(shape, written, 0, walk.path(Some(""), name));
-                if walk.misfit.is_ok() {
-                    walk.misfit = keep_order_of_key(table, name, shape, written);
-                }
-                let key = || table.keys.iter().find(|key| key.name == name);
-                // A key must read back as it was, so one that no narrower type holds is text, not
-                // JSON.
-                if matches!(shape, Shape::Scalar(types) if !types.has(Type::Text))
-                    && key().is_some()
-                {
-                    shape.narrow(|types| types | Types::TEXT);
-                }
-                if shape.breadth() > was.max(Breadth::Narrow)
-                    && key().is_none_or(|key| key.key_type != KeyType::Text)
-                {
-                    causes.note(name, written, was);
-                }
-            },
-        );
+        let outcome = walk.object(&mut self.fields, &mut reader, MAX_LEAVES, Walk::column);
         walk.misfit?;
         if self.spare_fields == 0 {
             self.spare_fields = MAX_TRACKED_FIELDS.saturating_sub(self.fields.leaf_count());
@@ -163,6 +118,26 @@ impl Profiler {
             Unfit::TooManyFields => too_many_columns(),
             Unfit::Repeats(name) => unfit(&format!("the record has `{name}` twice")),
         })
+    }
+
+    /// What the records since the last call have shown.
+    pub fn take(&mut self) -> Profile {
+        let Self {
+            mut fields, causes, ..
+        } = std::mem::replace(self, Self::new(&self.table));
+        add_named(&self.table, &mut fields);
+        Seen::Fields(fields).into_profile_with(&causes)
+    }
+}
+
+impl Role {
+    #[cold]
+    fn of(table: &Table, name: &str) -> Self {
+        match table.keys.iter().any(|key| key.name == name) {
+            true if table.guesses.doubles.iter().any(|it| it == name) => Self::DoubleKey,
+            true => Self::Key,
+            false => Self::Other,
+        }
     }
 }
 
@@ -241,99 +216,258 @@ fn observe_given(
     }
 }
 
-/// The way through one JSON record.
+/// The way through one record.
 struct Walk<'a> {
     table: &'a Table,
+    leads: &'a Leads,
+    settled: &'a Settled,
+    causes: &'a mut Causes,
+    roles: &'a mut Vec<Role>,
+    indexes: &'a mut [Option<u32>],
     /// Each new field is counted against this.
     spare_fields: &'a mut usize,
+    room: &'a mut Vec<u8>,
     /// The first value that its column cannot hold.
     misfit: Result<(), String>,
 }
 
+/// The index, the name and the shape of a column or of a member.
+type Slot<'a> = (usize, &'a str, &'a mut Shape);
+
+/// See [`Walk::path`].
+type Path<'a> = Option<&'a str>;
+
 impl<'a> Walk<'a> {
-    /// Calls `observe` with the name, shape and value of each member of `object`. Those that are new
-    /// to `fields` are added, up to `max_fields`.
-    #[inline]
+    /// Whether the top-level column in `slot` is sure to hold `item` as it is.
+    #[inline(always)]
+    fn is_settled(&mut self, (index, name, shape): &Slot<'_>, item: Item<'_>) -> bool {
+        if *index == self.roles.len() {
+            self.roles.push(Role::of(self.table, name));
+        }
+        match (self.roles[*index], item.token.kind) {
+            (Role::DoubleKey, kind::WRITTEN | kind::QUOTED) => false,
+            (role, _) => self.settled.holds(shape, item.token, role != Role::Other),
+        }
+    }
+
+    /// Takes the fields of CSV, TSV or a line into `fields`.
+    fn flat_record(&mut self, fields: &mut Fields, mut reader: Reader<'a>) -> Result<(), String> {
+        let own_columns = fields.0.len().saturating_sub(self.table.folders.len());
+        for (index, (name, shape)) in fields.0.iter_mut().enumerate() {
+            let Some(item) = reader.value() else { break };
+            if !self.is_settled(&(index, name, shape), item) {
+                self.field(name, shape, index < own_columns, item, reader)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes `item` into the column `name`, which is the file's own or a folder's.
+    fn field(
+        &mut self,
+        name: &str,
+        shape: &mut Shape,
+        is_own: bool,
+        item: Item<'a>,
+        mut reader: Reader<'a>,
+    ) -> Result<(), String> {
+        let written = reader.written(item, self.leads, self.room);
+        let written = Field::new(written, self.table.quote()).text;
+        let was = shape.breadth();
+        match shape {
+            _ if written.is_empty() => return Ok(()),
+            Shape::Given(given, types) => {
+                return observe_given(self.table, name, *given, types, &written);
+            }
+            _ if is_own => shape.add_field(&written),
+            // A folder's values get the type that they would have beside Parquet files.
+            _ => shape.narrow(|types| types.fitting(&written)),
+        }
+        keep_order_of_key(self.table, name, shape, written.trim_ascii())?;
+        if was != Breadth::Text && shape.breadth() == Breadth::Text {
+            self.causes.note(name, &written, was);
+        }
+        Ok(())
+    }
+
+    /// Calls `observe` with the slot and the value of each member of the object in hand. Those that are
+    /// new to `fields` are added, up to `max_fields`. After an error, `reader` is somewhere inside.
+    #[inline(always)]
     fn object(
         &mut self,
         fields: &mut Fields,
-        object: &[u8],
+        reader: &mut Reader<'a>,
         max_fields: usize,
-        mut observe: impl FnMut(&mut Self, &str, &mut Shape, &[u8]),
+        observe: impl Fn(&mut Self, Slot<'_>, Item<'a>, &mut Reader<'a>),
     ) -> Result<(), Unfit> {
         let (mut next, mut seen) = (0, SeenFields::default());
-        for (name, written) in json::members(object) {
-            let index = match position(&fields.0, &name, next) {
-                Some(index) => index,
-                None if fields.0.len() == max_fields => return Err(Unfit::TooManyFields),
-                None => {
-                    *self.spare_fields = self.spare_fields.saturating_sub(1);
-                    fields.find_or_add(&String::from_utf8_lossy(&name), 0)
-                }
+        while let Some(item) = reader.value() {
+            let index = match self.indexes.get(usize::from(item.token.column)) {
+                Some(&Some(index)) => index as usize,
+                _ => self.find(fields, item, next, max_fields)?,
             };
             let (name, shape) = &mut fields.0[index];
             if !seen.insert(index) {
                 return Err(Unfit::Repeats(name.clone()));
             }
-            observe(self, name, shape, written);
+            observe(self, (index, name, shape), item, reader);
             next = index + 1;
         }
         Ok(())
     }
 
-    /// Takes the `written` value into `shape`. It is inside `depth` others, at this [`path`](Self::path).
-    fn value(&mut self, shape: &mut Shape, written: &[u8], depth: usize, path: Option<&'a str>) {
-        match (written.first(), &mut *shape) {
-            (None | Some(b'n'), _) | (_, Shape::Scalar(Types::NONE)) => {}
-            (Some(b'"'), _) => shape.narrow(|types| types.fitting_string(&json::unescape(written))),
-            (Some(&bracket @ (b'{' | b'[')), Shape::Null) if depth < MAX_DEPTH => {
-                *shape = match bracket {
-                    b'{' => Shape::Struct(Fields::default()),
-                    _ => Shape::List(Box::default()),
-                };
-                self.value(shape, written, depth, path);
+    /// The index of the member `item` among `fields`, which is likely to be the `next`.
+    #[inline(never)]
+    fn find(
+        &mut self,
+        fields: &mut Fields,
+        item: Item<'a>,
+        next: usize,
+        max_fields: usize,
+    ) -> Result<usize, Unfit> {
+        let name = item.name(self.leads);
+        let index = match position(&fields.0, &name, next) {
+            Some(index) => index,
+            None if fields.0.len() == max_fields => return Err(Unfit::TooManyFields),
+            None => {
+                *self.spare_fields = self.spare_fields.saturating_sub(1);
+                fields.find_or_add(&String::from_utf8_lossy(&name), 0)
             }
-            (Some(b'{'), Shape::Struct(fields)) => {
-                let member = |walk: &mut Self, name: &str, shape: &mut Shape, written: &[u8]| {
-                    walk.member(shape, written, depth + 1, walk.path(path, name));
+        };
+        if let Some(known) = self.indexes.get_mut(usize::from(item.token.column)) {
+            *known = Some(index as u32);
+        }
+        Ok(index)
+    }
+
+    /// Takes `item` into the top-level column of JSON in `slot`.
+    #[inline(always)]
+    fn column(&mut self, slot: Slot<'_>, item: Item<'a>, reader: &mut Reader<'a>) {
+        if !self.is_settled(&slot, item) {
+            self.unsettled_column(slot, item, reader);
+        }
+    }
+
+    fn unsettled_column(&mut self, slot: Slot<'_>, item: Item<'a>, reader: &mut Reader<'a>) {
+        let ((index, name, shape), table) = (slot, self.table);
+        let (was, start) = (shape.breadth(), *reader);
+        if was == Breadth::Unknown {
+            match given_type(table, name) {
+                Ok(Some(given)) => *shape = Shape::given(given),
+                Ok(None) => {}
+                Err(doubt) => self.misfit = Err(doubt),
+            }
+        }
+        if let Shape::Given(given, types) = shape {
+            return self.given(name, *given, types, item, reader);
+        }
+        self.value(shape, item, reader, self.path(Some(""), name));
+        if self.roles[index] != Role::Other {
+            if self.misfit.is_ok() {
+                let written = { start }.written(item, self.leads, self.room);
+                self.misfit = keep_order_of_key(table, name, shape, written);
+            }
+            // A key must read back as it was, so one that no narrower type holds is text, not JSON.
+            if let Shape::Scalar(types) = shape {
+                *types = *types | Types::TEXT;
+            }
+        }
+        let is_text_key = |key: &Key| key.name == name && key.key_type == KeyType::Text;
+        if shape.breadth() > was.max(Breadth::Narrow) && !table.keys.iter().any(is_text_key) {
+            let written = { start }.written(item, self.leads, self.room);
+            self.causes.note(name, written, was);
+        }
+    }
+
+    /// Takes `item`, which is at this [`path`](Self::path), into `shape`.
+    #[inline(always)]
+    fn value(
+        &mut self,
+        shape: &mut Shape,
+        item: Item<'a>,
+        reader: &mut Reader<'a>,
+        path: Path<'a>,
+    ) {
+        if item.is_nested() {
+            self.nested(shape, item.token.kind, reader, path);
+        } else if !self.settled.holds(shape, item.token, false) {
+            self.single(shape, item, *reader);
+        }
+    }
+
+    fn single(&mut self, shape: &mut Shape, item: Item<'a>, mut reader: Reader<'a>) {
+        match reader.written(item, self.leads, self.room) {
+            [b'n', ..] => {}
+            string @ [b'"', ..] => shape.narrow(|it| it.fitting_string(&json::unescape(string))),
+            // It lies too deep to have been looked into.
+            [b'{' | b'[', ..] => *shape = Shape::JSON,
+            literal => shape.narrow(|types| types.fitting_literal(literal)),
+        }
+    }
+
+    /// Takes the object or the array that a token of this `kind` has begun into `shape`.
+    fn nested(&mut self, shape: &mut Shape, kind: u8, reader: &mut Reader<'a>, path: Path<'a>) {
+        match (kind, &*shape) {
+            (kind::OBJECT, Shape::Null) => *shape = Shape::Struct(Fields::default()),
+            (_, Shape::Null) => *shape = Shape::List(Box::default()),
+            _ => {}
+        }
+        let mut inside = *reader;
+        let fits = match (kind, &mut *shape) {
+            (kind::OBJECT, Shape::Struct(fields)) => {
+                let member = |walk: &mut Self, (_, name, shape): Slot<'_>, item, reader: &mut _| {
+                    walk.member(shape, item, reader, walk.path(path, name));
                 };
-                if self
-                    .object(fields, written, MAX_STRUCT_FIELDS, member)
-                    .is_err()
-                {
-                    *shape = Shape::JSON;
+                (self.object(fields, &mut inside, MAX_STRUCT_FIELDS, member)).is_ok()
+            }
+            (kind::ARRAY, Shape::List(element)) => {
+                while let Some(item) = inside.value() {
+                    self.value(element, item, &mut inside, path);
                 }
+                true
             }
-            (Some(b'['), Shape::List(element)) => {
-                json::elements(written).for_each(|it| self.value(element, it, depth + 1, path));
-            }
-            (Some(b'{' | b'['), _) => *shape = Shape::JSON,
-            _ => shape.narrow(|types| types.fitting_literal(written)),
+            _ => false,
+        };
+        if fits {
+            *reader = inside;
+        } else {
+            *shape = Shape::JSON;
+            reader.leave();
         }
     }
 
     /// As [`value`](Self::value), for a member of a nested object, which may have been given a type.
-    #[inline]
-    fn member(&mut self, shape: &mut Shape, written: &[u8], depth: usize, path: Option<&'a str>) {
+    #[inline(always)]
+    fn member(
+        &mut self,
+        shape: &mut Shape,
+        item: Item<'a>,
+        reader: &mut Reader<'a>,
+        path: Path<'a>,
+    ) {
         let nested_types = &self.table.guesses.nested_types;
         let named = path.filter(|path| nested_types.iter().any(|it| it == path));
         let Some((path, given)) = named.and_then(|it| Some((it, self.table.given_type(it)?)))
         else {
-            return self.value(shape, written, depth, path);
+            return self.value(shape, item, reader, path);
         };
         if *shape == Shape::Null {
             *shape = Shape::given(given);
         }
+        let mut start = *reader;
         shape.narrow(|mut types| {
-            self.given(path, given, &mut types, written);
+            self.given(path, given, &mut types, item, &mut start);
             types
         });
+        if item.is_nested() {
+            reader.leave();
+        }
     }
 
     /// The path of the member `name` of the object at `outer`, which is empty for the record. Only
     /// what a nested `--type` names, or lies in, has a path.
     #[inline]
-    fn path(&self, outer: Option<&str>, name: &str) -> Option<&'a str> {
+    fn path(&self, outer: Option<&str>, name: &str) -> Path<'a> {
         let outer = outer?;
         self.table.guesses.nested_types.iter().find_map(|whole| {
             let inner = match outer {
@@ -345,8 +479,16 @@ impl<'a> Walk<'a> {
         })
     }
 
-    /// Narrows the `types` of the field `name`, which has a `given` type, by the `written` value.
-    fn given(&mut self, name: &str, given: ColumnType, types: &mut Types, written: &[u8]) {
+    /// Narrows the `types` of the field `name`, which has a `given` type, by `item`.
+    fn given(
+        &mut self,
+        name: &str,
+        given: ColumnType,
+        types: &mut Types,
+        item: Item<'a>,
+        reader: &mut Reader<'a>,
+    ) {
+        let written = reader.written(item, self.leads, self.room);
         let text = match written {
             [b'n', ..] => return,
             [b'"', ..] if given != ColumnType::Json => json::unescape(written),

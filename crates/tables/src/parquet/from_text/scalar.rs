@@ -3,10 +3,12 @@
 use parquet::basic::{LogicalType, TimeUnit, Type as Physical};
 use parquet::errors::Result;
 use parquet::schema::types::Type as Field;
+use skysort_core::records::{Token, append};
 use skysort_core::table::ColumnType;
 use skysort_core::table::key::Timestamp;
 
 use crate::parquet::datum::Leaf;
+use crate::typed::{Fraction, Time, integer, kind};
 use crate::types::Type::{
     self, Boolean, Date, Decimal, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed,
     Text, Unsigned, UtcMicros, UtcNanos,
@@ -68,6 +70,32 @@ impl Scalar {
             (Json, _) => annotated(Physical::BYTE_ARRAY, LogicalType::Json),
         };
         field.build()
+    }
+
+    /// Appends the entry of `leaf` for `token`, if that holds the value as it is to be stored.
+    /// Otherwise it appends nothing, and the token's text must be [`put`](Self::put).
+    #[inline(always)]
+    pub fn put_token(self, token: Token<'_>, leaf: Leaf, out: &mut Vec<u8>) -> Option<()> {
+        let time = |is_utc| Some(Time::of(token)).filter(|time| time.has_zone() == is_utc);
+        let bits = match (token.kind, self.stored_as) {
+            (kind::QUOTED, Text) => {
+                leaf.put_size(token.size, out);
+                append(out, token.onward, token.size);
+                return Some(());
+            }
+            (kind::TIME, LocalMicros) => time(false)?.micros()? as u64,
+            (kind::TIME, UtcMicros) => time(true)?.micros()? as u64,
+            (kind::TIME, LocalNanos) => time(false)?.nanos() as u64,
+            (kind::TIME, UtcNanos) => time(true)?.nanos() as u64,
+            _ if matches!(self.given, Some(ColumnType::Decimal { .. })) => return None,
+            (kind::INTEGER, Signed) => integer(token) as u64,
+            (kind::INTEGER, Unsigned) => integer(token).try_into().ok()?,
+            (kind::INTEGER, Double) => f64::from(i32::try_from(integer(token)).ok()?).to_bits(),
+            (kind::FRACTION, Double) => Fraction::of(token).double().to_bits(),
+            _ => return None,
+        };
+        leaf.put_number(bits, out);
+        Some(())
     }
 
     /// Appends the entry of `leaf` for the `written` value, unless that does not fit.

@@ -1,42 +1,57 @@
-//! Parsing a text record into the datums of the result's leaves.
+//! Turning a typed row into the datums of the result's leaves.
 
 use std::ops::Range;
 
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Table};
+use skysort_core::table::{Format, Quote, Table};
 
 use super::scalar::Scalar;
 use super::shape::{Fields, Shape, position};
 use crate::parquet::datum::{ID_BYTES, Leaf};
 use crate::parquet::schema::Schema;
-use crate::text::csv::Syntax;
-use crate::text::{json, lines};
+use crate::text::csv::Field;
+use crate::text::json;
+use crate::typed::{Item, Leads, Reader, Typer, kind};
 use crate::types::Type;
 
 /// Its methods give nothing for a record that the profile did not foresee.
 pub(in crate::parquet) struct Shredder {
     id: [u8; ID_BYTES],
+    typer: Typer,
     records: Records,
+    /// The index of the member that each pinned lead names, once that is known.
+    indexes: Vec<Option<u32>>,
+    /// For the text of a value.
+    room: Vec<u8>,
 }
 
 enum Records {
-    /// The line, and then the values of folders.
-    Lines(Vec<Flat>),
-    Separated(Syntax, Vec<Flat>),
-    Json(Node, Datums),
+    Flat(Quote, Vec<Flat>),
+    /// With a buffer for each leaf.
+    Json(Node, Vec<(Leaf, Vec<u8>)>),
 }
 
-/// A datum in the making for each leaf.
-struct Datums {
-    of_leaves: Vec<(Leaf, Vec<u8>)>,
+/// The datums of one record of JSON, in the making.
+struct Datums<'a> {
+    /// Those of the first leaves, which are complete.
+    row: &'a mut Vec<u8>,
+    /// How many those are.
+    complete: usize,
+    /// Those of leaves whose values have come before their turn, or lie in a list.
+    waiting: &'a mut [(Leaf, Vec<u8>)],
     /// How many nulls they have. One `{}` can stand for a thousand.
     nulls: usize,
+    leads: &'a Leads,
+    indexes: &'a mut [Option<u32>],
+    room: &'a mut Vec<u8>,
 }
 
 /// A column of CSV, TSV or lines.
 struct Flat {
     scalar: Scalar,
     is_key: bool,
+    /// Whether it is of a table of lines, where an empty value needs no quotes.
+    is_line: bool,
 }
 
 /// A column of JSON, or a part of one.
@@ -47,8 +62,9 @@ struct Node {
     levels: Leaf,
     /// A key that is stored as text may have values of any kind.
     is_key: bool,
-    /// Whether the object in hand has had it.
-    is_seen: bool,
+    /// How many objects it has had, and the last of its parent's in which it was a member.
+    objects: u64,
+    seen_in: u64,
 }
 
 enum Kind {
@@ -63,66 +79,59 @@ impl Shredder {
         let flat = fields.0.iter().map(|(name, shape)| Flat {
             scalar: shape.scalar().expect("a field is a single value"),
             is_key: table.keys.iter().any(|key| key.name == *name),
+            is_line: table.dialect.is_none(),
         });
-        let records = match (table.format, Syntax::of(table)) {
-            (Format::Jsonl, _) => {
-                let mut root = Node::new_struct(
-                    fields,
-                    Leaf {
-                        defined: 0,
-                        depth: 0,
-                    },
-                    0,
-                );
-                if let Kind::Struct(members) = &mut root.kind {
-                    for (name, member) in members {
-                        member.is_key = table.keys.iter().any(|key| key.name == *name);
-                    }
+        let records = if table.format == Format::Jsonl {
+            let top = Leaf {
+                defined: 0,
+                depth: 0,
+            };
+            let mut root = Node::new_struct(fields, top, 0);
+            if let Kind::Struct(members) = &mut root.kind {
+                for (name, member) in members {
+                    member.is_key = table.keys.iter().any(|key| key.name == *name);
                 }
-                let datums = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
-                Records::Json(
-                    root,
-                    Datums {
-                        of_leaves: datums.collect(),
-                        nulls: 0,
-                    },
-                )
             }
-            (_, Some(syntax)) => Records::Separated(syntax, flat.collect()),
-            _ => Records::Lines(flat.collect()),
+            let waiting = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
+            Records::Json(root, waiting.collect())
+        } else {
+            Records::Flat(table.quote(), flat.collect())
         };
+        let typer = Typer::new(table);
         Self {
             id: schema.id,
             records,
+            indexes: vec![None; typer.leads().count()],
+            room: Vec::new(),
+            typer,
         }
     }
 
-    /// Appends the row for `record`, or if that is too large, enough of it to show so.
+    /// Appends the row for `payload`, which is a typed row or a record, or if that is too large,
+    /// enough of it to show so.
     #[inline]
-    pub fn shred(&mut self, record: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    pub fn shred(&mut self, payload: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        let (mut reader, leads) = self.typer.parse(payload);
         out.extend_from_slice(&self.id);
         match &mut self.records {
-            Records::Lines(columns) => {
-                let mut fields = columns.iter().zip(lines::fields(record, columns.len() - 1));
-                fields.try_for_each(|(column, field)| column.put(field, true, out))
-            }
-            Records::Separated(syntax, columns) => {
-                let mut fields = syntax.fields(record);
-                columns.iter().try_for_each(|column| {
-                    let field = fields.next()?;
-                    // An empty key sorts as a null, quoted or not, so it must read back as one.
-                    column.put(&field.text, field.is_quoted && !column.is_key, out)
-                })
-            }
-            Records::Json(root, datums) => {
-                let outcome = root.shred(record, 0, datums);
-                datums.nulls = 0;
-                for (leaf, datum) in &mut datums.of_leaves {
-                    out.extend_from_slice(datum);
-                    out.extend((leaf.depth > 0).then_some(0));
-                    datum.clear();
-                    datum.shrink_to(KEPT_CELL_BYTES);
-                }
+            Records::Flat(quote, columns) => columns.iter().try_for_each(|column| {
+                let item = reader.value()?;
+                let filled = Some(item.token).filter(|token| token.size > 0);
+                let put = filled.and_then(|it| column.scalar.put_token(it, Leaf::TOP_LEVEL, out));
+                put.or_else(|| column.put(reader.written(item, leads, &mut self.room), *quote, out))
+            }),
+            Records::Json(root, waiting) => {
+                let mut datums = Datums {
+                    row: out,
+                    complete: 0,
+                    waiting,
+                    nulls: 0,
+                    leads,
+                    indexes: &mut self.indexes,
+                    room: &mut self.room,
+                };
+                let outcome = root.shred_nested(kind::OBJECT, &mut reader, 0, &mut datums);
+                datums.complete(root.leaves.end);
                 outcome
             }
         }
@@ -130,16 +139,49 @@ impl Shredder {
 }
 
 /// Huge values in many different columns must not each leave a huge buffer behind.
-const KEPT_CELL_BYTES: usize = 4 << 10;
+const KEPT_DATUM_BYTES: usize = 4 << 10;
 
 impl Flat {
-    #[inline]
-    fn put(&self, written: &[u8], can_be_empty_text: bool, out: &mut Vec<u8>) -> Option<()> {
-        if written.is_empty() && !(can_be_empty_text && self.scalar.stored_as == Type::Text) {
+    fn put(&self, written: &[u8], quote: Quote, out: &mut Vec<u8>) -> Option<()> {
+        let field = Field::new(written, quote);
+        // An empty key sorts as a null, quoted or not, so it must read back as one.
+        let can_be_empty = self.is_line || field.is_quoted && !self.is_key;
+        if field.text.is_empty() && !(can_be_empty && self.scalar.stored_as == Type::Text) {
             out.push(0);
             return Some(());
         }
-        self.scalar.put(written, Leaf::TOP_LEVEL, out)
+        self.scalar.put(&field.text, Leaf::TOP_LEVEL, out)
+    }
+}
+
+impl Datums<'_> {
+    /// Begins an entry with this `repetition` level for the leaf at `index`. Returns the leaf, where
+    /// the entry goes, and room for its text.
+    #[inline(always)]
+    fn entry(&mut self, index: usize, repetition: u8) -> (Leaf, &mut Vec<u8>, &mut Vec<u8>) {
+        let (leaf, datum) = &mut self.waiting[index];
+        if index == self.complete && leaf.depth == 0 {
+            self.complete += 1;
+            return (*leaf, self.row, self.room);
+        }
+        if repetition > 0 {
+            datum.push(repetition);
+        }
+        (*leaf, datum, self.room)
+    }
+
+    /// Moves the datums of the leaves before `end`, which have all their entries, to the row.
+    #[inline]
+    fn complete(&mut self, end: usize) {
+        for (leaf, datum) in &mut self.waiting[self.complete..end] {
+            self.row.extend_from_slice(datum);
+            if leaf.depth > 0 {
+                self.row.push(0);
+            }
+            datum.clear();
+            datum.shrink_to(KEPT_DATUM_BYTES);
+        }
+        self.complete = end;
     }
 }
 
@@ -171,7 +213,8 @@ impl Node {
             leaves: first_leaf..end,
             levels,
             is_key: false,
-            is_seen: false,
+            objects: 0,
+            seen_in: 0,
         }
     }
 
@@ -187,69 +230,113 @@ impl Node {
             leaves: first_leaf..end,
             levels,
             is_key: false,
-            is_seen: false,
+            objects: 0,
+            seen_in: 0,
         }
     }
 
-    /// Adds the `written` value to the `datums` of its leaves. Their first entries for it have this
-    /// `repetition` level.
-    fn shred(&mut self, written: &[u8], repetition: u8, datums: &mut Datums) -> Option<()> {
-        match (&mut self.kind, written.first()?) {
-            (_, b'n') => self.put_nulls(self.levels.defined.checked_sub(1)?, repetition, datums),
-            (Kind::Scalar(scalar), &first) => {
-                let takes_any = self.is_key && scalar.stored_as == Type::Text;
-                (takes_any || scalar.suits_json(first == b'"')).then_some(())?;
-                let (leaf, datum) = &mut datums.of_leaves[self.leaves.start];
-                datum.extend((repetition > 0).then_some(repetition));
-                let text = match first {
-                    b'"' if scalar.stored_as != Type::Json => json::unescape(written),
-                    _ => written.into(),
-                };
-                scalar.put(&text, *leaf, datum)?;
-            }
-            (Kind::List(element), b'[') => {
-                let mut elements = json::elements(written);
-                match elements.next() {
-                    Some(first) => {
-                        element.shred(first, repetition, datums)?;
-                        elements.try_for_each(|next| {
-                            element.shred(next, self.levels.depth + 1, datums)
-                        })?;
-                    }
-                    None => self.put_nulls(self.levels.defined, repetition, datums),
-                }
-            }
-            (Kind::Struct(members), b'{') => {
-                let mut next = 0;
-                let outcome = json::members(written).try_for_each(|(name, written)| {
-                    let index = position(members, &name, next)?;
-                    next = index + 1;
-                    let (_, member) = &mut members[index];
-                    (!std::mem::replace(&mut member.is_seen, true)).then_some(())?;
-                    member.shred(written, repetition, datums)
-                });
-                for (_, member) in members {
-                    if !std::mem::take(&mut member.is_seen) {
-                        member.put_nulls(self.levels.defined, repetition, datums);
-                    }
-                }
-                outcome?;
-            }
-            _ => return None,
+    /// Adds `item` to the `datums` of its leaves. Their first entries for it have this `repetition`
+    /// level.
+    #[inline(always)]
+    fn shred<'a>(
+        &mut self,
+        item: Item<'a>,
+        reader: &mut Reader<'a>,
+        repetition: u8,
+        datums: &mut Datums<'_>,
+    ) -> Option<()> {
+        if item.token.kind == kind::WRITTEN && item.token.onward[0] == b'n' {
+            self.put_nulls(self.levels.defined - 1, repetition, datums);
+            return Some(());
         }
-        Some(())
+        let Kind::Scalar(scalar) = self.kind else {
+            return self.shred_nested(item.token.kind, reader, repetition, datums);
+        };
+        let leads = datums.leads;
+        let (leaf, out, room) = datums.entry(self.leaves.start, repetition);
+        if scalar.put_token(item.token, leaf, out).is_some() {
+            return Some(());
+        }
+        self.put_text(scalar, reader.written(item, leads, room), leaf, out)
+    }
+
+    fn put_text(
+        &self,
+        scalar: Scalar,
+        written: &[u8],
+        leaf: Leaf,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        let is_string = written.starts_with(b"\"");
+        let takes_any = self.is_key && scalar.stored_as == Type::Text;
+        (takes_any || scalar.suits_json(is_string)).then_some(())?;
+        match is_string && scalar.stored_as != Type::Json {
+            true => scalar.put(&json::unescape(written), leaf, out),
+            false => scalar.put(written, leaf, out),
+        }
+    }
+
+    /// As [`shred`](Self::shred), for the object or the array that a token of this `kind` has begun.
+    fn shred_nested(
+        &mut self,
+        kind: u8,
+        reader: &mut Reader<'_>,
+        repetition: u8,
+        datums: &mut Datums<'_>,
+    ) -> Option<()> {
+        match (&mut self.kind, kind) {
+            (Kind::List(element), kind::ARRAY) => {
+                let mut level = repetition;
+                while let Some(item) = reader.value() {
+                    element.shred(item, reader, level, datums)?;
+                    level = self.levels.depth + 1;
+                }
+                if level == repetition {
+                    self.put_nulls(self.levels.defined, repetition, datums);
+                }
+                if self.levels.depth == 0 && datums.complete == self.leaves.start {
+                    datums.complete(self.leaves.end);
+                }
+                Some(())
+            }
+            (Kind::Struct(members), kind::OBJECT) => {
+                self.objects += 1;
+                let (mut next, mut count) = (0, 0);
+                while let Some(item) = reader.value() {
+                    let index = match datums.indexes.get_mut(usize::from(item.token.column)) {
+                        Some(Some(index)) => *index as usize,
+                        unknown => {
+                            let index = position(members, &item.name(datums.leads), next)?;
+                            unknown.into_iter().for_each(|it| *it = Some(index as u32));
+                            index
+                        }
+                    };
+                    (next, count) = (index + 1, count + 1);
+                    let (_, member) = &mut members[index];
+                    let last = std::mem::replace(&mut member.seen_in, self.objects);
+                    (last != self.objects).then_some(())?;
+                    member.shred(item, reader, repetition, datums)?;
+                }
+                let missing = members.iter().filter(|(_, it)| it.seen_in != self.objects);
+                for (_, member) in missing.take(members.len() - count) {
+                    member.put_nulls(self.levels.defined, repetition, datums);
+                }
+                Some(())
+            }
+            _ => None,
+        }
     }
 
     /// Adds a null of this `definition` level to each of its leaves.
-    fn put_nulls(&self, definition: u8, repetition: u8, datums: &mut Datums) {
+    #[inline]
+    fn put_nulls(&self, definition: u8, repetition: u8, datums: &mut Datums<'_>) {
         if datums.nulls > Row::MAX_BYTES / 2 {
             // With their repetition levels, those so far make the row too large already.
             return;
         }
         datums.nulls += self.leaves.len() * usize::from(repetition > 0);
-        for (_, datum) in &mut datums.of_leaves[self.leaves.clone()] {
-            datum.extend((repetition > 0).then_some(repetition));
-            datum.push(definition);
+        for index in self.leaves.clone() {
+            datums.entry(index, repetition).1.push(definition);
         }
     }
 }

@@ -47,10 +47,16 @@ impl Syntax {
         let mut rest = Some(record);
         std::iter::from_fn(move || {
             let text = rest?;
-            let end = self.find(self.separator, text).unwrap_or(text.len());
+            let end = self.field_bytes(text);
             rest = text.get(end + 1..);
             Some(Field::new(&text[..end], self.quote))
         })
+    }
+
+    /// The size of the field that `text` starts with, which is the rest of a well-formed record.
+    #[inline(always)]
+    pub fn field_bytes(self, text: &[u8]) -> usize {
+        self.find(self.separator, text).unwrap_or(text.len())
     }
 
     /// How many bytes the first `count` fields of a well-formed `record` take.

@@ -1,7 +1,7 @@
 //! JSON objects, one after another, with or without white space between them.
 
 pub(super) mod boundary;
-mod grammar;
+pub(crate) mod grammar;
 mod scanner;
 
 use std::borrow::Cow;
@@ -19,18 +19,6 @@ pub fn members(object: &[u8]) -> impl Iterator<Item = (Cow<'_, [u8]>, &[u8])> {
         let end = skip_value(object, start).ok()?;
         at = skip_space(object, end);
         Some((unescape(&object[name]), &object[start..end]))
-    })
-}
-
-/// The values in a well-formed `array`, as they are written.
-#[inline]
-pub fn elements(array: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut at = 0;
-    std::iter::from_fn(move || {
-        let start = skip_space(array, at + 1);
-        let end = skip_value(array, start).ok()?;
-        at = skip_space(array, end);
-        Some(&array[start..end])
     })
 }
 

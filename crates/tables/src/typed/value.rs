@@ -1,0 +1,304 @@
+//! The token of a single value, and the text that it gives back.
+//!
+//! Only a spelling that can be written again from its number becomes one. Numbers are big-endian, so
+//! that those of one column start alike.
+
+use std::ops::Range;
+
+use skysort_core::records::Token;
+use skysort_core::table::key::{self, Timestamp};
+
+use super::kind;
+
+const POWERS: [u64; 10] = {
+    let (mut powers, mut exponent) = ([1; 10], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+/// The places of a nanosecond, and the most that a [`Fraction`] has.
+const MOST_PLACES: usize = 9;
+/// The most digits that a [`Fraction`] has before its point.
+const MOST_WHOLE_DIGITS: usize = 11;
+/// The size of `2026-01-05T09:30:00`.
+const SECONDS_BYTES: usize = 19;
+
+/// A number like `-12.50`, whose digits a double holds exactly.
+#[derive(Clone, Copy)]
+pub struct Fraction {
+    digits: u64,
+    /// How many of them follow the point.
+    pub places: usize,
+    is_negative: bool,
+}
+
+impl Fraction {
+    #[inline(always)]
+    pub fn of(token: Token<'_>) -> Self {
+        let bits = number(token);
+        Self {
+            digits: bits >> 5,
+            places: (bits >> 1) as usize % 16,
+            is_negative: bits % 2 == 1,
+        }
+    }
+
+    /// The nearest double. Both sides of the division are exact, so it rounds only once.
+    #[inline(always)]
+    pub fn double(self) -> f64 {
+        let magnitude = self.digits as i64 as f64 / POWERS[self.places] as i64 as f64;
+        f64::from_bits(magnitude.to_bits() | u64::from(self.is_negative) << 63)
+    }
+}
+
+/// A timestamp like `2026-01-05T09:30:00.25+01:00`, which 64 bits of nanoseconds hold.
+///
+/// Its token has a byte for its style, four for its offset unless that is 0, its zone as it is
+/// written, and in eight bytes the units of its last place since 1970 began in UTC.
+#[derive(Clone, Copy)]
+pub struct Time {
+    style: u8,
+    units: i64,
+}
+
+impl Time {
+    // The style's low four bits count the places of its seconds.
+    const HAS_SPACE: u8 = 1 << 4;
+    const IS_QUOTED: u8 = 1 << 5;
+    const HAS_ZONE: u8 = 1 << 6;
+    const HAS_OFFSET: u8 = 1 << 7;
+
+    #[inline(always)]
+    pub fn of(token: Token<'_>) -> Self {
+        let units = token.bytes().last_chunk().expect("a time is whole");
+        Self {
+            style: token.onward[0],
+            units: i64::from_be_bytes(*units),
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_zone(self) -> bool {
+        self.style & Self::HAS_ZONE != 0
+    }
+
+    #[inline(always)]
+    pub fn nanos(self) -> i64 {
+        self.units * POWERS[MOST_PLACES - self.places()] as i64
+    }
+
+    /// Its microseconds, unless it is written with finer digits.
+    #[inline(always)]
+    pub fn micros(self) -> Option<i64> {
+        Some(self.units * POWERS[6usize.checked_sub(self.places())?] as i64)
+    }
+
+    #[inline(always)]
+    fn places(self) -> usize {
+        usize::from(self.style % 16)
+    }
+}
+
+/// The value of an [integer](kind::INTEGER) `token`, whose lowest bit is the sign.
+#[inline(always)]
+pub fn integer(token: Token<'_>) -> i64 {
+    let bits = number(token);
+    (bits >> 1) as i64 ^ -((bits % 2) as i64)
+}
+
+#[inline(always)]
+fn number(token: Token<'_>) -> u64 {
+    match token.onward.first_chunk() {
+        Some(word) => u64::from_be_bytes(*word) >> (64 - 8 * token.size),
+        None => (token.bytes().iter()).fold(0, |bits, &byte| bits << 8 | u64::from(byte)),
+    }
+}
+
+/// Appends the token of `kind` for the bytes in `range` of `text`.
+#[inline(always)]
+pub(super) fn put(column: u16, kind: u8, text: &[u8], range: Range<usize>, out: &mut Vec<u8>) {
+    Token {
+        column,
+        kind,
+        size: range.end - range.start,
+        onward: &text[range.start..],
+    }
+    .write(out);
+}
+
+/// Appends the token for the value in `range` of `text`, which has no quotes. Eight bytes that are
+/// not digits must end the text.
+#[inline(always)]
+pub(super) fn put_bare(column: u16, text: &[u8], range: Range<usize>, out: &mut Vec<u8>) {
+    if let Some((kind, bits)) = parse_number(text, range.clone()) {
+        let size = (bits | 1).ilog2() as usize / 8 + 1;
+        put(
+            column,
+            kind,
+            &(bits << (64 - 8 * size)).to_be_bytes(),
+            0..size,
+            out,
+        );
+    } else if !try_time(column, &text[range.clone()], 0, out) {
+        put(column, kind::WRITTEN, text, range, out);
+    }
+}
+
+/// Appends the token for the value in `range` of `text`, which is between quotes and has no escapes.
+#[inline(always)]
+pub(super) fn put_quoted(column: u16, text: &[u8], range: Range<usize>, out: &mut Vec<u8>) {
+    if !try_time(column, &text[range.clone()], Time::IS_QUOTED, out) {
+        put(column, kind::QUOTED, text, range, out);
+    }
+}
+
+/// The kind and the bits of the number in `range` of `text`, if they give it back.
+#[inline(always)]
+fn parse_number(text: &[u8], range: Range<usize>) -> Option<(u8, u64)> {
+    let is_negative = text[range.start] == b'-';
+    let start = range.start + usize::from(is_negative);
+    let (whole, point) = add_digits(0, text, start);
+    let (whole_digits, is_padded) = (point - start, text[start] == b'0' && point > start + 1);
+    if !(1..=i64::MAX.ilog10() as usize + 1).contains(&whole_digits) || is_padded {
+        return None;
+    }
+    if point == range.end {
+        let bits = whole.checked_mul(2)?.checked_sub(is_negative.into())?;
+        return Some((kind::INTEGER, bits));
+    }
+    let is_short = range.len() <= f64::DIGITS as usize && whole_digits <= MOST_WHOLE_DIGITS;
+    if text[point] != b'.' || !is_short {
+        return None;
+    }
+    let (digits, end) = add_digits(whole, text, point + 1);
+    let places = end - point - 1;
+    let bits = digits << 5 | (places as u64) << 1 | u64::from(is_negative);
+    (end == range.end && (1..=MOST_PLACES).contains(&places)).then_some((kind::FRACTION, bits))
+}
+
+/// `sum` followed by the digits that start `at`, and where those end. It takes eight at a time.
+#[inline(always)]
+fn add_digits(mut sum: u64, text: &[u8], mut at: usize) -> (u64, usize) {
+    const ONES: u64 = u64::MAX / 0xff;
+    loop {
+        let word = text[at..].first_chunk().expect("the text is padded");
+        let bytes = u64::from_le_bytes(*word) ^ (ONES * u64::from(b'0'));
+        // Adding 118 sets the top bit of a byte from 10 up, unless that is set already.
+        let others = (bytes | bytes.wrapping_add(ONES * 118)) & (ONES * 0x80);
+        let count = others.trailing_zeros() / 8;
+        let digits = bytes.unbounded_shl(64 - 8 * count);
+        let twos = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
+        let fours = (twos.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
+        let all = fours.wrapping_mul(10_000 << 32 | 1) >> 32;
+        sum = sum.wrapping_mul(POWERS[count as usize]).wrapping_add(all);
+        at += count as usize;
+        if count < 8 {
+            return (sum, at);
+        }
+    }
+}
+
+/// Appends the token for the `written` value if that is a [`Time`], whose style includes `quoted`.
+#[inline(always)]
+fn try_time(column: u16, written: &[u8], quoted: u8, out: &mut Vec<u8>) -> bool {
+    let has_marks = |start: &[u8; SECONDS_BYTES]| {
+        [start[4], start[7], start[13], start[16]] == *b"--::" && matches!(start[10], b'T' | b' ')
+    };
+    written.first_chunk().is_some_and(has_marks) && put_time(column, written, quoted, out).is_some()
+}
+
+fn put_time(column: u16, written: &[u8], quoted: u8, out: &mut Vec<u8>) -> Option<()> {
+    let (fraction, zone) = match &written[SECONDS_BYTES..] {
+        [b'.', rest @ ..] => key::split_digits(rest),
+        rest => (&[][..], rest),
+    };
+    let is_usual = matches!(zone, b"" | b"Z" | b" UTC" | [b'+' | b'-', ..]) && zone.len() <= 6;
+    let time = Timestamp::parse(written).filter(|_| is_usual)?;
+    let unit = POWERS[MOST_PLACES.checked_sub(fraction.len())?];
+    let units = i64::try_from(time.nanoseconds).ok()? / unit as i64;
+    let offset = time.offset_seconds.unwrap_or(0);
+    let style = fraction.len() as u8
+        | quoted
+        | (u8::from(written[10] == b' ') * Time::HAS_SPACE)
+        | (u8::from(time.offset_seconds.is_some()) * Time::HAS_ZONE)
+        | (u8::from(offset != 0) * Time::HAS_OFFSET);
+    let offset_bytes = usize::from(offset != 0) * size_of::<i32>();
+    let token = Token {
+        column,
+        kind: kind::TIME,
+        size: 1 + offset_bytes + zone.len() + size_of::<i64>(),
+        onward: &[],
+    };
+    let ([low, high, size, ..], _) = token.header();
+    out.extend_from_slice(&[low, high, size, style]);
+    if offset != 0 {
+        out.extend_from_slice(&offset.to_le_bytes());
+    }
+    zone.iter().for_each(|&byte| out.push(byte));
+    out.extend_from_slice(&units.to_be_bytes());
+    Some(())
+}
+
+/// Appends the text that the `token` of a single value was made from.
+pub(super) fn write(token: Token<'_>, out: &mut Vec<u8>) {
+    match token.kind {
+        kind::QUOTED => {
+            out.push(b'"');
+            out.extend_from_slice(token.bytes());
+            out.push(b'"');
+        }
+        kind::INTEGER => {
+            out.extend((integer(token) < 0).then_some(b'-'));
+            write_digits(integer(token).unsigned_abs(), 1, out);
+        }
+        kind::FRACTION => {
+            let fraction = Fraction::of(token);
+            out.extend(fraction.is_negative.then_some(b'-'));
+            write_digits(fraction.digits, fraction.places + 1, out);
+            out.insert(out.len() - fraction.places, b'.');
+        }
+        kind::TIME => write_time(token, out),
+        _ => out.extend_from_slice(token.bytes()),
+    }
+}
+
+fn write_time(token: Token<'_>, out: &mut Vec<u8>) {
+    let time = Time::of(token);
+    let has = |flag| time.style & flag != 0;
+    let middle = &token.bytes()[1..token.size - size_of::<i64>()];
+    let (offset, zone) = match middle.split_first_chunk() {
+        Some((offset, zone)) if has(Time::HAS_OFFSET) => (i32::from_le_bytes(*offset), zone),
+        _ => (0, middle),
+    };
+    let per_second = POWERS[time.places()] as i64;
+    let seconds = time.units.div_euclid(per_second) + i64::from(offset);
+    let [year, fields @ ..] = key::calendar(seconds);
+    let between = if has(Time::HAS_SPACE) { b' ' } else { b'T' };
+    let quote = has(Time::IS_QUOTED).then_some(b'"');
+    out.extend(quote);
+    write_digits(year as u64, 4, out);
+    for (mark, field) in [b'-', b'-', between, b':', b':'].into_iter().zip(fields) {
+        out.extend_from_slice(&[mark, b'0' + field as u8 / 10, b'0' + field as u8 % 10]);
+    }
+    if time.places() > 0 {
+        out.push(b'.');
+        write_digits(time.units.rem_euclid(per_second) as u64, time.places(), out);
+    }
+    out.extend_from_slice(zone);
+    out.extend(quote);
+}
+
+/// Appends `number`, with zeros in front if it has under the `fewest` digits.
+#[inline]
+fn write_digits(mut number: u64, fewest: usize, out: &mut Vec<u8>) {
+    let mut digits = [b'0'; u64::MAX.ilog10() as usize + 1];
+    let mut start = digits.len();
+    while number > 0 {
+        start -= 1;
+        digits[start] += (number % 10) as u8;
+        number /= 10;
+    }
+    out.extend_from_slice(&digits[start.min(digits.len() - fewest)..]);
+}
