@@ -16,7 +16,7 @@ use hyper_util::client::legacy::connect::{
     CaptureConnection, Connected, Connection, HttpConnector,
 };
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tower_service::Service;
 
@@ -104,24 +104,18 @@ impl Awaited {
 pub(super) struct Sockets {
     tcp: HttpConnector<Resolver>,
     client: Link,
-    /// How much each takes from the kernel at once, if it is asked for less.
-    pub read_ahead_bytes: usize,
 }
 
 /// A socket that counts its arrivals.
 #[derive(Debug)]
 pub(super) struct Socket {
-    pub tcp: BufReader<TcpStream>,
+    pub tcp: TcpStream,
     arrivals: Arrivals,
 }
 
 impl Sockets {
     pub fn new(tcp: HttpConnector<Resolver>, client: Link) -> Self {
-        Self {
-            tcp,
-            client,
-            read_ahead_bytes: 1,
-        }
+        Self { tcp, client }
     }
 }
 
@@ -140,9 +134,8 @@ impl Service<Uri> for Sockets {
             connection: Arc::default(),
             client: self.client.clone(),
         };
-        let read_ahead_bytes = self.read_ahead_bytes;
-        Box::pin(async move {
-            let tcp = BufReader::with_capacity(read_ahead_bytes, connecting.await?.into_inner());
+        Box::pin(async {
+            let tcp = connecting.await?.into_inner();
             Ok(TokioIo::new(Socket { tcp, arrivals }))
         })
     }
@@ -151,7 +144,7 @@ impl Service<Uri> for Sockets {
 impl Connection for Socket {
     /// hyper copies the extra into the extensions of every response.
     fn connected(&self) -> Connected {
-        self.tcp.get_ref().connected().extra(self.arrivals.clone())
+        self.tcp.connected().extra(self.arrivals.clone())
     }
 }
 

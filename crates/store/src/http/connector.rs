@@ -47,7 +47,6 @@ impl Connector {
         if uri.scheme() != Some(&Scheme::HTTPS) {
             return Ok(MaybeHttpsStream::Http(self.tcp.call(uri).await?));
         }
-        self.tcp.read_ahead_bytes = 33_000;
         let tls = self.tls.config()?;
         let Some(proxy) = proxy::choose(&uri, |name| std::env::var(name).ok())? else {
             return HttpsConnector::from((self.tcp, tls)).call(uri).await;
@@ -90,7 +89,7 @@ fn limit_unsent_bytes(stream: &Stream) -> io::Result<()> {
         MaybeHttpsStream::Http(plain) => plain.inner(),
         MaybeHttpsStream::Https(tls) => tls.inner().get_ref().0.inner().inner(),
     };
-    socket2::SockRef::from(socket.tcp.get_ref()).set_tcp_notsent_lowat(UNSENT_BYTES)
+    socket2::SockRef::from(&socket.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)
 }
 
 #[cfg(not(target_os = "linux"))]
