@@ -2,7 +2,7 @@
 
 use crate::cost::Architecture;
 use crate::measured::{Link, Measured, Size};
-use crate::tuning::{CHECKS_AT_ONCE, LEAST_COPIED_BYTES};
+use crate::tuning::{CHECKS_AT_ONCE, LONGEST_READ_BACK_S};
 
 /// One worker in this many is kept spare. Twice and half as many were slower (journal/planner.md).
 const WORKERS_PER_SPARE: u32 = 100;
@@ -253,7 +253,7 @@ impl Platform {
 
     /// Whether the store's copy checks a part of `bytes`.
     pub fn copies(&self, bytes: f64) -> bool {
-        self.copy_bytes_per_s.is_some() && bytes >= LEAST_COPIED_BYTES as f64
+        self.copy_bytes_per_s.is_some() && bytes / self.link_bytes_per_s >= LONGEST_READ_BACK_S
     }
 
     /// How many reads of intermediates the store serves.

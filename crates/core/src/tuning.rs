@@ -13,8 +13,9 @@ pub const UPLOADS_AT_ONCE: usize = 3;
 /// How many of a worker's parts are checked at once. Its link stays full while a copy goes at an
 /// eighth of the link's speed.
 pub const CHECKS_AT_ONCE: usize = 8;
-/// A smaller part is read back, and not copied. That is as quick, for a twelfth of the fee.
-pub const LEAST_COPIED_BYTES: u64 = 1 << 20;
+/// A part that crosses a worker's link in less time is read back, and not copied. That is as quick,
+/// for a twelfth of the fee. At 75 MiB/s it is 1 MiB.
+pub const LONGEST_READ_BACK_S: f64 = 1.0 / 75.0;
 /// A worker is paid while it waits for the store, so it gives up before the driver does.
 pub const WORKER_PATIENCE_S: f64 = 75.0;
 /// The share of its time after which a worker stops, so as to report before it is killed.

@@ -8,7 +8,7 @@ use skysort_core::facts::SplitFacts;
 use skysort_core::names::{JobId, Series, next_edition};
 use skysort_core::records::Summary;
 use skysort_core::task::Stop;
-use skysort_core::tuning::{LEAST_COPIED_BYTES, UPLOADS_AT_ONCE};
+use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -79,7 +79,7 @@ impl Invocation {
                     summary: Some(summary),
                 },
                 None,
-            ) if self.is_checked_later(&summary, &payload) => {
+            ) if self.is_checked_later(&summary) => {
                 self.store_unchecked(number, summary, payload, checks).await
             }
             Upload::Cell(cell, facts) => self.store_cell(cell, facts.map(|it| *it)).await,
@@ -92,15 +92,14 @@ impl Invocation {
 
     /// Whether a cell is a part whose check is left to the store. A repair is read back instead, while
     /// its bytes are held, so that it can be stored again at once.
-    fn is_checked_later(&self, summary: &Summary, payload: &Payload) -> bool {
+    fn is_checked_later(&self, summary: &Summary) -> bool {
         let task = &self.task;
         let is_part = task.work.series() == Some(Series::Parts) && summary.totals.records > 0;
         let is_repair = task.replace || task.context.is_committed || !task.destinations.is_empty();
-        let is_worth_copying = !self.output.is_local() && payload.bytes() >= LEAST_COPIED_BYTES;
-        // The driver plans and bills by its launch, which has no copies if they were measured as slow.
+        // The driver plans and bills by its launch, which has no copies where reading is quicker.
         let launch = task.heartbeat.as_ref().and_then(|it| it.launch);
         let is_planned = launch.is_none_or(|it| it.has_copies);
-        is_part && !is_repair && is_worth_copying && is_planned
+        is_part && !is_repair && is_planned && !self.output.is_local()
     }
 
     /// Creates the part of `cell`, and frees its memory before it is checked.
