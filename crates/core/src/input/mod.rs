@@ -10,6 +10,7 @@
 //! - A worker reads [`Piece`]s of files, and checks them by [`crc`]. What it cannot check alone is
 //!   its [`Evidence`].
 
+mod contour;
 pub mod crc;
 mod databricks;
 mod evidence;
@@ -37,6 +38,7 @@ mod writers;
 
 use std::iter::Sum;
 
+pub use contour::Contour;
 pub use databricks::{Changes, Transaction, Transactions};
 pub use evidence::{Evidence, Verdict};
 pub use file::{CrcKind, InputFile, Obstacle, Piece, StorageClass, is_hidden};

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::list::Excerpt;
 use super::sequence::{Extent, Sequence};
-use super::{Files, InputFile, Piece, StoredList};
-use crate::cuts::rank;
+use super::{Contour, Files, InputFile, Piece, StoredList};
 use crate::formats::Damage;
 use crate::records::Layout;
 
@@ -48,16 +47,20 @@ impl Input {
     /// most a record larger than its share of the weight, unless that share is less than one small
     /// file weighs.
     pub fn splits(&self, layout: &Layout, count: u32) -> Splits {
-        let even = |count| (0..=count).map(move |number| rank(self.weight(), count, number));
+        self.splits_with(layout, count, Contour::EVEN)
+    }
+
+    /// The same, with the shares of the weight that `contour` gives.
+    pub fn splits_with(&self, layout: &Layout, count: u32, contour: Contour) -> Splits {
         let bounds = match &self.0 {
             FileList::Inline(sequence) => {
-                let mut bounds: Vec<_> = even(count.max(1)).collect();
+                let mut bounds = contour.bounds(self.weight(), count.max(1));
                 bounds.dedup_by_key(|weight| sequence.offset(layout, *weight));
                 bounds
             }
             FileList::Stored(list) => match list.most_splits(layout).min(count.into()) {
                 _ if self.bytes() == 0 => vec![0],
-                count => even(count.max(1) as u32).collect(),
+                count => contour.bounds(self.weight(), count.max(1) as u32),
             },
         };
         Splits {
@@ -99,6 +102,11 @@ impl Splits {
         self.bounds.len() as u32 - 1
     }
 
+    /// The [weight](Input::weight) of `splits`.
+    pub fn weight(&self, splits: &Range<u32>) -> u64 {
+        self.bounds[splits.end as usize] - self.bounds[splits.start as usize]
+    }
+
     /// The size of `splits`. Of a stored list only workers know it exactly, and this is their share
     /// of the whole.
     pub fn bytes(&self, splits: Range<u32>) -> u64 {
@@ -107,8 +115,9 @@ impl Splits {
                 sequence.offset(&self.layout, self.bounds[split as usize])
             }
             FileList::Stored(_) => {
-                self.layout
-                    .floor(rank(self.input.bytes(), self.count().max(1), split))
+                let before = u128::from(self.bounds[split as usize]);
+                let weight = u128::from(self.input.weight().max(1));
+                (self.layout).floor((u128::from(self.input.bytes()) * before / weight) as u64)
             }
         };
         offset(splits.end) - offset(splits.start)
