@@ -104,6 +104,11 @@ impl<'a> Adviser<'a> {
             Remedy::AllowUnchecked => {
                 "use an https:// endpoint, or pass --allow-unchecked-input".to_owned()
             }
+            Remedy::DriveHere => "sort or resume with --driver laptop".to_owned(),
+            Remedy::Wait(output) => {
+                let wait = self.command(&["wait", output]);
+                format!("the job may be going on without this machine, so follow it with {wait}")
+            }
             Remedy::KeyType => {
                 "with :text no work is done again, and any other change needs --restart".to_owned()
             }

@@ -11,7 +11,7 @@ use skysort_engine::plan::{MAX_PASSES, Prefer};
 use skysort_engine::result::{Fixed, Layout};
 use skysort_engine::spec::{Conflict, Filter, Glob, JobSpec, Keys};
 use skysort_engine::units::{parse_rate, parse_size, parse_time};
-use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
+use skysort_engine::{Client, Driver, Error, ErrorKind, Settings, aws};
 
 pub use self::table::{FormatName, TableFlags, compression};
 use crate::interrupt;
@@ -117,6 +117,23 @@ impl WorkerFlags {
     }
 }
 
+/// Where a sort's workers and its driver run.
+#[derive(Args, Clone, Debug)]
+pub struct PlaceFlags {
+    #[command(flatten)]
+    workers: WorkerFlags,
+    /// In the cloud, the job goes on without this machine
+    #[arg(long, env = "SKYSORT_DRIVER", value_parser = driver(), hide = true)]
+    driver: Option<Driver>,
+}
+
+impl From<WorkerFlags> for PlaceFlags {
+    fn from(workers: WorkerFlags) -> Self {
+        let driver = None;
+        Self { workers, driver }
+    }
+}
+
 /// Whose account, and where.
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "AWS")]
@@ -160,13 +177,15 @@ pub struct AccessFlags {
 
 impl AccessFlags {
     /// A client that shows its progress on `display`, and that Ctrl-C interrupts.
-    pub fn client(self, workers: WorkerFlags, display: Display) -> std::io::Result<Client> {
+    pub fn client(self, place: impl Into<PlaceFlags>, display: Display) -> std::io::Result<Client> {
+        let PlaceFlags { workers, driver } = place.into();
         let settings = Settings {
             aws: self.aws.into(),
             patience: self.patience.unwrap_or(Settings::default().patience),
             outwaits_quota: self.patience.is_none(),
             function: workers.function,
             local: workers.local,
+            driver,
             workers: workers.workers,
             memory_bytes: workers.memory,
             link_bytes_per_s: workers.worker_link,
@@ -210,6 +229,14 @@ pub fn prefer() -> impl TypedValueParser<Value = Prefer> {
     PossibleValuesParser::new(["time", "cost"]).map(|name| match name.as_str() {
         "cost" => Prefer::Cost,
         _ => Prefer::Time,
+    })
+}
+
+/// A parser of `--driver`, whose values help and completions can list.
+pub fn driver() -> impl TypedValueParser<Value = Driver> {
+    PossibleValuesParser::new(["cloud", "laptop"]).map(|name| match name.as_str() {
+        "cloud" => Driver::Cloud,
+        _ => Driver::Laptop,
     })
 }
 

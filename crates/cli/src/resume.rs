@@ -4,7 +4,7 @@ use clap::{Args, ValueHint};
 use skysort_engine::Location;
 
 use crate::advice::Adviser;
-use crate::flags::{AccessFlags, WorkerFlags, parse_dollars};
+use crate::flags::{AccessFlags, PlaceFlags, parse_dollars};
 use crate::progress::{Display, Work};
 use crate::sort;
 
@@ -29,7 +29,7 @@ pub struct Resume {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    workers: WorkerFlags,
+    place: PlaceFlags,
     #[command(flatten)]
     access: AccessFlags,
 }
@@ -37,7 +37,7 @@ pub struct Resume {
 impl Resume {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
         let display = Display::new(Work::Sort, &self.output);
-        let client = self.access.client(self.workers, display.clone())?;
+        let client = self.access.client(self.place, display.clone())?;
         let job = client.resume(&self.output, self.max_cost);
         sort::watch(job, &display, adviser, &self.output, self.json).await
     }

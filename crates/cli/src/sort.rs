@@ -12,7 +12,7 @@ use crate::advice::Adviser;
 use crate::exit::Unfinished;
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{
-    self, AccessFlags, FilterFlags, LayoutFlags, Passes, TableFlags, WorkerFlags, parse_dollars,
+    self, AccessFlags, FilterFlags, LayoutFlags, Passes, PlaceFlags, TableFlags, parse_dollars,
     parse_positive_size,
 };
 use crate::human;
@@ -82,7 +82,7 @@ pub struct Sort {
     #[command(flatten)]
     layout: LayoutFlags,
     #[command(flatten)]
-    workers: WorkerFlags,
+    place: PlaceFlags,
     #[command(flatten)]
     access: AccessFlags,
 }
@@ -108,7 +108,7 @@ impl Sort {
         let output = Location::parse_output(&output)
             .map_err(|why| ErrorKind::Usage.error(format!("OUTPUT {why}")))?;
         let display = Display::new(Work::Sort, &output);
-        let client = self.access.client(self.workers, display.clone())?;
+        let client = self.access.client(self.place, display.clone())?;
         if self.dry_run {
             let preview = client.preview(&spec, options).await?;
             print_preview(&output, &preview, display.saw_assumption(), self.json);

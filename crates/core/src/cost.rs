@@ -75,7 +75,7 @@ pub struct Prices {
 }
 
 /// What some work used, and what that costs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bill {
     /// Its requests and worker time.
     pub usage: Usage,

@@ -10,6 +10,7 @@
 //!   *cells*.
 //! - [`scheduler`] decides which cells run when, as [`task::Task`]s.
 //! - [`queue`] lets several jobs take turns at one quota.
+//! - [`relay`] says when drivers in functions hand over, and when they must give up.
 //! - [`attempts`] is the one table of all invocations, and so the bill.
 //! - [`lifecycle`] tells a job's state from its records, and what each command may then do.
 //! - [`formats`] and [`names`] say what lies in the store, and where.
@@ -35,6 +36,7 @@ pub mod platform;
 pub mod processor;
 pub mod queue;
 pub mod records;
+pub mod relay;
 pub mod report;
 pub mod safeguard;
 pub mod scheduler;

@@ -2,6 +2,7 @@
 
 use crate::cost::Architecture;
 use crate::measured::{Link, Measured, Size};
+use crate::relay::DRIVER_SLOTS;
 use crate::tuning::{CHECKS_AT_ONCE, LONGEST_READ_BACK_S};
 
 /// One worker in this many is kept spare. Twice and half as many were slower (journal/planner.md).
@@ -48,6 +49,8 @@ impl MemorySizes {
 pub struct Platform {
     /// The most workers that may run at once.
     pub concurrency: u32,
+    /// The further slots of the quota that the job's drivers take, if they run in functions.
+    pub driver_slots: u32,
     /// The memory that each may use.
     pub memory_bytes: u64,
     /// The function's own memory, which is its largest size. Zero if nothing is billed.
@@ -106,6 +109,7 @@ impl Platform {
     pub fn lambda(concurrency: u32, memory_bytes: u64, timeout_s: f64) -> Self {
         Self {
             concurrency,
+            driver_slots: 0,
             memory_bytes,
             billed_memory_bytes: memory_bytes,
             smaller_sizes: MemorySizes::default(),
@@ -167,6 +171,22 @@ impl Platform {
             new_workers_per_s: self.new_workers_per_s * f64::from(functions),
             ..self
         }
+    }
+
+    /// This platform, as a driver in one of its functions has it.
+    #[must_use]
+    pub fn with_cloud_driver(self) -> Self {
+        Self {
+            concurrency: self.concurrency.saturating_sub(DRIVER_SLOTS).max(1),
+            driver_slots: DRIVER_SLOTS,
+            driver_bytes_per_s: self.link_bytes_per_s,
+            ..self
+        }
+    }
+
+    /// The most workers and drivers that may run at once.
+    pub fn quota(&self) -> u32 {
+        self.concurrency + self.driver_slots
     }
 
     /// The sizes of memory that a stage can choose from, smallest first.

@@ -1,6 +1,6 @@
 //! Why a command failed, and what its caller can do about it.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use skysort_core::planner::PlanError;
 use skysort_core::task::Stop;
 
@@ -16,18 +16,17 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Its message states the facts. What to do about them is typed, in [`kind`](Self::kind),
 /// [`is_resumable`](Self::is_resumable) and [`remedies`](Self::remedies), so that each front end
 /// can give advice in its own terms.
-#[derive(Clone, Debug, PartialEq, Serialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
     kind: ErrorKind,
     message: String,
     resumable: bool,
-    #[serde(skip)]
     remedies: Vec<Remedy>,
 }
 
 /// The class of an [`Error`]. The serialized names are stable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorKind {
     /// The request makes no sense. Change it.
@@ -59,7 +58,8 @@ pub enum ErrorKind {
 }
 
 /// A change that would get past an [`Error`].
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Remedy {
     /// Abandon the job in the output folder, and start afresh.
     Restart,
@@ -99,6 +99,10 @@ pub enum Remedy {
     FixedFormat,
     /// Reach the store over TLS, or accept input that nothing protects on its way.
     AllowUnchecked,
+    /// Run the driver on this machine.
+    DriveHere,
+    /// Follow the job in this folder again, since its cloud drivers may still be at work.
+    Wait(String),
     /// Make all of these changes.
     All(Vec<Remedy>),
 }

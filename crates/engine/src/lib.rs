@@ -39,9 +39,9 @@ pub mod invoker;
 pub mod worker;
 
 pub use driver::{
-    Check, Cleaned, Client, Content, Environment, Event, Fleet, GenerateRequest, Generated,
-    JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles, S3Address, Settings, SortOptions,
-    Sorted, Standing, State, Status, Verified,
+    Check, Cleaned, Client, CloudDrivers, Content, Driver, Environment, Event, Fleet,
+    GenerateRequest, Generated, JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles,
+    S3Address, Settings, SortOptions, Sorted, Standing, State, Status, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
 pub use skysort_core::cost;

@@ -37,6 +37,9 @@ pub struct Session {
     /// Whether it created the job.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_first: bool,
+    /// Whether it took over from another driver of the same command.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub continues: bool,
     /// The other sessions that it knew of, and not that they had ended. One may have saved nothing.
     #[serde(default, skip_serializing_if = "is_default")]
     pub uncounted: Vec<u32>,

@@ -11,7 +11,6 @@ use std::time::Duration;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::input::Waivers;
 use skysort_core::lifecycle::{Command, State};
-use skysort_core::scheduler::PassProgress;
 use tokio::time::sleep;
 
 use super::committing::{Committer, Ending};
@@ -92,7 +91,7 @@ impl Client {
                     return Ok(ending);
                 }
             }
-            if open.stored.outcome.is_none() {
+            if open.stored.outcome.is_none() && !self.is_successor() {
                 let url = open.output.url();
                 self.notice(format!(
                     "resuming the job at {url}, by the plan that it began with"
@@ -119,18 +118,9 @@ impl Client {
         let Ledger {
             table, recorder, ..
         } = ledger;
-        let leader = recorder.sessions().leader();
-        let unlisted = leader.map_or(0, |it| it.unlisted.usage.invocations as u32);
-        let saved = leader.into_iter().flat_map(|it| &it.progress);
-        let pass = |(pass, &(done_bytes, total_bytes))| PassProgress {
-            done_bytes,
-            total_bytes,
-            running: table.running_in(pass),
-        };
-        let passes: Vec<_> = saved.enumerate().map(pass).collect();
-        if !passes.is_empty() {
+        if let Some((passes, running)) = recorder.sessions().leaders_passes(table) {
             let mut progress = recorder.progress(table, passes, None);
-            progress.running = progress.running.max(unlisted);
+            progress.running = running;
             (self.observer)(Event::Progress(progress));
         }
         recorder.save(table);

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::Client;
 use super::output::{Output, StoredJob, load};
+use super::relay::{CloudDrivers, Relay};
 use super::sessions::{Purpose, Sessions};
 use super::stages::Stages;
 use super::sweeping::Sweep;
@@ -48,6 +49,8 @@ pub struct Status {
     pub state: State,
     /// How long ago a driver that has not stopped was last heard from, by the store's clock.
     pub silence: Option<Duration>,
+    /// What has become of its drivers in functions, if it is to have any.
+    pub cloud_drivers: Option<CloudDrivers>,
     /// How many of its workers may be running.
     pub workers: u32,
     /// How it ended, if it has.
@@ -97,10 +100,12 @@ impl JobHandle<'_> {
             let reader = self.client.new_session_id();
             let table = async { Result::<_>::Ok(sessions.table(reader, Purpose::Look).await?) };
             let first_files = first_files(output, job).map(Ok);
-            let (mut table, first_files) = tokio::try_join!(table, first_files)?;
+            let drivers = Relay::drivers_of(&output.store, job.id);
+            let (mut table, first_files, drivers) = tokio::try_join!(table, first_files, drivers)?;
             table.set_first_usage(job.first_usage);
             let silence = sessions.silence();
-            let is_led = silence.is_some_and(|silence| silence < sessions.lapse());
+            let is_led = silence.is_some_and(|silence| silence < sessions.lapse())
+                || drivers == Some(CloudDrivers::Running);
             let mut errand = output.errand(stored, reader);
             let (state, outcome) = errand.run(Command::Status { is_led }).await?;
             let sessions = sessions.with_rows(&table);
@@ -112,6 +117,7 @@ impl JobHandle<'_> {
                 first_files,
                 state,
                 silence,
+                cloud_drivers: drivers,
                 workers: table.running(),
                 outcome,
                 manifest: errand.manifest.filter(|_| state == State::Committed),
@@ -148,6 +154,9 @@ impl JobHandle<'_> {
 
     /// Ends the job for good, unless it has ended, and cleans up. Returns the outcome that stands.
     pub async fn cancel(&self) -> Result<Outcome> {
+        if self.client.cancel_unbegun(&self.location).await? {
+            return Ok(Outcome::Cancelled);
+        }
         self.with_latest(async |output, stored| {
             let mut errand = output.errand(stored, self.client.new_session_id());
             let (_, outcome) = errand.run(Command::Cancel).await?;

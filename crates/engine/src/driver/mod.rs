@@ -7,6 +7,7 @@
 //!   the core's state machine, and [`ending`] and [`sweeping`] do what that decides.
 //! - [`leading`] lets one driver at a time do that, by a [`lease`], and [`queue`] lets jobs take turns.
 //! - [`ledger`] holds a command's table of attempts, and [`sessions`] replays other drivers' into it.
+//! - [`relay`] has drivers in functions do all this, while the laptop watches.
 //! - [`sort`], [`resume`], [`generate`], [`verify`], [`cat`], [`files`], [`jobs`] and [`manage`] are the commands.
 
 mod assumed;
@@ -28,6 +29,7 @@ mod opening;
 mod output;
 mod probe;
 mod queue;
+mod relay;
 mod request;
 mod resume;
 mod run;
@@ -53,8 +55,11 @@ pub use generate::{Content, GenerateRequest, Generated};
 pub use jobs::{Listed, Standing};
 pub use manage::{Cleaned, JobHandle, State, Status};
 use output::Output;
+use relay::Shift;
+pub use relay::{CloudDrivers, Driver};
 pub use request::SortOptions;
 use request::SortRequest;
+use serde::{Deserialize, Serialize};
 use skysort_core::cost::Bill;
 use skysort_core::form::Form;
 use skysort_core::formats::session::Limit;
@@ -82,9 +87,10 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(300);
 const LEAST_READS_IN_FLIGHT: usize = 32;
 
 /// How to reach the store, and which workers to use.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
     /// Credentials, region and endpoint.
+    #[serde(skip)]
     pub aws: aws::Settings,
     /// How long to keep trying a store or a function service that fails.
     pub patience: Duration,
@@ -94,6 +100,9 @@ pub struct Settings {
     pub function: Option<String>,
     /// Whether to use processes on this machine even for data in S3.
     pub local: bool,
+    /// Where a sort's driver is to run. It runs here wherever it cannot run in the cloud, and a
+    /// notice says why if that was asked for.
+    pub driver: Option<Driver>,
     /// The most workers to run at once.
     pub workers: Option<u32>,
     /// The most memory for each.
@@ -106,6 +115,7 @@ pub struct Settings {
     pub writes_per_s: Option<f64>,
     /// The program that serves [`serve_stdio`](crate::worker::serve_stdio) when given the argument
     /// `worker`.
+    #[serde(skip)]
     pub program: PathBuf,
 }
 
@@ -117,6 +127,7 @@ impl Default for Settings {
             outwaits_quota: true,
             function: None,
             local: false,
+            driver: None,
             workers: None,
             memory_bytes: None,
             link_bytes_per_s: None,
@@ -128,7 +139,7 @@ impl Default for Settings {
 }
 
 /// Something to show the user.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     /// A fact that they should know.
     Notice(String),
@@ -148,6 +159,7 @@ pub enum Event {
         keys: Vec<Vec<u8>>,
     },
     /// A preview can use no function, and goes on with the default deployment.
+    #[serde(skip)]
     Assumed {
         /// Why it can use none.
         cause: Error,
@@ -166,7 +178,7 @@ pub enum Event {
 }
 
 /// How far the work has come.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
     /// Each pass.
     pub passes: Vec<PassProgress>,
@@ -185,7 +197,7 @@ pub struct Progress {
 }
 
 /// What `verify` reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     /// The files of the result.
     Result,
@@ -204,6 +216,8 @@ pub struct Client {
     function_bytes: Arc<AtomicU64>,
     /// Whether the default deployment stands in for a function that cannot be used.
     assumes_deployment: bool,
+    /// The shift that it works, if it runs in a function.
+    shift: Option<Arc<Shift>>,
 }
 
 /// The way to the store of one command.
@@ -236,6 +250,7 @@ impl Client {
             interrupt,
             function_bytes: Arc::default(),
             assumes_deployment: false,
+            shift: None,
         }
     }
 
@@ -310,6 +325,10 @@ impl Client {
             }
             fleet => fleet?,
         };
+        let previews_relay = may_assume && self.drivers(&fleet).is_ok();
+        if previews_relay || self.shift.is_some() {
+            fleet.platform = fleet.platform.with_cloud_driver();
+        }
         let platform = &mut fleet.platform;
         (self.function_bytes).store(platform.billed_memory_bytes, Relaxed);
         if let Some(memory_bytes) = settings.memory_bytes {

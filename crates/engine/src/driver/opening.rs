@@ -12,6 +12,7 @@ use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
 use skysort_core::records::Model;
+use skysort_core::relay;
 use tokio::time::Instant;
 
 use super::clock::Clock;
@@ -291,7 +292,7 @@ impl Client {
     /// Whether the account's quota allows fewer workers than are wanted.
     pub(super) fn has_small_quota(&self, platform: &Platform) -> bool {
         platform.billed_memory_bytes > 0
-            && platform.concurrency < self.settings.workers.unwrap_or(AMPLE_QUOTA)
+            && platform.quota() < self.settings.workers.unwrap_or(AMPLE_QUOTA)
     }
 
     fn design(
@@ -438,6 +439,9 @@ impl Estimate {
         let mut forecast = Forecast::new(problem, platform, &job.plan);
         // The clean-up lists each of the job's scratch buckets twice.
         forecast.usage.requests.list += 2 * u64::from(job.scratch.count);
+        if platform.driver_slots > 0 {
+            forecast.usage += relay::expected_usage(forecast.seconds);
+        }
         let with_rereads = |count: u64| (count as f64 * (1.0 + problem.reread_share)) as u64;
         let input = InputReads {
             bytes: with_rereads(job.bytes()),

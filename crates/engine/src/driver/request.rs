@@ -1,5 +1,6 @@
 //! A command to sort: a [`JobSpec`] that has been checked, and the options of this one run.
 
+use serde::{Deserialize, Serialize};
 use skysort_core::form::Form;
 use skysort_core::input::{Input, Sample, Sampled, hidden_input};
 use skysort_core::planner::{Prefer, Problem};
@@ -12,7 +13,7 @@ use crate::store::Location;
 use crate::worker::list::Inputs;
 
 /// How one run goes about a job. None of this changes the records of the result, or their order.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SortOptions {
     /// The number of passes, if the planner is not to choose.
     pub passes: Option<u8>,

@@ -4,18 +4,21 @@
 //! and a worker [compares it](super::input::Comparison) once this driver leads.
 
 use skysort_core::formats::job::Job;
-use skysort_core::formats::session::Request;
+use skysort_core::formats::session::{Request, Session};
 use skysort_core::input::Input;
+use skysort_core::names::{Generation, JobId};
 use tokio::time::Instant;
 
 use super::clock::Clock;
 use super::input::Comparison;
 use super::ledger::Ledger;
 use super::opening::{OpenJob, Outline, occupant};
+use super::output::StoredJob;
 use super::queue::Queue;
-use super::sessions::{Purpose, Sessions};
-use super::{Client, SortOptions, SortRequest, Sorted};
+use super::relay::Subject;
+use super::{Access, Client, SortOptions, SortRequest, Sorted};
 use crate::error::Result;
+use crate::fate;
 use crate::store::Location;
 
 impl Client {
@@ -24,18 +27,42 @@ impl Client {
     /// The job's last run gives the spec. It also gives `max_dollars`, and the function, the number
     /// and the memory of the workers, unless this call or this client's settings do.
     pub async fn resume(&self, output: &Location, max_dollars: Option<f64>) -> Result<Sorted> {
-        let reopened = Box::pin(self.reopen(output, max_dollars));
-        let (client, request, mut open, ledger) = self.interruptible(reopened).await?;
-        let outline = outline(open.stored.job()?, &request);
-        Box::pin(client.see_through(&mut open, &request, &outline, ledger)).await
+        let started = Instant::now();
+        let recalled = Box::pin(self.recall(output, max_dollars));
+        let (client, request, access, stored) = self.interruptible(recalled).await?;
+        match (client.commission(&request, Subject::Stored(&stored))).await? {
+            Some(commission) => client.relay(commission).await,
+            None => Box::pin(client.resume_here(&request, (started, access), stored, true)).await,
+        }
     }
 
-    async fn reopen(
+    /// Sees the job `id` of `generation` to its end, as a driver in a function. It looks at the input
+    /// only if it `compares`.
+    pub(super) async fn take_up(
+        &self,
+        request: &SortRequest,
+        generation: Generation,
+        id: JobId,
+        compares: bool,
+    ) -> Result<Sorted> {
+        let started = Instant::now();
+        let find = async {
+            let access = self.access(&request.output, &[]).await?;
+            match access.output().generation(generation).await? {
+                stored if stored.id() == Some(id) => Ok((access, stored)),
+                _ => Err(access.output().removed()),
+            }
+        };
+        let (access, stored) = self.interruptible(find).await?;
+        Box::pin(self.resume_here(request, (started, access), stored, compares)).await
+    }
+
+    /// The job in `output`, with the client and the request that its records call for.
+    async fn recall(
         &self,
         output: &Location,
         max_dollars: Option<f64>,
-    ) -> Result<(Self, SortRequest, OpenJob, Ledger)> {
-        let started = Instant::now();
+    ) -> Result<(Self, SortRequest, Access, StoredJob)> {
         let access = self.access(output, &[]).await?;
         let output = access.output();
         // It is the look that `sort` takes, so that both refuse the same folders.
@@ -48,11 +75,10 @@ impl Client {
             Ok(job) => job,
             Err(error) => return Err(output.reconsider(&stored, error).await),
         };
-        let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
-        let table = sessions
-            .table(self.new_session_id(), Purpose::Follow)
-            .await?;
-        let sessions = sessions.with_rows(&table);
+        let sessions = fate::sessions(&output.store, "", stored.generation).await?;
+        let is_own = |it: &Session| it.files.as_ref().is_none_or(|it| it.job == job.id);
+        let mut sessions = Vec::from_iter(sessions.filter(is_own));
+        sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
         let last = job.last_request(&sessions);
         let options = SortOptions {
             max_dollars: max_dollars.or(last.and_then(|it| it.max_dollars)),
@@ -60,14 +86,26 @@ impl Client {
         };
         let request = SortRequest::new(&job.spec(last, &output.url()), options)?;
         let client = last.map_or_else(|| self.clone(), |last| self.following(last));
-        let fleet = client.fleet(&access).await?;
-        let mut ledger = Ledger::new(&client, started, &access, &fleet.platform);
+        Ok((client, request, access, stored))
+    }
+
+    /// Drives the `stored` job, for a command that has had `access` since it `started`.
+    async fn resume_here(
+        &self,
+        request: &SortRequest,
+        (started, access): (Instant, Access),
+        stored: StoredJob,
+        compares: bool,
+    ) -> Result<Sorted> {
+        let output = access.output().of(&stored);
+        let outline = outline(stored.job()?, request);
+        let fleet = self.interruptible(self.fleet(&access)).await?;
+        let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         let entries = output.store.first_of(&fleet.scratch);
         ledger.queue = entries.map(|it| Queue::watch(it, Clock::new(self)));
-        let comparison = Comparison::new(&access.stores, &request);
         let mut open = OpenJob::existing(fleet, output, stored);
-        open.comparison = Some(comparison);
-        Ok((client, request, open, ledger))
+        open.comparison = compares.then(|| Comparison::new(&access.stores, request));
+        Box::pin(self.see_through(&mut open, request, &outline, ledger)).await
     }
 
     /// This client, with the workers of the `last` run wherever its own settings name none.

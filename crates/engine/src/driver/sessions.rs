@@ -17,6 +17,7 @@ use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, Session};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::report::Report;
+use skysort_core::scheduler::PassProgress;
 pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Writer};
 
 use super::lease::LAPSE;
@@ -188,6 +189,19 @@ impl Sessions {
     pub fn leader(&self) -> Option<&Session> {
         let (session, _) = self.stored.get(&self.leader?.session)?;
         Some(session)
+    }
+
+    /// How far that leader has saved each pass to be, if it has, and how many workers run.
+    pub fn leaders_passes(&self, table: &AttemptTable) -> Option<(Vec<PassProgress>, u32)> {
+        let leader = self.leader().filter(|it| !it.progress.is_empty())?;
+        let pass = |(pass, &(done_bytes, total_bytes))| PassProgress {
+            done_bytes,
+            total_bytes,
+            running: table.running_in(pass),
+        };
+        let passes = leader.progress.iter().enumerate().map(pass).collect();
+        let unlisted = leader.unlisted.usage.invocations as u32;
+        Some((passes, table.running().max(unlisted)))
     }
 
     /// The age at which the lease may be taken.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
 use skysort_core::form::Form;
@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use super::committing::Ending;
 use super::ledger::Ledger;
 use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
+use super::relay::Subject;
 use super::sessions::{Purpose, Sessions};
 use super::sweeping::Sweep;
 use super::{Client, Event, SortOptions, SortRequest};
@@ -60,7 +61,7 @@ pub struct Preview {
 }
 
 /// A committed sort.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sorted {
     /// Where its manifest is.
     pub manifest_path: String,
@@ -129,6 +130,14 @@ impl Client {
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
     pub async fn sort(&self, spec: &JobSpec, options: SortOptions) -> Result<Sorted> {
         let request = &SortRequest::new(spec, options)?;
+        match self.commission(request, Subject::Requested).await? {
+            Some(commission) => self.relay(commission).await,
+            None => Box::pin(self.sort_here(request)).await,
+        }
+    }
+
+    /// Sorts with this process as the driver.
+    pub(super) async fn sort_here(&self, request: &SortRequest) -> Result<Sorted> {
         let opened = self.interruptible(self.open(request, Intent::Sort)).await;
         let (mut open, input, mut ledger) = match opened {
             Err(refusal) if matches!(refusal.kind(), ErrorKind::Input | ErrorKind::Output) => {
@@ -150,12 +159,14 @@ impl Client {
         outline: &Outline,
         mut ledger: Ledger,
     ) -> Result<Sorted> {
+        self.note_job(&open.stored);
         let sorted = self
             .conclude(open, request, Some(outline), &mut ledger)
             .await;
         if let (Err(error), Some(job)) = (&sorted, open.stored.id())
             && matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::CostLimit)
             && open.stored.outcome.is_none()
+            && !self.is_handing_over()
         {
             let held = timeout(TIME_TO_COUNT, open.output.held_bytes(job)).await;
             (self.observer)(Event::Holds(held.ok().and_then(Result::ok)));

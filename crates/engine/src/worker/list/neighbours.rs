@@ -9,9 +9,28 @@ use skysort_core::input::{
 };
 use tracing::info;
 
-use super::SurveyError;
+use super::{Inputs, SurveyError};
 use crate::store::{Location, Page, Query, READS_AT_ONCE, Store, StoreError, Stores};
 use crate::worker::pieces::Origin;
+
+impl Inputs {
+    /// Refuses tables by all that lies above or beside them, which a role that covers only the INPUTs
+    /// cannot see. It lists none of them.
+    pub(crate) async fn check_surroundings(&self, stores: &Stores) -> Result<(), SurveyError> {
+        let as_folders = self.locations.iter().map(|it| stores.open(it).url("*"));
+        let urls = self
+            .locations
+            .iter()
+            .map(Location::to_string)
+            .chain(as_folders);
+        let checks = tokio::try_join!(
+            self.check_parents(stores),
+            check_hive(stores, urls.collect()),
+            check_markers(stores, &self.locations),
+        );
+        checks.map(drop)
+    }
+}
 
 /// Refuses the files of `roster` if one of Databricks's `transactions` shows one not to be current.
 pub(super) async fn check_transactions(

@@ -1,0 +1,214 @@
+//! The rules of a *relay*: the drivers in functions that carry out one command, one after another.
+//!
+//! One of them is *on duty*, and another *stands by*. The time for which one is on duty is its *shift*.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cost::{Requests, Usage};
+use crate::functions::DRIVER_MEMORY_MIB;
+
+/// The slots of the quota that a relay takes.
+pub const DRIVER_SLOTS: u32 = 2;
+/// Under a smaller quota those slots would slow a job by more than an eighth.
+pub const LEAST_QUOTA: u32 = 16;
+/// How long a relay lasts at most.
+pub const LONGEST_LIFE: Duration = Duration::from_secs(12 * 3600);
+
+/// How often the driver on duty rewrites its bulletin, and others read it.
+pub const BEAT: Duration = Duration::from_millis(500);
+/// How often the standby rewrites its own record.
+pub const STANDBY_BEAT: Duration = Duration::from_secs(2);
+/// The silence after which a driver is replaced. Its lease lapses at the same time.
+pub const SILENT: Duration = Duration::from_secs(7);
+/// The silence after which no standby is left to take over.
+pub const LOST: Duration = Duration::from_secs(10);
+
+/// A handover begins this long before a driver's time limit, or a quarter of that limit if less.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(60);
+/// Fewer shifts in a row may gain nothing by bad luck, or in a long commit.
+const MOST_IDLE_SHIFTS: u32 = 3;
+
+/// The ages at which a driver makes way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timetable {
+    /// If it stands by, it leaves. So the next to come is young enough to be worth handing over to.
+    pub retires: Duration,
+    /// If it is on duty, it hands over as soon as another stands by.
+    pub hands_over: Duration,
+    /// It gives up the duty even if none does, while it can still save its session.
+    pub resigns: Duration,
+    /// It stops waiting for a successor, which may need its slot.
+    pub leaves: Duration,
+}
+
+impl Timetable {
+    /// That of a driver which may run for `limit`.
+    pub fn new(limit: Duration) -> Self {
+        let handover = LONGEST_HANDOVER.min(limit / 4);
+        Self {
+            retires: limit - handover * 2,
+            hands_over: limit - handover,
+            resigns: limit - handover / 3,
+            leaves: limit - handover / 15,
+        }
+    }
+}
+
+/// What a relay has lived through. A driver's own patience begins anew with its shift, so this is
+/// what ends a relay whose drivers get nowhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endurance {
+    /// The time of all its shifts.
+    life: Duration,
+    /// The most work that has been seen done.
+    done_bytes: u64,
+    /// The time since that grew.
+    idle: Duration,
+    /// The shifts that have begun since.
+    idle_shifts: u32,
+}
+
+/// Why a relay may not go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exhaustion {
+    /// It has reached its [`LONGEST_LIFE`].
+    Old,
+    /// So many drivers in a row have gained nothing, in so much time.
+    Idle(u32, Duration),
+}
+
+impl Endurance {
+    /// Takes in that a driver has taken the duty, after so much `silence` of the one before.
+    pub fn begin_shift(&mut self, silence: Duration) {
+        self.idle_shifts = self.idle_shifts.saturating_add(1);
+        self.pass(silence.min(LOST));
+    }
+
+    /// Takes in that `time` has passed on duty.
+    pub fn pass(&mut self, time: Duration) {
+        self.life = self.life.saturating_add(time);
+        self.idle = self.idle.saturating_add(time);
+    }
+
+    /// Takes in the job's progress. To wait for its turn behind other jobs is not to be idle.
+    pub fn note(&mut self, done_bytes: u64, is_queued: bool) {
+        if done_bytes > self.done_bytes || is_queued {
+            (self.idle, self.idle_shifts) = (Duration::ZERO, 0);
+        }
+        self.done_bytes = self.done_bytes.max(done_bytes);
+    }
+
+    /// Why a relay with this `patience` must end now, if it must.
+    pub fn exhaustion(&self, patience: Duration) -> Option<Exhaustion> {
+        let wasted_shifts = self.idle_shifts.saturating_sub(1);
+        let is_stuck = wasted_shifts >= MOST_IDLE_SHIFTS && self.idle >= patience;
+        match self.life >= LONGEST_LIFE {
+            true => Some(Exhaustion::Old),
+            false => is_stuck.then_some(Exhaustion::Idle(wasted_shifts, self.idle)),
+        }
+    }
+}
+
+/// For how long a record has been seen not to change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Silence {
+    /// The record's writer, and the number of that write.
+    last: Option<(u32, u64)>,
+    length: Duration,
+}
+
+impl Silence {
+    /// Takes in a look that has found this `write`, so long `after` the look before. A look that was
+    /// held up counts for little, since an outage or a slow store holds up the writer too.
+    pub fn look(&mut self, write: Option<(u32, u64)>, after: Duration) -> Duration {
+        self.length = match write == self.last {
+            true => self.length + after.min(2 * BEAT),
+            false => Duration::ZERO,
+        };
+        self.last = write;
+        self.length
+    }
+
+    /// The silence of a record whose last `write` the store says to be of this `age`.
+    pub fn of(write: Option<(u32, u64)>, age: Duration) -> Self {
+        Self {
+            last: write,
+            length: age,
+        }
+    }
+}
+
+/// What a relay is expected to use in so many `seconds`, beyond what any driver does.
+pub fn expected_usage(seconds: f64) -> Usage {
+    let times = |period: Duration| (seconds / period.as_secs_f64()).ceil() as u64;
+    let mut usage = Usage {
+        requests: Requests {
+            // Each driver looks for the brief, and at the other's record.
+            get: 4 * times(BEAT),
+            put: times(BEAT) + times(STANDBY_BEAT),
+            ..Requests::default()
+        },
+        invocations: DRIVER_SLOTS.into(),
+        ..Usage::default()
+    };
+    usage.add_time(u64::from(DRIVER_SLOTS) * (DRIVER_MEMORY_MIB << 20), seconds);
+    usage
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_standby_that_is_handed_the_duty_has_time_to_hand_it_on() {
+        for limit in [1, 30, 240, 900].map(Duration::from_secs) {
+            let times = Timetable::new(limit);
+            let ages = [times.retires, times.hands_over, times.resigns, times.leaves];
+            assert!(ages.is_sorted() && times.leaves < limit, "{times:?}");
+            assert!(times.hands_over - times.retires >= limit - times.hands_over);
+        }
+    }
+
+    #[test]
+    fn a_relay_ends_only_after_both_its_patience_and_three_wasted_shifts() {
+        let mut endurance = Endurance::default();
+        let mut shift = |done_bytes, is_queued| {
+            endurance.begin_shift(Duration::ZERO);
+            let verdicts = [10, 70].map(|patience| endurance.exhaustion(patience * SECOND));
+            endurance.pass(20 * SECOND);
+            endurance.note(done_bytes, is_queued);
+            verdicts.map(|it| it.is_some())
+        };
+        // Work that is lost and done again is no progress.
+        for done_bytes in [5, 4, 5, 5] {
+            assert_eq!(shift(done_bytes, false), [false, false]);
+        }
+        assert_eq!(shift(5, false), [true, false]);
+        assert_eq!(shift(5, true), [true, true]);
+        assert_eq!(shift(5, false), [false, false]);
+    }
+
+    #[test]
+    fn a_relay_that_makes_progress_ends_at_its_longest_life() {
+        let mut endurance = Endurance::default();
+        // The time in which all its drivers were lost cost nothing.
+        endurance.begin_shift(LONGEST_LIFE);
+        assert_eq!(endurance.exhaustion(SECOND), None);
+        endurance.pass(LONGEST_LIFE);
+        endurance.note(1, true);
+        assert_eq!(endurance.exhaustion(Duration::MAX), Some(Exhaustion::Old));
+    }
+
+    #[test]
+    fn an_outage_between_two_looks_is_no_silence_of_the_writer() {
+        let mut silence = Silence::of(Some((1, 1)), Duration::ZERO);
+        assert!(silence.look(Some((1, 1)), 60 * SECOND) < SILENT);
+        assert_eq!(silence.look(Some((1, 2)), BEAT), Duration::ZERO);
+        let lengths = (0..14).map(|_| silence.look(Some((1, 2)), BEAT));
+        assert_eq!(lengths.max(), Some(SILENT));
+    }
+}

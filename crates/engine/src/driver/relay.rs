@@ -1,0 +1,36 @@
+//! Drivers in functions. A [relay](skysort_core::relay) of them carries out a `sort` or a `resume`,
+//! and the laptop only watches. The one on duty runs the same code as a laptop would, under the same lease.
+//!
+//! ```text
+//! laptop ── brief ──▶ store ◀── bulletin ── driver on duty ──▶ workers
+//!    ▲                  │ ▲                      │ event
+//!    └──── bulletin ────┘ └───── heartbeat ── standby
+//! ```
+//!
+//! - [`records`] are all that they know of each other.
+//! - The laptop is [`starting`] a relay, [`watching`] it, or [`waiting`] for someone else's job.
+//! - A driver is on [`standby`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
+
+mod duty;
+mod meter;
+mod records;
+mod standby;
+mod starting;
+mod waiting;
+mod watching;
+
+pub(super) use duty::Shift;
+pub use records::CloudDrivers;
+pub(super) use records::Relay;
+use serde::{Deserialize, Serialize};
+pub(super) use starting::Subject;
+
+/// Where a sort's driver runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Driver {
+    /// In this process.
+    Laptop,
+    /// In a function, so that the job goes on without this process.
+    Cloud,
+}

@@ -1,0 +1,389 @@
+//! A driver's shift: it carries out the brief, tells of it in the bulletin, keeps a standby, and hands
+//! over to that in time.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use skysort_core::formats::session::Limit;
+use skysort_core::relay::{BEAT, Exhaustion, LONGEST_LIFE, SILENT, Silence};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::meter::Meter;
+use super::records::{Answer, Brief, Bulletin, JobName, Seat};
+use super::standby::Member;
+use crate::driver::output::StoredJob;
+use crate::driver::{Client, Event, Settings, SortRequest, Sorted};
+use crate::error::{Error, ErrorKind, Remedy, Result};
+
+/// The pause after a summons that has brought no standby. It doubles, up to the second.
+const SUMMONS_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(16));
+
+/// A driver's hold on the bulletin.
+pub(super) struct Duty<'a> {
+    member: &'a Member<'a>,
+    seat: Seat,
+    shift: Arc<Shift>,
+}
+
+/// What the work of a shift shares with the rest of it.
+pub(in crate::driver) struct Shift {
+    state: Mutex<State>,
+    /// Told when there is something that should not wait for the next beat.
+    news: Notify,
+    /// Whether an earlier driver of the relay has worked on the job.
+    continues: bool,
+}
+
+struct State {
+    bulletin: Bulletin,
+    events: Vec<Event>,
+    meter: Meter,
+    /// When `bulletin` was last told the time.
+    dated: Instant,
+    /// Whether the work is being stopped for a handover, which the user need not hear of.
+    is_handing_over: bool,
+}
+
+/// Why a driver stops its work.
+enum Leave {
+    /// Its time is nearly up.
+    Handover,
+    /// The brief has been deleted.
+    Stopped,
+    Exhausted(Exhaustion),
+}
+
+impl<'a> Duty<'a> {
+    /// Follows the driver whose `last` bulletin has stood for `silence`, unless another is first.
+    pub async fn take(
+        member: &'a Member<'a>,
+        last: Option<Bulletin>,
+        silence: Duration,
+    ) -> Result<Option<Self>> {
+        let Member { relay, tenure, .. } = member;
+        let seat = relay.duty(tenure.driver, last.as_ref().map(Bulletin::write));
+        let Some(mut seat) = seat.await? else {
+            return Ok(None);
+        };
+        let now = member.client.unix_time();
+        let mut bulletin = last.unwrap_or_else(|| Bulletin {
+            begun_at: now - tenure.age().as_secs_f64(),
+            ..Bulletin::default()
+        });
+        (bulletin.driver, bulletin.is_vacant, bulletin.has_standby) = (tenure.driver, false, false);
+        bulletin.seconds = bulletin.seconds.max(now - bulletin.begun_at);
+        bulletin.endurance.begin_shift(silence);
+        let dated = Instant::now();
+        if !seat.hold(&bulletin).await? {
+            return Ok(None);
+        }
+        tracing::info!(relay = relay.id, ?silence, "took the duty");
+        let shift = Arc::new(Shift {
+            continues: bulletin.job.is_some(),
+            news: Notify::new(),
+            state: Mutex::new(State {
+                meter: Meter::new(tenure.clone(), bulletin.carried),
+                bulletin,
+                events: Vec::new(),
+                dated,
+                is_handing_over: false,
+            }),
+        });
+        Ok(Some(Self {
+            member,
+            seat,
+            shift,
+        }))
+    }
+
+    /// Works until the relay ends, or another driver has the duty.
+    pub async fn serve(mut self, brief: &Brief) -> Answer {
+        let (member, shift) = (self.member, self.shift.clone());
+        let relay = &member.relay;
+        // A laptop that deletes the brief and then finds no bulletin takes it that nothing was begun.
+        let (has_brief, events) = tokio::try_join!(relay.has_brief(), relay.events())?;
+        if !has_brief {
+            return relay.remove().await.map(|()| None);
+        }
+        shift.state().events = events;
+        let stop = CancellationToken::new();
+        let mut work = pin!(member.work(brief, &shift, &stop));
+        let end = tokio::select! {
+            biased;
+            end = &mut work => end,
+            () = self.keep_publishing() => {
+                tracing::info!("another driver has taken the duty");
+                stop.cancel();
+                work.await;
+                return Ok(None);
+            }
+            never = member.keep_standby(brief, &shift) => match never {},
+        };
+        let Some(end) = end else {
+            return self.hand_over(brief).await.map(|()| None);
+        };
+        let failure = end.as_ref().err().cloned();
+        shift.state().bulletin.end = Some(end);
+        let last = self.publish().await;
+        let last = last.map_err(|error| failure.unwrap_or(error))?;
+        if last.is_some() {
+            relay.stop().await?;
+            relay.prune().await;
+        }
+        Ok(last)
+    }
+
+    /// Gives up the duty, and waits until another driver has it.
+    async fn hand_over(&mut self, brief: &Brief) -> Result<()> {
+        self.shift.state().bulletin.is_vacant = true;
+        self.publish().await?;
+        let relay = &self.member.relay;
+        let succession = async {
+            loop {
+                sleep(BEAT).await;
+                let (bulletin, has_brief) = tokio::try_join!(relay.bulletin(), relay.has_brief())?;
+                if !has_brief || bulletin.is_none_or(|it| !it.is_vacant) {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            succeeded = succession => succeeded,
+            never = self.member.keep_standby(brief, &self.shift) => match never {},
+        }
+    }
+
+    /// Ends when the duty is lost. Whether an outage ends the command is for the work to say.
+    async fn keep_publishing(&mut self) {
+        loop {
+            let _ = timeout(BEAT, self.shift.news.notified()).await;
+            if let Ok(None) = self.publish().await {
+                return;
+            }
+        }
+    }
+
+    /// Stores the bulletin and gives it, unless the duty is lost.
+    async fn publish(&mut self) -> Result<Option<Bulletin>> {
+        if let Some(events) = self.shift.unstored_events() {
+            self.member.relay.set_events(&events).await?;
+            self.shift.state().bulletin.events = events.len();
+        }
+        let bulletin = self.shift.next_bulletin();
+        Ok(self.seat.hold(&bulletin).await?.then_some(bulletin))
+    }
+}
+
+impl Member<'_> {
+    /// Carries out `brief` until `stop` is cancelled. Gives its end, or nothing if that is for a successor.
+    async fn work(
+        &self,
+        brief: &Brief,
+        shift: &Arc<Shift>,
+        stop: &CancellationToken,
+    ) -> Option<Result<Sorted>> {
+        let listener = shift.clone();
+        let client = Client {
+            settings: brief.settings.clone(),
+            observer: Arc::new(move |event| listener.hear(event)),
+            interrupt: stop.clone(),
+            shift: Some(shift.clone()),
+            ..self.client.clone()
+        };
+        let bulletin = shift.next_bulletin();
+        let mut command = Box::pin(client.carry_out(brief, &bulletin));
+        let leave = tokio::select! {
+            biased;
+            end = &mut command => return Some(end),
+            leave = self.await_time_up(&brief.settings, shift) => leave,
+            () = self.await_stop(shift) => Leave::Stopped,
+        };
+        shift.state().is_handing_over = matches!(leave, Leave::Handover);
+        stop.cancel();
+        match (leave, command.await) {
+            (Leave::Handover, _) => None,
+            (Leave::Exhausted(cause), Err(error)) if error.kind() == ErrorKind::Interrupted => {
+                Some(Err(exhausted(cause)))
+            }
+            (_, end) => Some(end),
+        }
+    }
+
+    async fn await_time_up(&self, settings: &Settings, shift: &Shift) -> Leave {
+        loop {
+            if let Some(leave) = self.time_up(settings, &shift.state().bulletin) {
+                return leave;
+            }
+            sleep(BEAT / 4).await;
+        }
+    }
+
+    fn time_up(&self, settings: &Settings, bulletin: &Bulletin) -> Option<Leave> {
+        let limit = bulletin.progress.as_ref().and_then(|it| it.limit);
+        let patience = settings.patience_at(limit == Some(Limit::Quota));
+        let shift_end = match bulletin.has_standby {
+            true => self.timetable.hands_over,
+            false => self.timetable.resigns,
+        };
+        let exhausted = bulletin
+            .endurance
+            .exhaustion(patience)
+            .map(Leave::Exhausted);
+        exhausted.or((self.tenure.age() >= shift_end).then_some(Leave::Handover))
+    }
+
+    /// Ends when the brief is gone. Once the relay has a job, it also clears away earlier relays, so
+    /// that no `wait` starts one of those again.
+    async fn await_stop(&self, shift: &Shift) {
+        let mut has_cleared = shift.continues;
+        loop {
+            sleep(BEAT).await;
+            if self.relay.has_brief().await == Ok(false) {
+                return;
+            }
+            let has_job = shift.state().bulletin.job.is_some();
+            if has_job && !has_cleared {
+                has_cleared = self.relay.remove_silent_others().await.is_ok();
+            }
+        }
+    }
+
+    /// Watches the standby, and summons another whenever there is none.
+    async fn keep_standby(&self, brief: &Brief, shift: &Shift) -> Infallible {
+        let mut summoner = self.client.summoner(&self.relay, &brief.settings);
+        let (mut silence, mut looked) = (Silence::default(), Instant::now());
+        let (mut next_summons, mut pause) = (Instant::now(), SUMMONS_PAUSE.0);
+        loop {
+            let standby = self.relay.standby().await.ok().flatten();
+            let standby = standby.filter(|it| it.driver != self.tenure.driver);
+            let age = silence.look(standby.map(|it| (it.driver, it.beat)), looked.elapsed());
+            looked = Instant::now();
+            let has_standby = standby.is_some_and(|it| !it.has_left && age < SILENT);
+            {
+                let mut state = shift.state();
+                standby.into_iter().for_each(|it| state.meter.see(it));
+                state.bulletin.has_standby = has_standby;
+            }
+            if has_standby {
+                (next_summons, pause) = (looked, SUMMONS_PAUSE.0);
+            } else if looked >= next_summons {
+                if let Err(error) = summoner.send().await {
+                    shift.hear(Event::Notice(format!(
+                        "the job has no standby driver, and may stop unless it is watched: {error}"
+                    )));
+                }
+                next_summons = looked + pause;
+                pause = match self.tenure.age() < self.timetable.retires {
+                    true => (pause * 2).min(SUMMONS_PAUSE.1),
+                    false => SUMMONS_PAUSE.0,
+                };
+            }
+            sleep(BEAT).await;
+        }
+    }
+}
+
+impl Client {
+    /// Tells this driver's relay, if it has one, of the job that it has found or begun.
+    pub(in crate::driver) fn note_job(&self, stored: &StoredJob) {
+        if let Some(shift) = &self.shift {
+            shift.state().bulletin.job = JobName::of(stored);
+            shift.news.notify_one();
+        }
+    }
+
+    /// Whether an earlier driver of the same command has worked on the job.
+    pub(in crate::driver) fn is_successor(&self) -> bool {
+        self.shift.as_ref().is_some_and(|it| it.continues)
+    }
+
+    /// Whether this driver is stopping only so that another can go on.
+    pub(in crate::driver) fn is_handing_over(&self) -> bool {
+        (self.shift.as_ref()).is_some_and(|it| it.state().is_handing_over)
+    }
+
+    /// Does what `brief` asks, from where `bulletin` says that the relay stands.
+    async fn carry_out(&self, brief: &Brief, bulletin: &Bulletin) -> Result<Sorted> {
+        let request = &SortRequest::new(&brief.spec, brief.options)?;
+        // A command looks at its input once, however many drivers it has.
+        let compares = brief.job.is_some() && bulletin.progress.is_none();
+        let mut sorted = match bulletin.job.or(brief.job) {
+            Some(job) => Box::pin(self.take_up(request, job.generation, job.id, compares)).await?,
+            None => Box::pin(self.sort_here(request)).await?,
+        };
+        sorted.seconds += bulletin.seconds;
+        sorted.already &= bulletin.job.is_none();
+        Ok(sorted)
+    }
+}
+
+impl Shift {
+    fn hear(&self, event: Event) {
+        let mut state = self.state();
+        match event {
+            _ if state.is_handing_over => {}
+            Event::Progress(progress) => {
+                let done_bytes = progress.passes.iter().map(|it| it.done_bytes).sum();
+                (state.bulletin.endurance).note(done_bytes, !progress.waits_for.is_empty());
+                state.bulletin.progress = Some(progress);
+            }
+            event if state.events.iter().any(|told| repeats(&event, told)) => {}
+            event => {
+                state.events.push(event);
+                self.news.notify_one();
+            }
+        }
+    }
+
+    /// All the events, if some are new.
+    fn unstored_events(&self) -> Option<Vec<Event>> {
+        let state = self.state();
+        (state.events.len() > state.bulletin.events).then(|| state.events.clone())
+    }
+
+    fn next_bulletin(&self) -> Bulletin {
+        let State {
+            bulletin,
+            meter,
+            dated,
+            ..
+        } = &mut *self.state();
+        let time = std::mem::replace(dated, Instant::now()).elapsed();
+        bulletin.beat += 1;
+        bulletin.seconds += time.as_secs_f64();
+        bulletin.endurance.pass(time);
+        bulletin.carried = meter.carried(bulletin.job.is_some());
+        bulletin.clone()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Whether `event` says again what the user has been `told`, as a successor's do.
+fn repeats(event: &Event, told: &Event) -> bool {
+    match (event, told) {
+        (Event::Notice(text), Event::Notice(told)) => text == told,
+        _ => std::mem::discriminant(event) == std::mem::discriminant(told),
+    }
+}
+
+fn exhausted(cause: Exhaustion) -> Error {
+    let error = match cause {
+        Exhaustion::Old => ErrorKind::Limit.error(format!(
+            "the job was stopped after {} hours, the longest that cloud drivers work for one command",
+            LONGEST_LIFE.as_secs() / 3600
+        )),
+        Exhaustion::Idle(drivers, time) => ErrorKind::Outage.error(format!(
+            "{drivers} cloud drivers in a row died or ran out of time with no progress, in {} s",
+            time.as_secs()
+        )).with_remedy(Remedy::DriveHere),
+    };
+    error.resumable()
+}

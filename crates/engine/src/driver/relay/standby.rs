@@ -1,0 +1,142 @@
+//! A driver from its summons until it takes the duty, or is no longer needed.
+//!
+//! Every summons is the same, and a driver finds its role in the store. So one that comes twice or
+//! late does no harm.
+
+use std::time::Duration;
+
+use skysort_core::ENGINE_VERSION;
+use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::duty::Duty;
+use super::meter::Tenure;
+use super::records::{Answer, Bulletin, Found, Relay, Standby, Summons};
+use crate::driver::Client;
+use crate::error::{ErrorKind, Remedy, Result};
+use crate::store::Location;
+
+/// One driver of a relay.
+pub(super) struct Member<'a> {
+    pub client: &'a Client,
+    pub relay: Relay,
+    pub tenure: Tenure,
+    pub timetable: Timetable,
+}
+
+impl Client {
+    /// Serves one invocation of the driver's function, which has `memory_bytes` and may run for
+    /// `time_left`. Gives its reply. The settings are those of the command that has sent `payload`.
+    pub async fn drive(&self, payload: &[u8], time_left: Duration, memory_bytes: u64) -> Vec<u8> {
+        let (started, timetable) = (Instant::now(), Timetable::new(time_left));
+        let serve = async {
+            let (summons, output) = understood(payload)?;
+            let stores = self
+                .environment
+                .stores(&output, summons.patience, Box::new(drop));
+            let stores = stores.await?;
+            let member = Member {
+                client: self,
+                relay: Relay {
+                    store: stores.open(&output),
+                    id: summons.relay,
+                },
+                tenure: Tenure {
+                    driver: self.new_session_id(),
+                    started,
+                    memory_bytes,
+                    stores,
+                },
+                timetable,
+            };
+            member.serve().await
+        };
+        let answer = timeout_at(started + timetable.leaves, Box::pin(serve)).await;
+        let answer: Answer = answer.unwrap_or(Ok(None));
+        serde_json::to_vec(&answer).expect("an answer serializes")
+    }
+}
+
+fn understood(payload: &[u8]) -> Result<(Summons, Location)> {
+    let refuse = |cause: String| ErrorKind::Setup.error(cause).with_remedy(Remedy::Deploy);
+    let summons = Summons::parse(payload);
+    let summons = summons.ok_or_else(|| refuse("the driver cannot read its payload".to_owned()))?;
+    if summons.engine != ENGINE_VERSION {
+        return Err(refuse(format!(
+            "the driver's function is of version {ENGINE_VERSION}, but the job needs version {}",
+            summons.engine
+        )));
+    }
+    let output = summons.output.parse().map_err(refuse)?;
+    Ok((summons, output))
+}
+
+impl Member<'_> {
+    async fn serve(&self) -> Answer {
+        let (found, brief) = tokio::try_join!(self.relay.find(), self.relay.brief())?;
+        let (Some(Found { bulletin, age, .. }), Some(brief)) = (found, brief) else {
+            return Ok(None);
+        };
+        let mut seen = (bulletin, age);
+        loop {
+            let Some((last, silence)) = self.await_vacancy(seen).await? else {
+                return Ok(None);
+            };
+            if let Some(duty) = Duty::take(self, last, silence).await? {
+                return Box::pin(duty.serve(&brief)).await;
+            }
+            seen = (self.relay.bulletin().await?, Duration::ZERO);
+        }
+    }
+
+    /// Stands by from when it has `seen` a bulletin of some age, until the duty is free. Gives the last
+    /// bulletin and its age then, or nothing if this driver is to leave.
+    async fn await_vacancy(
+        &self,
+        seen: (Option<Bulletin>, Duration),
+    ) -> Result<Option<(Option<Bulletin>, Duration)>> {
+        let (mut bulletin, mut age) = seen;
+        let mut silence = Silence::of(bulletin.as_ref().map(Bulletin::write), age);
+        let watch = async {
+            loop {
+                match &bulletin {
+                    Some(it) if it.end.is_some() => return Ok(None),
+                    Some(it) if !it.is_vacant && age < SILENT => {}
+                    _ => return Ok(Some((bulletin, age))),
+                }
+                let (looked, has_brief) = (Instant::now(), self.relay.has_brief());
+                sleep(BEAT).await;
+                match tokio::try_join!(self.relay.bulletin(), has_brief)? {
+                    (latest, true) => bulletin = latest,
+                    // This takes away a heartbeat that came after the relay's end.
+                    (_, false) => return self.relay.stop().await.map(|()| None),
+                }
+                age = silence.look(bulletin.as_ref().map(Bulletin::write), looked.elapsed());
+            }
+        };
+        tokio::select! {
+            biased;
+            vacancy = watch => vacancy,
+            sat = self.sit() => sat.map(|()| None),
+        }
+    }
+
+    /// Says that it stands by, until it retires or another has come.
+    async fn sit(&self) -> Result<()> {
+        let mut bench = self.relay.bench(self.tenure.driver);
+        for beat in 0.. {
+            let time_left = self.timetable.retires.saturating_sub(self.tenure.age());
+            let record = Standby {
+                driver: self.tenure.driver,
+                beat,
+                usage: self.tenure.usage(),
+                has_left: time_left.is_zero(),
+            };
+            if !bench.hold(&record).await? || record.has_left {
+                break;
+            }
+            sleep(STANDBY_BEAT.min(time_left)).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,259 @@
+//! Showing what a relay does, and starting a driver for it whenever it has none.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use skysort_core::relay::{BEAT, LOST, SILENT, Silence};
+use skysort_core::scheduler::Reply;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::records::{Answer, Bulletin, Found, JobName, Relay};
+use super::starting::Summoner;
+use crate::driver::{Client, Event, Progress, Settings, Sorted};
+use crate::error::{Error, ErrorKind, Remedy, Result};
+
+/// The longest that a driver takes to stop in good order.
+const TIME_TO_STOP: Duration = Duration::from_secs(15);
+
+/// How long a relay is watched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Until {
+    /// It has a job and a standby.
+    Begun,
+    Ended,
+}
+
+pub(super) struct Watcher<'a> {
+    client: &'a Client,
+    relay: &'a Relay,
+    pub summoner: Summoner<'a>,
+    /// When the command began.
+    started: Instant,
+    /// How long after that the relay's first driver did, at most.
+    delay_s: f64,
+    bulletin: Option<Bulletin>,
+    /// How many of its events have been shown.
+    shown: usize,
+    silence: Silence,
+    /// The invocation that this watcher has made, and when.
+    call: Option<(AbortOnDropHandle<Result<Answer, Reply>>, Instant)>,
+    /// What has come of its invocations since the relay was last heard from.
+    setback: Option<Setback>,
+    /// When it made the first of those.
+    calling_since: Option<Instant>,
+    has_told_of_quota: bool,
+}
+
+enum Setback {
+    /// A driver has said why it cannot serve.
+    Failure(Error),
+    /// The quota is full.
+    Refusal,
+    /// None has said anything.
+    Loss(String),
+}
+
+impl<'a> Watcher<'a> {
+    /// The watcher of a `relay` whose brief has these `settings`, for a command that `started` then.
+    pub fn new(
+        client: &'a Client,
+        relay: &'a Relay,
+        settings: &'a Settings,
+        started: Instant,
+    ) -> Self {
+        Self {
+            client,
+            relay,
+            summoner: client.summoner(relay, settings),
+            started,
+            delay_s: f64::INFINITY,
+            bulletin: None,
+            shown: 0,
+            silence: Silence::of(None, LOST),
+            call: None,
+            setback: None,
+            calling_since: None,
+            has_told_of_quota: false,
+        }
+    }
+
+    /// This watcher, of a relay that another command began and that has been `found` so.
+    pub fn joining(self, found: &Found) -> Self {
+        Self {
+            delay_s: 0.0,
+            silence: Silence::of(found.bulletin.as_ref().map(Bulletin::write), found.age),
+            bulletin: found.bulletin.clone(),
+            ..self
+        }
+    }
+
+    pub fn job(&self) -> Option<JobName> {
+        self.bulletin.as_ref()?.job
+    }
+
+    /// Gives the end of the relay's command, if that comes in the time to watch. A relay that someone
+    /// has stopped ends as interrupted. This itself fails only if the store cannot be read.
+    pub async fn watch(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
+        let mut looked = Instant::now();
+        loop {
+            if let Some(end) = self.end() {
+                return Ok(Some(end));
+            }
+            let has_begun =
+                |it: &Bulletin| it.job.is_some() && it.has_standby && it.progress.is_some();
+            if until == Until::Begun && self.bulletin.as_ref().is_some_and(has_begun) {
+                return Ok(None);
+            }
+            let silence = self.silence_after(&mut looked);
+            let is_calling = (self.call.as_ref()).is_some_and(|(_, at)| at.elapsed() < LOST);
+            if silence.is_zero() {
+                (self.setback, self.calling_since) = (None, None);
+            } else if silence >= LOST
+                && !is_calling
+                && let Err(error) = self.summon().await
+            {
+                return Ok(Some(Err(error)));
+            }
+            let is_open = self.look().await.map_err(|error| match self.bulletin {
+                Some(_) => error.with_remedy(Remedy::Wait(self.relay.store.url(""))),
+                None => error,
+            });
+            if !is_open? {
+                return Ok(Some(Err(Error::interrupted())));
+            }
+        }
+    }
+
+    /// Stops the relay and any other of its job, and gives the end of its command.
+    pub async fn stop(&mut self) -> Result<Sorted> {
+        if !matches!(timeout(SILENT, self.relay.stop()).await, Ok(Ok(()))) {
+            let url = self.relay.store.url("");
+            self.client.notice(format!(
+                "the store did not answer, so cloud drivers may still be at work on the job at {url}"
+            ));
+            return Err(Error::interrupted());
+        }
+        let stop = async {
+            let bulletin = self.relay.bulletin().await?;
+            self.show(bulletin).await?;
+            if let Some(job) = self.job() {
+                Relay::stop_all(&self.relay.store, Some(job.id)).await?;
+            }
+            let mut looked = Instant::now();
+            let is_at_work = |it: &Bulletin| it.end.is_none() && !it.is_vacant;
+            while self.bulletin.as_ref().is_some_and(is_at_work)
+                && self.silence_after(&mut looked) < SILENT
+                && self.look().await?
+            {}
+            Result::<_>::Ok(())
+        };
+        let _ = timeout(TIME_TO_STOP, stop).await;
+        self.end().unwrap_or(Err(Error::interrupted()))
+    }
+
+    fn end(&self) -> Option<Result<Sorted>> {
+        let end = self.bulletin.as_ref()?.end.clone()?;
+        Some(end.map(|sorted| Sorted {
+            seconds: self.delay_s + sorted.seconds,
+            ..sorted
+        }))
+    }
+
+    /// For how long the bulletin has not changed, given when that was last `looked` at.
+    fn silence_after(&mut self, looked: &mut Instant) -> Duration {
+        let after = std::mem::replace(looked, Instant::now()).elapsed();
+        (self.silence).look(self.bulletin.as_ref().map(Bulletin::write), after)
+    }
+
+    /// Shows the next bulletin, and says whether more can come. The answer of a driver brings the last
+    /// one sooner than the store does.
+    async fn look(&mut self) -> Result<bool> {
+        let relay = self.relay;
+        let mut read = Box::pin(async {
+            sleep(BEAT).await;
+            relay.bulletin().await
+        });
+        let call = OptionFuture::from(self.call.as_mut().map(|(call, _)| Pin::new(call)));
+        let bulletin = tokio::select! {
+            biased;
+            Some(Ok(answer)) = call => match self.hear(answer) {
+                Some(last) => Some(last),
+                None => read.await?,
+            },
+            bulletin = &mut read => bulletin?,
+        };
+        let is_new =
+            bulletin.as_ref().map(Bulletin::write) != self.bulletin.as_ref().map(Bulletin::write);
+        let has_driver = bulletin.is_some() && (is_new || self.calling_since.is_none());
+        self.show(bulletin).await?;
+        Ok(has_driver || relay.has_brief().await?)
+    }
+
+    /// Takes in what has come of the call, and gives the relay's last bulletin if that has.
+    fn hear(&mut self, answer: Result<Answer, Reply>) -> Option<Bulletin> {
+        self.call = None;
+        self.setback = Some(match answer {
+            Ok(Ok(last)) => return last,
+            Ok(Err(error)) => Setback::Failure(error),
+            Err(Reply::NotStarted(cause) | Reply::Lost(cause) | Reply::Died(cause)) => {
+                Setback::Loss(cause)
+            }
+            Err(_) => Setback::Refusal,
+        });
+        None
+    }
+
+    async fn show(&mut self, bulletin: Option<Bulletin>) -> Result<()> {
+        let Some(bulletin) = bulletin else {
+            return Ok(());
+        };
+        let delay_s = self.started.elapsed().as_secs_f64() - bulletin.seconds;
+        self.delay_s = self.delay_s.min(delay_s.max(0.0));
+        if bulletin.events > self.shown {
+            for event in self.relay.events().await?.into_iter().skip(self.shown) {
+                self.shown += 1;
+                (self.client.observer)(event);
+            }
+        }
+        if let Some(progress) = bulletin.progress.clone() {
+            let seconds = self.delay_s + bulletin.seconds;
+            (self.client.observer)(Event::Progress(Progress {
+                seconds,
+                ..progress
+            }));
+        }
+        self.bulletin = Some(bulletin);
+        Ok(())
+    }
+
+    /// Invokes a driver, unless that has been tried for long enough.
+    async fn summon(&mut self) -> Result<()> {
+        let waited = self
+            .calling_since
+            .get_or_insert_with(Instant::now)
+            .elapsed();
+        let is_refused = matches!(self.setback, Some(Setback::Refusal));
+        let cause = match &self.setback {
+            Some(Setback::Failure(error)) => return Err(error.clone()),
+            Some(Setback::Refusal) => "Lambda's concurrency quota is full",
+            Some(Setback::Loss(cause)) => cause,
+            None => "none has answered",
+        };
+        if waited > self.client.settings.patience_at(is_refused).max(BEAT) {
+            let seconds = waited.as_secs();
+            let facts = format!("no cloud driver could be started for {seconds} s: {cause}");
+            return Err(ErrorKind::Outage
+                .error(facts)
+                .with_remedy(Remedy::DriveHere));
+        }
+        if is_refused && waited >= SILENT && !std::mem::replace(&mut self.has_told_of_quota, true) {
+            self.client
+                .notice(format!("{cause}, so the job waits for its driver to start"));
+        }
+        let call = tokio::spawn(self.summoner.call().await?);
+        self.call = Some((AbortOnDropHandle::new(call), Instant::now()));
+        Ok(())
+    }
+}
