@@ -12,6 +12,9 @@ use super::{Op, lock};
 use crate::Fault;
 use crate::http::Link;
 
+/// So many tries in a row whose connections broke show that the store was down, and served none.
+const OUTAGE_TRIES: usize = 8;
+
 /// A client's traffic so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
@@ -44,8 +47,12 @@ pub(crate) struct Meter {
 #[derive(Debug, Default)]
 struct Counts {
     usage: Usage,
-    /// The requests of `usage`, and the tries that are under way.
+    /// The requests of `usage` and `doubtful`, and the tries that are under way.
     committed: Requests,
+    /// How many tries have broken since the store last answered one.
+    broken: usize,
+    /// Those of them that are billed at its next answer, unless an outage is shown first.
+    doubtful: Vec<Op>,
     traffic: Traffic,
     /// How many requests are held up, and since when there have been any.
     holdups: u32,
@@ -163,7 +170,31 @@ impl Try<'_> {
                 self.is_billed = false;
             }
             Some(Fault::Transient(_)) => self.is_billed = false,
-            _ => {}
+            Some(Fault::Unanswered(_)) => {
+                lock(&self.meter.counts).on_broken(self.op);
+                self.is_billed = false;
+            }
+            _ => lock(&self.meter.counts).on_answer(),
+        }
+    }
+}
+
+impl Counts {
+    fn on_broken(&mut self, op: Op) {
+        self.broken += 1;
+        self.doubtful.push(op);
+        tally(&mut self.committed, op, u64::saturating_add);
+        if self.broken >= OUTAGE_TRIES {
+            for op in self.doubtful.drain(..) {
+                tally(&mut self.committed, op, u64::saturating_sub);
+            }
+        }
+    }
+
+    fn on_answer(&mut self) {
+        self.broken = 0;
+        for op in self.doubtful.drain(..) {
+            tally(&mut self.usage.requests, op, u64::saturating_add);
         }
     }
 }

@@ -168,6 +168,17 @@ async fn only_the_stores_own_errors_are_free() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_tries_of_an_outage_are_free() {
+    let next = [Fate::Fails(|| Fault::Unanswered(String::new())); 20];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 1).await.unwrap();
+    assert_eq!(
+        (stores.usage().requests.get, stores.committed().get),
+        (1, 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_silent_body_is_reopened_within_a_second() {
     let (stores, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
     let (result, took) = timed(read(&store, 10)).await;
