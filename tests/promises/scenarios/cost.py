@@ -102,10 +102,7 @@ def cost_limit_under_cut_replies(trial: Trial) -> None:
 
 @scenario(repeats=4)
 def resume_keeps_the_cost_limit(trial: Trial) -> None:
-    """Only the first driver is told the limit. It dies before it has saved a session, or as it starts its workers.
-
-    The second can fail `bill-is-true` by a known issue: workers that were never started are billed by an estimate.
-    """
+    """Only the first driver is told the limit. It dies before it has saved a session, or as it starts its workers."""
     job = _large_job(trial, "--link 128KiB")
     job.options += ["--worker-link", "8MiB"]
     first = job.start("sort", _limit(job, 2), trap=STEPS[("after-job-record", "second-invoke")[trial.seed % 2]]())

@@ -190,6 +190,11 @@ impl Attempt {
         matches!(self.state, State::Running | State::Exiting)
     }
 
+    /// Whether no driver has seen a sign that it began.
+    pub(super) fn is_traceless(&self) -> bool {
+        self.state == State::Launched && self.entry.billed_s == 0.0
+    }
+
     /// Whether it has cells, and nothing is known to be wrong with it.
     pub fn is_healthy(&self) -> bool {
         self.owns() && self.report.trouble.is_none() && self.state != State::Doubtful

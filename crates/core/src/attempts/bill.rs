@@ -15,6 +15,11 @@ use crate::report::Report;
 
 /// A worker is allowed at least this many times what it is expected to cost.
 const MARGIN: f64 = 1.5;
+/// If the limit has room, it is allowed this many times that least allowance.
+const AMPLE: f64 = 3.0;
+/// Or its part of this share of what is left, if that is more. Workers that vanish keep their
+/// allowances, so an outage can take that share away.
+const RISKED_SHARE: f64 = 0.1;
 /// The share of what is left that is not given to workers, since the driver makes requests too.
 const DRIVER_SHARE: f64 = 0.1;
 
@@ -245,12 +250,15 @@ impl AttemptTable {
         self.price(self.session, &whole).dollars() * MARGIN + closing
     }
 
-    /// What `launch` may cost, if so many `slots` are free. It gets its share of all that is spare,
-    /// since it may be far slower than expected, and what it does not need comes back.
+    /// What `launch` may cost, if so many `slots` are free. That follows its likely cost, or else the
+    /// largest allowance that has proved too small, and leaves a share for each other slot.
     pub(crate) fn allot(&self, launch: &Launch, slots: u32) -> Option<f64> {
         let spare = self.spare_dollars()?.max(0.0);
-        let share = spare * (1.0 - DRIVER_SHARE) / f64::from(slots.max(1));
-        Some(share.max(self.least_dollars(launch)).min(spare))
+        let (least, slots) = (self.least_dollars(launch), slots.max(1));
+        let risked = spare * RISKED_SHARE / f64::from(slots + self.running());
+        let ample = (AMPLE * least.max(self.exhausted_dollars)).max(risked);
+        let share = spare * (1.0 - DRIVER_SHARE) / f64::from(slots);
+        Some(ample.min(share).max(least).min(spare))
     }
 
     /// What the worker of `launch` must be told to keep to a cost of `dollars`.
@@ -288,6 +296,8 @@ impl AttemptTable {
     /// The entry of a worker that died at some time between its last record and the next.
     pub(super) fn vanished(&self, attempt: &Attempt) -> AttemptEntry {
         let seconds = match attempt.launch.keeps_record {
+            // Its driver most likely died before it had sent it.
+            true if attempt.is_replayed && attempt.is_traceless() => 0.0,
             true => (attempt.report.elapsed + attempt.renewal_pause() / 2).as_secs_f64(),
             false => self.age_s(attempt),
         };

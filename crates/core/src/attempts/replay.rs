@@ -116,8 +116,7 @@ impl AttemptTable {
     pub fn drop_unlisted(&mut self, id: u32, session: &Session) {
         let listed: BTreeSet<_> = session.running.iter().map(|it| it.launch.ticket).collect();
         let dropped = self.open.iter().filter(|(ticket, attempt)| {
-            let is_traceless = attempt.state == State::Launched && attempt.entry.billed_s == 0.0;
-            ticket.session == id && is_traceless && !listed.contains(&ticket.number)
+            ticket.session == id && attempt.is_traceless() && !listed.contains(&ticket.number)
         });
         for ticket in Vec::from_iter(dropped.map(|(ticket, _)| *ticket)) {
             self.remove(ticket);

@@ -69,6 +69,8 @@ pub struct AttemptTable {
     pub(super) first_usage: Usage,
     /// The most that the job may cost.
     pub(super) limit: Option<f64>,
+    /// The largest allowance that a worker has used up.
+    pub(super) exhausted_dollars: f64,
     pub(super) peers: Peers,
 }
 
@@ -92,6 +94,7 @@ impl AttemptTable {
             accounts: BTreeMap::from([(session, Account::new(prices))]),
             first_usage: Usage::default(),
             limit: None,
+            exhausted_dollars: 0.0,
             peers: Peers::default(),
         }
     }
@@ -202,6 +205,9 @@ impl AttemptTable {
             Event::Heard(report) => {
                 account.silences.on_heard(attempt, report);
                 self.overdue -= usize::from(attempt.state == State::Overdue);
+                if let Some(dollars) = attempt.launch.dollars.filter(|_| report.is_spent) {
+                    self.exhausted_dollars = self.exhausted_dollars.max(dollars);
+                }
                 attempt.hear(self.now, report);
             }
             Event::Missed(asked) => attempt.missed = asked,

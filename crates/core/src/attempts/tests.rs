@@ -488,6 +488,47 @@ fn an_invocation_that_was_refused_after_it_was_saved_holds_no_slot() {
 }
 
 #[test]
+fn an_allowance_follows_the_likely_cost_and_grows_once_one_is_used_up() {
+    let mut table = table(0);
+    let least = table.least_dollars(&launch(0, 4));
+    table.set_limit(Some(20.0 * least));
+    let dollars = table.allot(&launch(0, 4), 1);
+    assert_eq!(dollars, Some(3.0 * least));
+    let ticket = start(
+        &mut table,
+        Launch {
+            dollars,
+            ..launch(0, 4)
+        },
+    );
+    let spent = Report {
+        is_spent: true,
+        ..report(Phase::Ended, 50, 0, 12)
+    };
+    table.apply(ticket, Event::Heard(&spent));
+    assert!(table.allot(&launch(0, 4), 1) > Some(8.0 * least));
+}
+
+#[test]
+fn a_dead_drivers_invocation_that_left_no_trace_counts_only_against_the_limit() {
+    let mut old = table(0);
+    start(
+        &mut old,
+        Launch {
+            dollars: Some(0.25),
+            ..launch(0, 4)
+        },
+    );
+    for age in [10 * SECOND, 2 * VANISHED] {
+        let mut table = replayed(&mut old, age, &[]);
+        let usage = table.bill().usage;
+        assert_eq!((usage.gb_seconds, usage.requests.total()), (0.0, 0));
+        table.set_limit(Some(1.0));
+        assert!((table.spare_dollars().unwrap() - 0.75).abs() < 1e-9);
+    }
+}
+
+#[test]
 fn workers_without_allowances_are_stopped_before_they_pass_the_limit() {
     let mut table = at_work(4);
     let limit = 4.0 * table.bill().dollars();
