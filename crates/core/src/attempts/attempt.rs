@@ -48,6 +48,8 @@ pub(crate) struct Attempt {
     pub advanced: Duration,
     /// Why its reply will not come, if that is known.
     pub lost: Option<String>,
+    /// Whether it counts against the limit on workers.
+    pub holds_slot: bool,
     /// Whether it was found in the store, so that no reply is awaited.
     pub is_replayed: bool,
     /// Whether its record has been deleted at the cost limit.
@@ -78,8 +80,6 @@ pub(crate) enum State {
     Running,
     /// It has written its last record, and is about to reply.
     Exiting,
-    /// It keeps no record and has long been due. It holds no slot, but may yet reply.
-    Overdue,
 }
 
 /// What the scheduler wants of a worker.
@@ -167,6 +167,7 @@ impl Attempt {
             missed: Duration::ZERO,
             advanced: started,
             lost: None,
+            holds_slot: true,
             is_replayed: false,
             is_stopped: false,
             span: Span {
@@ -250,6 +251,12 @@ impl Attempt {
     /// Whether the last check showed that its worker can be running no more.
     pub fn is_gone(&self, timeout: Duration) -> bool {
         self.has_ended() || self.missed >= self.deadline(timeout) || self.lateness() >= VANISHED
+    }
+
+    /// Whether its worker must have ended, if its record is still the latest when it is `asked` for.
+    /// A worker ends when it has stored none for a minute, and may have been frozen for another.
+    pub fn has_expired(&self, asked: Duration) -> bool {
+        asked >= self.begun_by + self.report.elapsed + 2 * VANISHED
     }
 
     /// Takes in a `report` that is first seen `now`.

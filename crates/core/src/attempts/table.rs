@@ -8,6 +8,7 @@
 //! `Replied` and `Gone` close a row from any state. A closed row is only its [`AttemptEntry`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::time::Duration;
 
 use super::attempt::{Attempt, State, Ticket, reported, shorten};
@@ -35,7 +36,7 @@ pub enum Event<'a> {
     Missed(Duration),
     /// Its invocation has ended.
     Replied(&'a Reply),
-    /// It keeps no record and has long been due, so its slot is needed.
+    /// Its slot is given away, though its worker may yet be heard of.
     Overdue,
     /// Its worker can be running no more, and no reply will be waited for.
     Gone,
@@ -58,8 +59,10 @@ pub struct AttemptTable {
     /// Past every number that any session is known to have used.
     pub(super) next_number: u64,
     pub(crate) open: BTreeMap<Ticket, Attempt>,
-    /// How many of those are [`State::Overdue`].
+    /// How many of those hold no slot.
     overdue: usize,
+    /// Whether the job's only limit on workers is the quota, which the function service enforces.
+    is_limited_by_quota: bool,
     opened: u64,
     pub(super) closed: BTreeMap<Ticket, AttemptEntry>,
     /// Those among them that the store may not have as they are.
@@ -88,6 +91,7 @@ impl AttemptTable {
             next_number: 0,
             open: BTreeMap::new(),
             overdue: 0,
+            is_limited_by_quota: false,
             opened: 0,
             closed: BTreeMap::new(),
             unsaved: BTreeSet::new(),
@@ -152,6 +156,18 @@ impl AttemptTable {
         (self.open.len() - self.overdue) as u32
     }
 
+    /// Sets whether the function service itself refuses any worker beyond the job's limit.
+    pub fn set_limited_by_quota(&mut self, is_limited: bool) {
+        self.is_limited_by_quota = is_limited;
+    }
+
+    /// Whether the slot of the silent worker of `ticket` can be given away at once. No reply will tell
+    /// whether it has died, but if it is only frozen, its successor is refused.
+    pub(crate) fn can_spare_slot(&self, ticket: Ticket) -> bool {
+        let attempt = &self.open[&ticket];
+        self.is_limited_by_quota && attempt.is_unanswered() && attempt.is_silent()
+    }
+
     /// Whether there are workers that keep records, and all of those have fallen silent.
     pub(crate) fn is_all_silent(&self) -> bool {
         let mut recorded = (self.open.values().filter(|it| it.launch.keeps_record)).peekable();
@@ -204,7 +220,7 @@ impl AttemptTable {
         match event {
             Event::Heard(report) => {
                 account.silences.on_heard(attempt, report);
-                self.overdue -= usize::from(attempt.state == State::Overdue);
+                self.overdue -= usize::from(!replace(&mut attempt.holds_slot, true));
                 if let Some(dollars) = attempt.launch.dollars.filter(|_| report.is_spent) {
                     self.exhausted_dollars = self.exhausted_dollars.max(dollars);
                 }
@@ -232,11 +248,7 @@ impl AttemptTable {
                 let attempt = self.remove(ticket);
                 self.close(ticket, self.died(ticket, &attempt, error));
             }
-            Event::Overdue => {
-                assert!(!attempt.launch.keeps_record, "its record would tell");
-                self.overdue += usize::from(attempt.state != State::Overdue);
-                attempt.state = State::Overdue;
-            }
+            Event::Overdue => self.overdue += usize::from(replace(&mut attempt.holds_slot, false)),
             Event::Gone => match self.remove(ticket) {
                 attempt if attempt.has_ended() => self.close(ticket, attempt.entry),
                 attempt if attempt.state == State::Doubtful => {}
@@ -333,7 +345,7 @@ impl AttemptTable {
 
     pub(super) fn remove(&mut self, ticket: Ticket) -> Attempt {
         let attempt = self.open.remove(&ticket).expect("the row is open");
-        self.overdue -= usize::from(attempt.state == State::Overdue);
+        self.overdue -= usize::from(!attempt.holds_slot);
         attempt
     }
 
@@ -416,7 +428,7 @@ impl AttemptTable {
 
     /// What every event keeps true, and is too costly to check each time in a large job.
     fn is_consistent(&self) -> bool {
-        let overdue = self.open.values().filter(|it| it.state == State::Overdue);
+        let overdue = self.open.values().filter(|it| !it.holds_slot);
         let is_sound = |(ticket, attempt): (&Ticket, &Attempt)| {
             ticket.number < self.next_number
                 && !self.closed.contains_key(ticket)

@@ -2,7 +2,7 @@
 //!
 //! A final record says all that a reply does. An attempt holds its slot until its reply comes, or that
 //! record if no reply can; until it has been silent for so long that it must have vanished; or until
-//! the function's timeout.
+//! the function's timeout. Where the quota is the only limit, a silent one that cannot reply holds none.
 
 use std::time::Duration;
 
@@ -84,6 +84,8 @@ impl Scheduler<'_> {
         let Some(attempt) = self.table.open.get(&ticket) else {
             return;
         };
+        let is_latest = |it: &Report| attempt.is_heard() && it.elapsed == attempt.report.elapsed;
+        let has_expired = record.as_ref().is_some_and(is_latest) && attempt.has_expired(asked);
         match record.filter(|record| record.elapsed > attempt.report.elapsed) {
             Some(record) => {
                 self.speculation.on_record(attempt.lateness());
@@ -96,7 +98,7 @@ impl Scheduler<'_> {
             None => {
                 self.table.apply(ticket, Event::Missed(asked));
                 if self.leads {
-                    self.handle_silence(ticket, asked);
+                    self.handle_silence(ticket, asked, has_expired);
                 }
             }
         }
@@ -172,7 +174,9 @@ impl Scheduler<'_> {
                 (true, _) => renewed,
                 (false, true) => silent.min(self.now + attempt.renewal_pause()),
                 (false, false) => {
-                    let pause = attempt.renewal_pause().max((self.now - silent) / 4);
+                    let silence = self.now - silent;
+                    let pause = attempt.renewal_pause().max(silence / 4);
+                    let pause = pause.min(VANISHED.checked_sub(silence).unwrap_or(pause));
                     (self.now + pause).min(attempt.deadline(self.patience.function_timeout()))
                 }
             }
@@ -273,8 +277,11 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Takes in that an attempt had no news when it was `asked`.
-    fn handle_silence(&mut self, ticket: Ticket, asked: Duration) {
+    /// Takes in that an attempt had no news when it was `asked`, and whether its record `has_expired`.
+    fn handle_silence(&mut self, ticket: Ticket, asked: Duration, has_expired: bool) {
+        if self.table.can_spare_slot(ticket) {
+            self.table.apply(ticket, Event::Overdue);
+        }
         let attempt = &self.table.open[&ticket];
         if attempt.role == Role::Stray {
             if attempt.is_gone(self.patience.function_timeout()) {
@@ -282,7 +289,8 @@ impl Scheduler<'_> {
             }
             return;
         }
-        let has_timed_out = asked >= attempt.deadline(self.patience.function_timeout());
+        let has_timed_out =
+            has_expired || asked >= attempt.deadline(self.patience.function_timeout());
         let silence = asked.checked_sub(self.silent_at(attempt));
         if silence.is_none() && !has_timed_out {
             return;

@@ -26,13 +26,13 @@ impl Slots {
         let size = concurrency.size_of(step);
         // A slot is warm if the worker that leaves it has the right size.
         let (mut warm, mut cold) = (Vec::new(), Vec::new());
-        for attempt in inputs.attempts.values() {
+        for attempt in inputs.attempts.values().filter(|it| it.holds_slot) {
             let is_warm = attempt.launch.memory_bytes == size;
             let slots = if is_warm { &mut warm } else { &mut cold };
             slots.push(free_at(now, attempt, inputs));
         }
         let work_under_way = warm.iter().chain(&cold).map(|&free| free - now).sum();
-        let unused = (concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
+        let unused = (concurrency.usable() as usize).saturating_sub(warm.len() + cold.len());
         cold.extend(std::iter::repeat_n(now, unused.max(1)));
         cold.sort_unstable();
         // The first is the slot that is being filled.

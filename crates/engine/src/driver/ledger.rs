@@ -103,6 +103,7 @@ impl Ledger {
         let timeout = Duration::try_from_secs_f64(platform.timeout_s).unwrap_or(Duration::MAX);
         let mut table = AttemptTable::new(client.new_session_id(), origin, prices, timeout);
         table.set_first(true);
+        table.set_limited_by_quota(on_lambda && limits.workers == platform.concurrency);
         Self {
             table,
             recorder: Recorder {

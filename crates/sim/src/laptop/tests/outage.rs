@@ -5,18 +5,44 @@ use super::*;
 /// How long the store is down.
 const OUTAGE: Duration = Duration::from_secs(3);
 
-/// Has all the workers that start in the next 3 s vanish, and cuts their replies. Then the store is
-/// down for the length of the `outage`.
+/// A job that may have [`WORKERS`] at once, by the `quota` or else by the user's limit.
+fn job_under(quota: u32) -> Arc<Tenant> {
+    let mut scenario = job(10e6).world.scenario.clone();
+    scenario.conditions.functions.concurrency = quota;
+    Tenant::new(&World::new(scenario), 0, true)
+}
+
+/// Has all the workers that start in the next 5 s vanish, and cuts their replies. By then their
+/// first records have been read, and the store goes down for the length of the `outage`.
 async fn lose_everything(job: &Tenant, outage: Duration) {
     let calm = Faults::from(job.world.conditions());
     let mut faults = calm.clone();
     (faults.functions.vanish, faults.store.cut_invoke) = (1.0, 1.0);
     job.world.set_faults(faults.clone());
-    sleep(3 * SECOND).await;
+    sleep(5 * SECOND).await;
     faults.store.outage = true;
     job.world.set_faults(faults);
     sleep(outage).await;
     job.world.set_faults(calm);
+}
+
+/// How much later than a calm job one ends that has lost everything, beyond the `outage` itself.
+fn delay(quota: u32, outage: Duration) -> Duration {
+    let [calm, struck] = [false, true].map(|is_struck| {
+        run(async {
+            let job = job_under(quota);
+            let strike = async {
+                if is_struck {
+                    lose_everything(&job, outage).await;
+                }
+            };
+            let command = Command::new(&job);
+            join(strike, command.sort(false)).await.1.unwrap();
+            assert!(most_workers(&job) <= WORKERS);
+            job.world.elapsed()
+        })
+    });
+    struck - calm - outage
 }
 
 #[test]
@@ -37,4 +63,16 @@ fn a_job_that_has_lost_all_its_workers_resumes_under_ten_times_its_cost() {
         assert!(join(lose_everything(&job, OUTAGE), first).await.1.is_none());
         limited().sort(false).await.unwrap();
     });
+}
+
+#[test]
+fn lost_workers_hold_no_slots_where_the_quota_is_the_only_limit() {
+    let delay = delay(WORKERS, OUTAGE);
+    assert!(delay + OUTAGE <= 25 * SECOND, "{delay:?}");
+}
+
+#[test]
+fn workers_that_cannot_have_outlived_an_outage_hold_no_slots() {
+    let delay = delay(1000, 130 * SECOND);
+    assert!(delay <= 25 * SECOND, "{delay:?}");
 }
