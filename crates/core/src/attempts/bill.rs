@@ -396,7 +396,10 @@ impl AttemptTable {
         let dead = (self.open.values())
             .filter(|it| silences.is_outlasted_by(it) && (is_unanswered || !it.is_unanswered()));
         let others = f64::from(gone) + f64::from(died) + dead.count() as f64;
-        f64::from(frozen) / (f64::from(frozen) + others)
+        // Those take a minute to show, but the replies of the killed go missing as often as others do.
+        let untold = f64::from(silences.died) * f64::from(self.missing_replies)
+            / f64::from(self.replies.max(1));
+        f64::from(frozen) / (f64::from(frozen) + others.max(untold))
     }
 
     pub(super) fn age_s(&self, attempt: &Attempt) -> f64 {

@@ -72,6 +72,10 @@ pub struct AttemptTable {
     pub(super) first_usage: Usage,
     /// The most that the job may cost.
     pub(super) limit: Option<f64>,
+    /// How many workers have replied after their last records.
+    pub(super) replies: u32,
+    /// How many have not, though their replies could have come.
+    pub(super) missing_replies: u32,
     /// The largest allowance that a worker has used up.
     pub(super) exhausted_dollars: f64,
     pub(super) peers: Peers,
@@ -98,6 +102,8 @@ impl AttemptTable {
             accounts: BTreeMap::from([(session, Account::new(prices))]),
             first_usage: Usage::default(),
             limit: None,
+            replies: 0,
+            missing_replies: 0,
             exhausted_dollars: 0.0,
             peers: Peers::default(),
         }
@@ -237,6 +243,7 @@ impl AttemptTable {
             Event::Replied(Reply::Refused | Reply::NotStarted(_)) => drop(self.remove(ticket)),
             Event::Replied(Reply::Reported(report)) => {
                 account.silences.on_heard(attempt, report);
+                self.replies += 1;
                 let attempt = self.remove(ticket);
                 // A record tells when it began, however long its invocation was on the way.
                 let due = attempt.begun_by + report.elapsed + LONGEST_RETURN;
@@ -250,7 +257,10 @@ impl AttemptTable {
             }
             Event::Overdue => self.overdue += usize::from(replace(&mut attempt.holds_slot, false)),
             Event::Gone => match self.remove(ticket) {
-                attempt if attempt.has_ended() => self.close(ticket, attempt.entry),
+                attempt if attempt.has_ended() => {
+                    self.missing_replies += u32::from(!attempt.is_unanswered());
+                    self.close(ticket, attempt.entry);
+                }
                 attempt if attempt.state == State::Doubtful => {}
                 attempt => {
                     self.account(self.session).silences.on_gone(&attempt);

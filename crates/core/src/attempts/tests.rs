@@ -543,3 +543,22 @@ fn workers_without_allowances_are_stopped_before_they_pass_the_limit() {
     table.end_job();
     assert!(table.bill().dollars() <= limit);
 }
+
+#[test]
+fn where_workers_die_and_replies_go_missing_a_silent_worker_may_be_dead() {
+    let mut table = at_work(10);
+    stay_awake_until(&mut table, 34);
+    // One was frozen for 30 s, four were killed, and of four that finished only two replied.
+    table.apply(0.into(), Event::Missed(table.now()));
+    table.apply(0.into(), Event::Heard(&report(Phase::Working, 34, 1, 9)));
+    (1..5).for_each(|number| die(&mut table, number));
+    let last = report(Phase::Ended, 34, 4, 12);
+    let reply = Reply::Reported(last.clone().into());
+    for (number, end) in (5..9).zip([Event::Gone, Event::Replied(&reply)].repeat(2)) {
+        table.apply(number.into(), Event::Heard(&last));
+        table.apply(number.into(), end);
+    }
+    table.apply(9.into(), Event::Missed(table.now()));
+    let billed_s = table.entries_of(0)[9].billed_s;
+    assert!((billed_s - (5.0 + 30.0 / 5.0)).abs() < 0.01, "{billed_s}");
+}
