@@ -30,7 +30,8 @@ use tokio_util::sync::CancellationToken;
 use self::purse::{Purse, WATCH_PERIOD};
 use super::heartbeat::{LeaseHolder, Renewal};
 use super::outbox::{Meter, Outbox, Upload};
-use crate::commit::read_briefly;
+use crate::commit::{RECORD_PATIENCE, read_briefly};
+use crate::fate;
 use crate::store::{Location, Store, Stores};
 
 /// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
@@ -389,20 +390,27 @@ impl Invocation {
         }
     }
 
-    /// Stops a worker whose first record is late, if another driver leads by now. That may know
-    /// nothing of it, and have given its slot away.
+    /// Stops a worker whose first record is late, if another driver leads by now or the job has ended.
+    /// That driver may have given its slot away, and a clean-up has found no record to stop it by.
     async fn yield_if_overlooked(&self, finished: &CancellationToken) -> bool {
-        let look = async {
+        let is_led_by_another = async {
             let lease = self.task.context.generation?.lease();
             let ticket = Ticket::parse(self.task.heartbeat.as_ref()?.name.rsplit('/').next()?)?;
             let leader: Leader = read_briefly(&self.output.aside(), &lease).await?;
             Some(leader.session != ticket.session)
         };
-        let is_overlooked = finished.run_until_cancelled(Box::pin(look)).await == Some(Some(true));
-        if is_overlooked {
-            self.halt(Stop::Yield);
+        let has_ended = async {
+            let (store, context) = (self.output.aside(), &self.task.context);
+            let decision = fate::own_decision(&store, context.undecided_generation()?, context.job);
+            timeout(RECORD_PATIENCE, decision).await.ok()?.ok()?
+        };
+        let look = futures::future::join(has_ended, is_led_by_another);
+        match finished.run_until_cancelled(Box::pin(look)).await {
+            Some((Some(_), _)) => self.halt(Stop::Ended),
+            Some((_, Some(true))) => self.halt(Stop::Yield),
+            _ => return false,
         }
-        is_overlooked
+        true
     }
 
     fn note_opened(&self) {

@@ -201,3 +201,24 @@ fn workers_whose_records_are_damaged_count_against_the_next_drivers_limit() {
     let most = most_workers_known_by_records(true);
     assert!(most <= WORKERS, "known issue: {most} workers ran at once");
 }
+
+/// The clean-up finds no records to delete, which is what stops other workers.
+#[test]
+fn workers_whose_first_records_come_after_the_end_of_their_job_stop() {
+    run(async {
+        let job = job(1e6);
+        let calm = Faults::from(job.world.conditions());
+        let mut failing = calm.clone();
+        failing.store.internal_error = 1.0;
+        let session = first_session().await;
+        let (_, id) = session.trim_end_matches(".json").rsplit_once('-').unwrap();
+        failing.store.fault_keys = format!("/attempts/{id}");
+        job.world.set_faults(failing);
+        within(5 * SECOND, Command::new(&job).sort(false)).await;
+        Command::new(&job).cancel().await.unwrap();
+        assert_eq!(job.world.launcher.running(), WORKERS);
+        job.world.set_faults(calm);
+        sleep(5 * SECOND).await;
+        assert_eq!(job.world.launcher.running(), 0);
+    });
+}
