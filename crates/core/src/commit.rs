@@ -1,14 +1,16 @@
 //! The evidence that a result is in the store, and what the driver asks a worker to do with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::formats::Damage;
-use crate::formats::manifest::Expected;
-use crate::names::{edition_of, next_edition};
+use crate::formats::manifest::{Expected, Hashed, Subtotal};
+use crate::names::{edition_of, first_edition, next_edition};
 use crate::records::Summary;
 
 /// The files that one cell of the last pass has stored, in the order of their records. A result is
@@ -62,6 +64,19 @@ pub struct Editions {
     pub are_fixed: bool,
 }
 
+/// Those of the `stored` names that are not chosen, because another edition among them `is_chosen`.
+pub fn superseded<'a>(
+    stored: impl IntoIterator<Item = &'a String>,
+    is_chosen: impl Fn(&String) -> bool,
+) -> Vec<String> {
+    let (chosen, mut others): (Vec<_>, Vec<_>) = stored.into_iter().partition(|it| is_chosen(it));
+    if !others.is_empty() {
+        let parts = BTreeSet::from_iter(chosen.into_iter().map(|it| first_edition(it)));
+        others.retain(|name| parts.contains(&first_edition(name)));
+    }
+    others.into_iter().cloned().collect()
+}
+
 /// Where a part is to be stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Destination {
@@ -106,28 +121,71 @@ pub struct Etags(u32);
 
 impl<'a> FromIterator<&'a String> for Etags {
     fn from_iter<I: IntoIterator<Item = &'a String>>(etags: I) -> Self {
-        let mut crc = crc32fast::Hasher::new();
-        etags.into_iter().for_each(|it| crc.update(it.as_bytes()));
-        Self(crc.finalize())
+        Hashed::from_iter(etags).into()
     }
 }
 
-/// A step of the commit, for a result with too many parts to list from the driver.
+impl From<Hashed> for Etags {
+    fn from(etags: Hashed) -> Self {
+        Self(etags.crc32)
+    }
+}
+
+/// A step of the commit, for a result with too many parts for the driver. A worker tallies a range of
+/// them, and writes their entries of the manifest on a *sheet*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommitTask {
-    /// What the parts must add up to.
+    /// What all the parts must add up to.
     pub expected: Expected,
-    /// The attempt records that hold the parts' receipts, by their names in the attempts' folder.
+    /// The range to tally.
+    pub cells: Range<u32>,
+    /// The attempt records that hold its receipts, by their names in the attempts' folder.
     pub records: Vec<String>,
     /// The cells whose parts other workers are reading meanwhile. The tally goes by their labels, and
     /// leaves no receipts for them.
     pub unread: Vec<u32>,
-    /// The receipts of the cells that were `unread` at the tally before.
+    /// The receipts that such readings have given.
     pub receipts: Vec<(u32, Receipt)>,
     /// The later editions that the driver has chosen.
     pub renamed: Renamed,
-    /// The CRC-32 of the manifest that the job has committed to, which is then stored too.
-    pub publish: Option<u32>,
+    /// What to do in place of writing a sheet, once the job has committed.
+    pub publish: Option<Publishing>,
+}
+
+/// The two steps that follow a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Publishing {
+    /// Tally nothing, but join sheets and store them as the manifest.
+    Join {
+        /// Their names, in order.
+        sheets: Vec<String>,
+        /// That of the manifest which the job has committed to.
+        crc32: u32,
+    },
+    /// The manifest is stored: tally the range again, and delete the other editions of its parts.
+    Recheck,
+}
+
+/// What has come of a [`CommitTask`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tallied {
+    /// The parts of the range are as they were written.
+    Sound {
+        /// What they add to the proof.
+        subtotal: Box<Subtotal>,
+        /// The ETags of those that the manifest lists.
+        etags: Hashed,
+        /// The name of their sheet, if one was stored.
+        sheet: Option<String>,
+    },
+    /// They are not shown to be.
+    Wanting(Finding),
+    /// The manifest was stored so long before this was said.
+    Stored(Duration),
+    /// A sheet is lost or damaged.
+    LacksSheet,
 }
 
 /// Parts to read, because no [`Receipt`] vouches for them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::commit::{Finding, Inspection, Receipt};
+use crate::commit::{Inspection, Receipt, Tallied};
 use crate::cost::Usage;
 use crate::facts::SplitFacts;
 use crate::formats::session::Launch;
@@ -25,6 +25,9 @@ pub struct Report {
     pub launch: Option<Launch>,
     /// How far it has come.
     pub phase: Phase,
+    /// When it began, in Unix seconds by its own clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began_s: Option<f64>,
     /// How long it had run when this was written.
     pub elapsed: Duration,
     /// How long it took to open its sources, once it has.
@@ -66,8 +69,9 @@ pub struct Report {
     pub notices: BTreeSet<String>,
     /// From a listing of the input: what it found.
     pub finding: Option<crate::input::Finding>,
-    /// From a commit: what it found.
-    pub commit: Option<Finding>,
+    /// From a step of the commit: what came of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tallied: Option<Tallied>,
     /// From an inspection: what it found of each part, by cell.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inspected: Vec<(u32, Inspection)>,

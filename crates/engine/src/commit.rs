@@ -1,35 +1,41 @@
 //! Checking a result's parts against what their writers said of them, and storing its manifest.
 //!
-//! This needs only the store. The driver runs it for a small result, and has a worker run it for
-//! one whose listing and manifest would take seconds over the driver's link.
+//! This needs only the store. The driver runs it for a small result. A large one is divided into
+//! ranges, and a worker runs it for each.
 
 mod examining;
 mod index;
 mod inspector;
 mod mending;
+mod publishing;
 mod read_back;
 mod service;
+mod sheets;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use skysort_core::commit::{Editions, Etags, Finding, Inspection, Receipt, Renamed};
-use skysort_core::formats::Damage;
+use skysort_core::commit::{CheckedFile, Editions, Etags, Finding, Inspection, Receipt, Renamed};
 use skysort_core::formats::job::Outcome;
-use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex};
+use skysort_core::formats::manifest::{Expected, Manifest, Overview};
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{Generation, MANIFEST, Series, WORK, first_edition};
+use skysort_core::names::{Generation, JobId, Series, WORK, first_edition};
+use skysort_core::records::Summary;
 use skysort_core::report::Report;
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::index::{Indexed, store_index};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
 pub(crate) use self::mending::mend;
+pub(crate) use self::publishing::{NOT_AS_COMMITTED, check_manifest};
 pub(crate) use self::read_back::{Kept, holds, read_back};
 pub(crate) use self::service::{inspect, serve};
+pub(crate) use self::sheets::{Joined, Sheets};
 use crate::fate;
-use crate::store::{Condition, END, Object, Payload, Store, StoreError, optional};
+use crate::store::{END, Object, Query, Store, StoreError, optional};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -39,6 +45,8 @@ type Listing = BTreeMap<String, Object>;
 /// The whole job waits for a worker's tally, and nothing else reads then. At 45 ms a read, this
 /// many at once are about what one partition serves.
 const READS_OF_A_TALLY: usize = 256;
+/// The receipts of so many ranges are read side by side. They may share a laptop's link.
+const RANGES_AT_ONCE: usize = 8;
 /// How long to wait for a record that can be done without. A tally then inspects that worker's
 /// parts, and a driver takes the worker to be silent.
 pub(crate) const RECORD_PATIENCE: Duration = Duration::from_secs(5);
@@ -61,13 +69,36 @@ pub(crate) struct Parts {
     pub most_download_bytes: u64,
 }
 
+/// What is kept of receipts that are found in the store.
+#[derive(Clone, Copy)]
+pub(crate) enum Keep {
+    Receipts,
+    /// Only [which cells have them](Parts::note_recorded), for a driver whose workers will tally.
+    Notes,
+}
+
 /// What a check of the parts has shown.
 pub(crate) struct Tally {
     pub finding: Finding,
-    /// Their manifest, if they are sound and were checked here.
-    pub manifest: Option<Manifest>,
-    /// When that was stored, if it was stored from here.
+    /// Their manifest, if they are sound.
+    pub manifest: Option<Draft>,
+    /// When that was stored, if it was.
     pub published_at: Option<Instant>,
+}
+
+/// The manifest that a tally has given.
+pub(crate) enum Draft {
+    AtHand(Manifest),
+    OnSheets(Sheets),
+}
+
+impl From<Draft> for Overview {
+    fn from(draft: Draft) -> Self {
+        match draft {
+            Draft::AtHand(manifest) => manifest.into(),
+            Draft::OnSheets(sheets) => sheets.overview,
+        }
+    }
 }
 
 impl From<Finding> for Tally {
@@ -97,20 +128,41 @@ impl Parts {
     /// Checks that every part is in the store as it was written, and proves that they are the
     /// result.
     pub async fn tally(&mut self) -> Result<Tally> {
-        let listed = list(&self.store, &self.expected).await?;
+        let listed = list(&self.store, &self.expected, self.cells()).await?;
         self.tally_listed(&listed).await
     }
 
     /// The same, by a listing that has just been made.
     async fn tally_listed(&mut self, listed: &Listing) -> Result<Tally> {
-        let parts = self.expected.parts;
+        if let Some(wanting) = self.check_all(self.cells(), listed).await? {
+            return Ok(wanting.into());
+        }
+        let summaries = self.summaries(self.cells());
+        if let Some(objection) = self.expected.objection(&summaries) {
+            return Ok(Finding::Unfit(objection).into());
+        }
+        Ok(match self.expected.prove(summaries) {
+            Ok(manifest) => Tally {
+                finding: Finding::Sound {
+                    manifest_crc32: crc32fast::hash(&manifest.encode()),
+                    etags: self.listed_files(self.cells()).map(|it| &it.etag).collect(),
+                },
+                manifest: Some(Draft::AtHand(manifest)),
+                published_at: None,
+            },
+            Err(damage) => Finding::Disproved(damage.to_string()).into(),
+        })
+    }
+
+    /// Gives each of `cells` a receipt for what is `listed`, or says why it cannot.
+    async fn check_all(&mut self, cells: Range<u32>, listed: &Listing) -> Result<Option<Finding>> {
         let inspector = self.inspector();
         let check = |cell| {
             self.check(&inspector, cell, listed)
                 .map_ok(move |it| (it, cell))
         };
         // The few parts that take a request lie far apart, and must not wait for each other.
-        let checks = stream::iter(0..parts)
+        let checks = stream::iter(cells)
             .map(check)
             .buffer_unordered(inspector.at_once());
         let checks: Vec<_> = checks.try_collect().await?;
@@ -121,94 +173,29 @@ impl Parts {
                 None => unread.push(cell),
             }
         }
-        if let Some(damaged) = self.take_in(inspected) {
-            return Ok(damaged.into());
-        }
-        if !unread.is_empty() {
-            return Ok(Finding::Unread(unread).into());
-        }
-        let files = || self.receipts.values().flat_map(|receipt| &receipt.files);
-        let summaries = Vec::from_iter(files().map(|it| (it.name.clone(), it.summary.clone())));
-        if let Some(objection) = self.expected.objection(&summaries) {
-            return Ok(Finding::Unfit(objection).into());
-        }
-        let listed_files = files().filter(|it| it.summary.totals.records > 0);
-        Ok(match self.expected.prove(summaries) {
-            Ok(manifest) => Tally {
-                finding: Finding::Sound {
-                    manifest_crc32: crc32fast::hash(&manifest.encode()),
-                    etags: listed_files.map(|it| &it.etag).collect(),
-                },
-                manifest: Some(manifest),
-                published_at: None,
-            },
-            Err(damage) => Finding::Disproved(damage.to_string()).into(),
-        })
+        let unread = (!unread.is_empty()).then_some(Finding::Unread(unread));
+        Ok(self.take_in(inspected).or(unread))
     }
 
-    /// Stores the manifest that has `crc32`, and reads it back. The parts are checked before,
-    /// unless a tally has just given their `fresh` manifest, and again after: the write may have
-    /// been held up for any length of time. If they are sound, their other editions are deleted.
-    pub async fn publish(&mut self, crc32: u32, fresh: Option<Manifest>) -> Result<Tally> {
-        let manifest = match fresh {
-            Some(manifest) => manifest,
-            None => {
-                let tally = self.tally().await?;
-                match tally.manifest {
-                    Some(manifest) => manifest,
-                    None => return Ok(tally),
-                }
-            }
-        };
-        let renamed = manifest.renamed();
-        let index = ManifestIndex::of(&manifest).filter(|it| it.whole().crc32 == crc32);
-        let Some(bytes) = self.encode_as_committed(manifest, crc32) else {
-            let error = "its files are not those that it committed to";
-            return Ok(Finding::Disproved(error.to_owned()).into());
-        };
-        self.fix_editions(renamed);
-        let store = self.store.clone();
-        let prefix = Series::Parts.prefix(self.expected.job);
-        let payload = bytes.into();
-        store.put(MANIFEST, &payload, &Condition::Absent).await?;
-        let published_at = Some(Instant::now());
-        let check = async {
-            let listed = list(&store, &self.expected).await?;
-            Ok((self.tally_listed(&listed).await?, listed))
-        };
-        let ((), (tally, listed)) =
-            tokio::try_join!(read_manifest_back(&store, &payload, &prefix), check)?;
-        if let Some(index) = &index {
-            store_index(&store, index).await?;
-        }
-        if let Some(manifest) = &tally.manifest {
-            store.delete(&manifest.superseded(listed.keys())).await?;
-        }
-        Ok(Tally {
-            published_at,
-            ..tally
-        })
+    fn cells(&self) -> Range<u32> {
+        0..self.expected.parts
     }
 
-    /// The bytes of `manifest` that have `crc32`, as this version or an earlier one stores them.
-    fn encode_as_committed(&mut self, mut manifest: Manifest, crc32: u32) -> Option<Vec<u8>> {
-        let find = |manifest: &Manifest| {
-            let encodings = [Manifest::encode, Manifest::encode_unsealed].into_iter();
-            (encodings.map(|encode| encode(manifest))).find(|it| crc32fast::hash(it) == crc32)
-        };
-        let mut found = find(&manifest);
-        if found.is_none() && manifest.job.take().is_some() {
-            found = find(&manifest);
-        }
-        if found.is_some() || !self.expected.is_plain() {
-            return found;
-        }
-        // Versions before 0.5.0 listed no CRC-32 for a plain file.
-        manifest.files.iter_mut().for_each(|file| file.crc32 = None);
-        let bytes = find(&manifest)?;
-        let files = self.receipts.values_mut().flat_map(|it| &mut it.files);
-        files.for_each(|file| file.summary.encoded = None);
-        Some(bytes)
+    /// The files in the receipts of `cells`.
+    fn files(&self, cells: Range<u32>) -> impl Iterator<Item = &CheckedFile> {
+        self.receipts.range(cells).flat_map(|(_, it)| &it.files)
+    }
+
+    /// Those of them that a manifest lists.
+    fn listed_files(&self, cells: Range<u32>) -> impl Iterator<Item = &CheckedFile> {
+        self.files(cells).filter(|it| it.summary.totals.records > 0)
+    }
+
+    fn summaries(&self, cells: Range<u32>) -> Vec<(String, Summary)> {
+        Vec::from_iter(
+            self.files(cells)
+                .map(|it| (it.name.clone(), it.summary.clone())),
+        )
     }
 
     /// The check of the files of `manifest`, if each has a receipt or can be read here, and is as
@@ -250,10 +237,9 @@ impl Parts {
         self.receipts.contains_key(&cell) || self.recorded.contains(&cell)
     }
 
-    /// The receipts of `cells` that are at hand.
-    pub fn receipts_of(&self, cells: &[u32]) -> Vec<(u32, Receipt)> {
-        let receipt = |cell: &u32| Some((*cell, self.receipts.get(cell)?.clone()));
-        cells.iter().filter_map(receipt).collect()
+    /// The receipt of `cell`, if it is at hand.
+    pub fn receipt(&self, cell: u32) -> Option<&Receipt> {
+        self.receipts.get(&cell)
     }
 
     /// Drops the receipts of `cells`.
@@ -328,19 +314,34 @@ impl Parts {
         first.map(|error| Finding::Damaged { cells, error })
     }
 
-    /// Adds the receipts that a worker left when it tallied these parts, if it did.
-    pub async fn load_receipts(&mut self) -> Result<bool> {
-        let stored: Option<BTreeMap<_, _>> =
-            read_if_sound(&self.store, &self.expected.job.receipts()).await?;
-        let is_stored = stored.is_some();
-        self.add_receipts(stored.unwrap_or_default());
-        Ok(is_stored)
+    /// Adds the receipts that workers left when they tallied these parts. Gives whether each has one now.
+    pub async fn load_receipts(&mut self, keep: Keep) -> Result<bool> {
+        let (store, job) = (self.store.clone(), self.expected.job);
+        let Some(first) = read_receipts(&store, job.receipts()).await? else {
+            return Ok(false);
+        };
+        self.add_receipts(first, keep);
+        if self.lacks_receipts(self.cells()) {
+            let others = store.objects(&format!("{}-", job.receipts())).await?;
+            let reads = Vec::from_iter(others.into_iter().map(|it| read_receipts(&store, it.path)));
+            let mut reads = stream::iter(reads).buffered(RANGES_AT_ONCE);
+            while let Some(receipts) = reads.try_next().await? {
+                self.add_receipts(receipts.unwrap_or_default(), keep);
+            }
+        }
+        Ok(!self.lacks_receipts(self.cells()))
+    }
+
+    fn lacks_receipts(&self, mut cells: Range<u32>) -> bool {
+        cells.any(|cell| !self.has_receipt(cell))
     }
 
     /// Adds the receipts in the attempts' `records`, of which it reads so many `at_once`.
-    pub async fn load_records(&mut self, records: &[String], at_once: usize) {
-        let found = self.read_records(records, at_once).await;
-        self.add_receipts(found);
+    pub async fn load_records(&mut self, records: &[String], at_once: usize, keep: Keep) {
+        let mut found = self.read_records(records, at_once);
+        while let Some(receipt) = found.next().await {
+            self.add_receipts([receipt], keep);
+        }
     }
 
     /// Likewise, but only those that were [noted](Self::note_recorded) to be there.
@@ -348,35 +349,39 @@ impl Parts {
         if self.recorded.is_empty() {
             return;
         }
-        for (cell, receipt) in self.read_records(records, at_once).await {
+        let mut found = self.read_records(records, at_once);
+        while let Some((cell, receipt)) = found.next().await {
             if self.recorded.contains(&cell) && receipt.later_edition().is_none() {
                 self.accept(cell, receipt);
             }
         }
     }
 
-    async fn read_records(&self, records: &[String], at_once: usize) -> Vec<(u32, Receipt)> {
+    fn read_records(
+        &self,
+        records: &[String],
+        at_once: usize,
+    ) -> BoxStream<'static, (u32, Receipt)> {
         let folder = self.expected.job.attempts_folder();
-        // A worker that was killed early has left no record.
-        let store = &self.store.at_a_glance();
-        let names = Vec::from_iter(records.iter().map(|name| format!("{folder}{name}")));
-        let read = |name: String| async move {
-            let report = read_briefly::<Report>(store, &name).await;
-            Vec::from_iter(report.iter().flat_map(receipts))
+        let read = |name: &String| {
+            // A worker that was killed early has left no record.
+            let (store, name) = (self.store.at_a_glance(), format!("{folder}{name}"));
+            async move {
+                let report = Box::pin(read_briefly::<Report>(&store, &name)).await;
+                stream::iter(Vec::from_iter(report.iter().flat_map(receipts)))
+            }
         };
-        let found: Vec<_> = stream::iter(names)
-            .map(read)
-            .buffer_unordered(at_once)
-            .collect()
-            .await;
-        found.concat()
+        let reads = stream::iter(Vec::from_iter(records.iter().map(read)));
+        reads.buffer_unordered(at_once).flatten().boxed()
     }
 
     /// Those that are at hand are later than any that were `stored`.
-    fn add_receipts(&mut self, stored: impl IntoIterator<Item = (u32, Receipt)>) {
+    fn add_receipts(&mut self, stored: impl IntoIterator<Item = (u32, Receipt)>, keep: Keep) {
         for (cell, receipt) in stored {
-            if !self.has_receipt(cell) {
-                self.accept(cell, receipt);
+            match (keep, receipt.later_edition()) {
+                _ if self.has_receipt(cell) => {}
+                (Keep::Notes, None) => self.note_recorded([cell]),
+                _ => self.accept(cell, receipt),
             }
         }
     }
@@ -399,9 +404,14 @@ pub(crate) fn receipts(report: &Report) -> impl Iterator<Item = (u32, Receipt)> 
     report.receipts.iter().cloned().chain(inspected)
 }
 
-/// Every edition of the parts that is in the store, and their blanks.
-async fn list(store: &Store, expected: &Expected) -> Result<Listing> {
-    let (job, cells) = (expected.job, 0..expected.parts);
+/// The receipts that a worker has stored under `name`, when it tallied a range.
+async fn read_receipts(store: &Store, name: String) -> Result<Option<BTreeMap<u32, Receipt>>> {
+    read_if_sound(store, &name).await
+}
+
+/// Every edition of the parts of `cells` that is in the store, and their blanks.
+async fn list(store: &Store, expected: &Expected, cells: Range<u32>) -> Result<Listing> {
+    let job = expected.job;
     let is_named = |(cell, it): &(u32, Object)| {
         it.path.starts_with(WORK) || first_edition(&it.path) == expected.name(*cell)
     };
@@ -409,10 +419,9 @@ async fn list(store: &Store, expected: &Expected) -> Result<Listing> {
     // A file with another extension, such as a part that someone has unpacked, is no part. It may
     // have ended that listing early, or passed for a cell that has a blank.
     if !listed.iter().all(is_named) {
-        listed = store.cells_of(job, Series::Blanks, cells).await?;
-        let all = store.objects(&Series::Parts.prefix(job)).await?.into_iter();
-        let numbered = all.filter_map(|it| Some((Series::Parts.cell(job, &it.path)?, it)));
-        listed.extend(numbered.filter(is_named));
+        listed = store.cells_of(job, Series::Blanks, cells.clone()).await?;
+        listed.extend(list_unhurried(store, job, &cells).await?);
+        listed.retain(|it| cells.contains(&it.0) && is_named(it));
     }
     Ok(listed
         .into_iter()
@@ -420,44 +429,28 @@ async fn list(store: &Store, expected: &Expected) -> Result<Listing> {
         .collect())
 }
 
-/// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.
-pub(crate) fn check_manifest(bytes: &[u8], crc32: u32) -> std::result::Result<(), Damage> {
-    if crc32fast::hash(bytes) == crc32 {
-        return Ok(());
-    }
-    Err(Damage::new(match is_whole(bytes) {
-        true => {
-            "it is not the manifest that the job committed, but another job's; once it is \
-             deleted, the same sort stores the right one"
+/// All that is named as a part of `cells`, and maybe of some later ones. It takes one page at a time.
+async fn list_unhurried(
+    store: &Store,
+    job: JobId,
+    cells: &Range<u32>,
+) -> Result<Vec<(u32, Object)>> {
+    let query = Query {
+        prefix: Series::Parts.prefix(job),
+        after: Some(Series::Parts.stem(job, cells.start)),
+        ..Query::default()
+    };
+    let (mut found, mut token) = (Vec::new(), None);
+    loop {
+        let page = store.list_page(&query, token.as_deref()).await?;
+        let numbered = |it: Object| Some((Series::Parts.cell(job, &it.path)?, it));
+        found.extend(page.objects.into_iter().filter_map(numbered));
+        let is_past_them = found.last().is_some_and(|(cell, _)| *cell >= cells.end);
+        token = page.next.filter(|_| !is_past_them);
+        if token.is_none() {
+            return Ok(found);
         }
-        false => "it is not the manifest that the job committed",
-    }))
-}
-
-/// Whether `bytes` are a manifest that passes its own checksum.
-fn is_whole(bytes: &[u8]) -> bool {
-    Manifest::is_sealed(bytes) && Manifest::decode(bytes).is_ok()
-}
-
-/// Fails unless the stored manifest is `payload`. It is written once more if the store has lost
-/// it, or holds a damaged one that lists parts with the job's `prefix`.
-async fn read_manifest_back(store: &Store, payload: &Payload, prefix: &str) -> Result<()> {
-    let compare = |bytes: &[u8]| check_manifest(bytes, payload.crc32);
-    let error = match store.fetch(MANIFEST, 0..END, compare).await {
-        Err(error @ (StoreError::Missing(_) | StoreError::Damaged(..))) => error,
-        result => return result,
-    };
-    // A whole one may list other editions, if the outcome that chose them has been lost.
-    let is_own =
-        |bytes: &[u8]| Ok(String::from_utf8_lossy(bytes).contains(prefix) && !is_whole(bytes));
-    let condition = match store.head(MANIFEST).await? {
-        None => Condition::Absent,
-        Some(head) if store.fetch(MANIFEST, 0..END, is_own).await? => Condition::Matches(head.etag),
-        Some(_) => return Err(error),
-    };
-    tracing::warn!(%error, "writing the manifest again");
-    store.put(MANIFEST, payload, &condition).await?;
-    store.fetch(MANIFEST, 0..END, compare).await
+    }
 }
 
 /// The record `name`, if it is there and can be read within [`RECORD_PATIENCE`].

@@ -171,10 +171,10 @@ fn a_tally_counts_only_if_the_parts_that_are_read_beside_it_are_sound() {
     }
 }
 
-/// Workers of 32 MiB are too small for the tally, so there the driver fetches the receipts after all.
+/// No worker of 32 MiB can hold them all, so there the tally takes several.
 #[test]
 fn the_receipts_of_many_parts_stay_out_of_the_replies() {
-    for (memory, is_tallied_by_driver) in [("256MiB", false), ("32MiB", true)] {
+    for (memory, is_divided) in [("256MiB", false), ("32MiB", true)] {
         let limits = "--reads-per-second 50000 --writes-per-second 50000";
         let world = World::cloud(&format!("{limits} --memory {memory}"));
         let expected = world.input(30_000);
@@ -193,7 +193,10 @@ fn the_receipts_of_many_parts_stay_out_of_the_replies() {
         let mut requests = world.requests();
         requests.retain(|it| it["worker"].is_null());
         let is_manifest = |it: &Value| it["op"] == "put" && it["key"] == "out/_manifest.json";
-        assert_eq!(requests.iter().any(is_manifest), is_tallied_by_driver);
+        assert!(!requests.iter().any(is_manifest));
+        let start = |it: &Value| it["request"]["work"]["commit"]["cells"]["start"].as_u64();
+        let has_later_range = world.invocations().iter().any(|it| start(it) > Some(0));
+        assert_eq!(has_later_range, is_divided);
         let is_part = |it: &&Value| it["key"].as_str().is_some_and(|key| key.ends_with(".dat"));
         let sought = requests.iter().filter(is_part).count();
         let parts = world.assert_result("out", &expected).files.len();

@@ -3,7 +3,6 @@
 mod index;
 mod proof;
 
-use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
@@ -11,9 +10,9 @@ use serde::{Deserialize, Serialize};
 pub use self::index::{Excerpt, Hashed, ManifestIndex, Section};
 pub use self::proof::{Expected, Subtotal};
 use super::Damage;
-use crate::commit::Renamed;
+use crate::commit::{Renamed, superseded};
 use crate::form::Form;
-use crate::names::{JobId, edition_of, first_edition};
+use crate::names::{JobId, edition_of};
 use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
 use crate::table::{Column, Profile, Table};
 
@@ -178,13 +177,7 @@ impl Manifest {
     /// Those of the `stored` names that it does not list, because it lists another edition which is
     /// among them.
     pub fn superseded<'a>(&self, stored: impl IntoIterator<Item = &'a String>) -> Vec<String> {
-        let (listed, mut others): (Vec<_>, Vec<_>) =
-            stored.into_iter().partition(|it| self.file(it).is_some());
-        if !others.is_empty() {
-            let parts = BTreeSet::from_iter(listed.into_iter().map(|it| first_edition(it)));
-            others.retain(|name| parts.contains(&first_edition(name)));
-        }
-        others.into_iter().cloned().collect()
+        superseded(stored, |name| self.file(name).is_some())
     }
 
     /// Whether the part called `name` may have `summary`. One that is not listed is blank.

@@ -1,21 +1,24 @@
 //! The checks of a result's parts that a driver leaves to its workers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use skysort_core::commit::{CommitTask, Finding, InspectTask};
+use skysort_core::commit::{CommitTask, Finding, InspectTask, Publishing, Tallied, superseded};
 use skysort_core::formats::sealed::seal;
-use skysort_core::names::MANIFEST;
+use skysort_core::names::Generation;
 use skysort_core::task::Stop;
 
-use super::{Parts, READS_OF_A_TALLY, Result, list};
+use super::{Joined, Keep, Parts, READS_OF_A_TALLY, Result, list, read_receipts, sheets};
 use crate::fate;
-use crate::store::{Condition, Store};
+use crate::store::Condition;
 use crate::worker::{Cell, Invocation, Outbox, store_stop};
 
 /// This many downloads fill a worker's link, and take no longer than storing a part and reading it back.
 const DOWNLOADS_AT_ONCE: usize = 2;
 /// A worker reports on what it has read once its time limit is this many times its age.
 const LIMIT_FACTOR: u32 = 3;
+/// A tally that must look up more parts than this first asks whether its job is over.
+const MOST_SOUGHT_UNASKED: usize = 64;
 
 /// Does `task` as the work of an invocation.
 pub(crate) async fn serve(
@@ -23,12 +26,15 @@ pub(crate) async fn serve(
     task: &CommitTask,
     outbox: Outbox,
 ) -> std::result::Result<(), Stop> {
-    invocation.note_written(task.expected.job.receipts());
     invocation.stores.keep_reads_in_flight(READS_OF_A_TALLY);
-    let finding = perform(&invocation.output, task)
-        .await
-        .map_err(store_stop)?;
-    invocation.report().commit = Some(finding.ok_or(Stop::Ended)?);
+    let generation = invocation.task.context.generation.ok_or(Stop::Ended)?;
+    let tallied = match &task.publish {
+        Some(Publishing::Join { sheets, crc32 }) => {
+            join(invocation, task, generation, sheets, *crc32).await
+        }
+        None | Some(Publishing::Recheck) => tally(invocation, task, generation).await,
+    };
+    invocation.report().tallied = Some(tallied.map_err(store_stop)?.ok_or(Stop::Ended)?);
     finish(invocation, &outbox)
 }
 
@@ -60,38 +66,102 @@ fn finish(invocation: &Invocation, outbox: &Outbox) -> std::result::Result<(), S
     })
 }
 
-/// Gives nothing if the job seems to have been cleaned up, since a worker that is so late would
-/// inspect parts for nobody.
-async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
+/// Gives nothing if OUTPUT has been emptied, which leaves the sheets in scratch buckets.
+async fn join(
+    invocation: &Invocation,
+    task: &CommitTask,
+    generation: Generation,
+    sheets: &[String],
+    crc32: u32,
+) -> Result<Option<Tallied>> {
+    let store = &invocation.output;
+    let joined = Joined::read(store, &task.expected, sheets, crc32);
+    let is_removed = fate::is_removed(store, generation, task.expected.job);
+    Ok(match futures::try_join!(joined, is_removed)? {
+        (_, true) => None,
+        (None, _) => Some(Tallied::LacksSheet),
+        (Some(joined), _) => Some(Tallied::Stored(joined.store(store).await?.elapsed())),
+    })
+}
+
+/// Gives nothing if the job has been cleaned up, since a worker that is so late would inspect parts
+/// for nobody.
+async fn tally(
+    invocation: &Invocation,
+    task: &CommitTask,
+    generation: Generation,
+) -> Result<Option<Tallied>> {
+    let (store, job, cells) = (&invocation.output, task.expected.job, || task.cells.clone());
+    let is_recheck = task.publish.is_some();
+    let gathered = match task.cells.start {
+        0 => job.receipts(),
+        first => format!("{}-{first:08}", job.receipts()),
+    };
     let mut parts = Parts::new(store, task.expected.clone());
     parts.fix_editions(task.renamed.clone());
-    parts.add_receipts(task.receipts.clone());
+    parts.add_receipts(task.receipts.clone(), Keep::Receipts);
     let gather = async {
-        if task.publish.is_none() || !parts.load_receipts().await? {
-            let records = &task.records;
-            parts.load_records(records, records.len().max(1)).await;
+        if is_recheck && let Some(stored) = read_receipts(store, gathered.clone()).await? {
+            parts.add_receipts(stored, Keep::Receipts);
+        }
+        if parts.lacks_receipts(cells()) {
+            (parts.load_records(&task.records, READS_OF_A_TALLY, Keep::Receipts)).await;
         }
         Ok(())
     };
-    let (listed, ()) = futures::try_join!(list(store, &task.expected), gather)?;
+    let (listed, ()) = futures::try_join!(list(store, &task.expected, cells()), gather)?;
     parts.forget(&task.unread);
-    let lacks_receipts = parts.receipts.len() < task.expected.parts as usize;
-    if lacks_receipts && store.head(MANIFEST).await?.is_some() {
+    let unseen = cells().filter(|&cell| !parts.has_receipt(cell)).count();
+    if unseen > MOST_SOUGHT_UNASKED && fate::is_swept(store, generation, job).await? {
         return Ok(None);
     }
-    let tally = parts.tally_listed(&listed).await?;
-    let Some(manifest) = tally.manifest else {
-        return Ok(Some(tally.finding));
-    };
-    if let Some(crc32) = task.publish {
-        return Ok(Some(parts.publish(crc32, Some(manifest)).await?.finding));
+    if let Some(wanting) = parts.check_all(cells(), &listed).await? {
+        return Ok(Some(Tallied::Wanting(wanting)));
     }
-    // A driver takes a receipt to mean that the part has been read back.
-    parts.forget(&task.unread);
-    // Any sound tally's receipts will do: a part that has been made again since is inspected.
-    let payload = seal(&parts.receipts).into();
-    store
-        .put(&task.expected.job.receipts(), &payload, &Condition::Absent)
-        .await?;
-    Ok(Some(tally.finding))
+    let (subtotal, text) = match task.expected.subtotal(parts.summaries(cells())) {
+        Ok(sound) => sound,
+        Err(damage) => {
+            return Ok(Some(Tallied::Wanting(Finding::Disproved(
+                damage.to_string(),
+            ))));
+        }
+    };
+    let etags = parts.listed_files(cells()).map(|it| &it.etag).collect();
+    let mut sheet = None;
+    if is_recheck {
+        let chosen = BTreeSet::from_iter(parts.listed_files(cells()).map(|it| &it.name));
+        let others = superseded(listed.keys(), |name| chosen.contains(name));
+        store.delete(&others).await?;
+    } else {
+        // A driver takes a receipt to mean that the part has been read back.
+        parts.forget(&task.unread);
+        let receipts = seal(&BTreeMap::from_iter(parts.receipts.range(cells())));
+        let name = sheet.insert(sheet_name(invocation));
+        futures::try_join!(
+            // Any sound tally's receipts will do: a part that has been made again since is inspected.
+            create(invocation, &gathered, receipts),
+            create(invocation, name, sheets::encode(&subtotal, &text))
+        )?;
+    }
+    let subtotal = Box::new(subtotal);
+    Ok(Some(Tallied::Sound {
+        subtotal,
+        etags,
+        sheet,
+    }))
+}
+
+/// Each attempt has its own, so a damaged sheet is in no later one's way.
+fn sheet_name(invocation: &Invocation) -> String {
+    let (job, heartbeat) = (invocation.task.context.job, &invocation.task.heartbeat);
+    let record = heartbeat.as_ref().map_or("", |it| &it.name);
+    job.sheets_folder() + record.trim_start_matches(&job.attempts_folder())
+}
+
+async fn create(invocation: &Invocation, name: &str, bytes: Vec<u8>) -> Result<bool> {
+    invocation.note_written(name.to_owned());
+    (invocation
+        .output
+        .put(name, &bytes.into(), &Condition::Absent))
+    .await
 }

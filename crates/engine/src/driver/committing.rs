@@ -12,21 +12,23 @@
 //! The intermediates are kept until the last tally has passed. Before the commit a damaged part is left
 //! as it is, and its repair is a new edition. The outcome says which editions the manifest lists.
 
+mod dividing;
 mod tallying;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skysort_core::commit::{Destination, Etags, Finding};
 use skysort_core::formats::job::{Cause, Job, Outcome};
-use skysort_core::formats::manifest::{Expected, Manifest, Overview};
+use skysort_core::formats::manifest::{Expected, Overview};
 use skysort_core::input::Waivers;
 use skysort_core::names::Series;
 use skysort_core::step::Step;
 use skysort_core::task::Stop;
 use tokio::time::Instant;
 
+use self::dividing::are_too_many_for_a_driver;
+pub(super) use self::dividing::is_sooner_on_a_worker;
 use self::tallying::DOWNLOAD_BYTES;
-pub(super) use self::tallying::is_sooner_on_a_worker;
 use super::input::{Comparison, Surveying};
 use super::ledger::Ledger;
 use super::opening::OpenJob;
@@ -35,7 +37,7 @@ use super::run::Run;
 use super::stages::Stages;
 use super::workflow::Workflow;
 use super::{Client, Fleet};
-use crate::commit::Parts;
+use crate::commit::{Draft, Parts};
 use crate::error::{ErrorKind, Result};
 use crate::fate;
 
@@ -95,8 +97,8 @@ pub(super) struct Committer<'a> {
     passes: usize,
     /// About how large a part is at most, once the stages are known.
     part_bytes: u64,
-    /// The cells whose parts were read while a worker tallied.
-    read_aside: Vec<u32>,
+    /// The cells whose parts were read by others than their makers, whose records lack those receipts.
+    inspected: BTreeSet<u32>,
     /// How many times parts have been made again.
     repairs: u32,
 }
@@ -113,7 +115,7 @@ enum Phase {
     Publish {
         crc32: u32,
         /// The manifest, if a tally has given it so lately that another would tell no more.
-        fresh: Option<Manifest>,
+        fresh: Option<Draft>,
     },
     /// Make parts again that were lost after the commit.
     Remake { crc32: u32, lost: Lost },
@@ -168,7 +170,7 @@ impl<'a> Committer<'a> {
             is_new: open.is_new,
             lacks_earlier_receipts: !open.is_new,
             part_bytes: 0,
-            read_aside: Vec::new(),
+            inspected: BTreeSet::new(),
             repairs: 0,
         })
     }
@@ -299,7 +301,11 @@ impl<'a> Committer<'a> {
     }
 
     async fn adopt(&mut self, crc32: u32) -> Result<Phase> {
-        if let Some(whole) = self.whole_result(crc32).await? {
+        // Until the clean-up begins, workers have all that they need to check a result.
+        let planned_parts = self.stages().shape().parts();
+        let is_left_to_workers = are_too_many_for_a_driver(&self.fleet.platform, planned_parts)
+            && !self.output.is_swept(self.stored).await?;
+        if !is_left_to_workers && let Some(whole) = self.whole_result(crc32).await? {
             return Ok(Phase::Ended(Ending::committed(crc32, whole)));
         }
         if self.parts.listed.is_none() {
@@ -333,7 +339,7 @@ impl<'a> Committer<'a> {
         Ok(None)
     }
 
-    async fn publish(&mut self, crc32: u32, fresh: Option<Manifest>) -> Result<Phase> {
+    async fn publish(&mut self, crc32: u32, fresh: Option<Draft>) -> Result<Phase> {
         let knew_manifest = self.parts.listed.is_some();
         let tally = self.tally(Some((crc32, fresh))).await?;
         if let Finding::Sound { etags, .. } = tally.finding {

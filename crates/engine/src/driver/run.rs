@@ -11,7 +11,7 @@ use std::ops::Range;
 use doubting::Doubting;
 use event_loop::EventLoop;
 pub(super) use outbound::Outbound;
-use skysort_core::commit::{Destination, Finding, Inspection, Receipt};
+use skysort_core::commit::{Destination, Inspection, Receipt, Tallied};
 use skysort_core::form::Form;
 use skysort_core::input::Waivers;
 use skysort_core::names::{Generation, JobId, Scratch, Series};
@@ -57,7 +57,8 @@ pub(super) struct RunResults {
     /// The cells whose receipts are only in the workers' records.
     pub recorded: Vec<Range<u32>>,
     pub inspected: BTreeMap<u32, Inspection>,
-    pub commit: Option<Finding>,
+    /// By the cell of the step that tallies.
+    pub tallied: BTreeMap<u32, Tallied>,
 }
 
 impl RunResults {
@@ -68,7 +69,7 @@ impl RunResults {
         self.receipts.extend(crate::commit::receipts(report));
         self.recorded.extend(report.recorded.iter().cloned());
         self.inspected.extend(report.inspected.iter().cloned());
-        self.commit = report.commit.clone().or(self.commit.take());
+        (self.tallied).extend(report.done.first().copied().zip(report.tallied.clone()));
     }
 }
 

@@ -89,6 +89,18 @@ impl Hashed {
     }
 }
 
+impl<T: AsRef<[u8]>> FromIterator<T> for Hashed {
+    fn from_iter<I: IntoIterator<Item = T>>(pieces: I) -> Self {
+        let (mut bytes, mut crc) = (0, crc32fast::Hasher::new());
+        for piece in pieces {
+            bytes += piece.as_ref().len() as u64;
+            crc.update(piece.as_ref());
+        }
+        let crc32 = crc.finalize();
+        Self { bytes, crc32 }
+    }
+}
+
 impl Excerpt {
     /// Where it lies.
     pub fn range(&self) -> Range<u64> {

@@ -13,7 +13,9 @@ use skysort_core::names::{Generation, JobId, PART, Series};
 use skysort_core::scheduler::Reason;
 
 use super::{Output, StoredJob, load};
-use crate::commit::{Checked, Indexed, Inspector, MOST_DOWNLOAD_BYTES, Parts, Proof, store_index};
+use crate::commit::{
+    Checked, Draft, Indexed, Inspector, Keep, MOST_DOWNLOAD_BYTES, Parts, Proof, store_index,
+};
 use crate::driver::input::result_files;
 use crate::driver::sessions::{Purpose, Sessions};
 use crate::driver::stages::Stages;
@@ -185,10 +187,12 @@ impl Output {
         let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
         parts.takes_unlabelled = true;
         parts.load_editions(stored.generation).await?;
-        parts.load_receipts().await?;
+        parts.load_receipts(Keep::Receipts).await?;
         let tally = parts.publish(crc32, None).await?;
         match (tally.finding, tally.manifest) {
-            (Finding::Sound { etags, .. }, Some(manifest)) => Ok(Whole::new(manifest, etags)),
+            (Finding::Sound { etags, .. }, Some(Draft::AtHand(manifest))) => {
+                Ok(Whole::new(manifest, etags))
+            }
             (finding, _) => {
                 self.confirm_or_withdraw(stored).await?;
                 Err(match finding {

@@ -1,0 +1,123 @@
+//! Storing the manifest that a job has committed to, and reading it back.
+
+use skysort_core::commit::Finding;
+use skysort_core::formats::Damage;
+use skysort_core::formats::manifest::{Manifest, ManifestIndex};
+use skysort_core::names::{MANIFEST, Series};
+use tokio::time::Instant;
+
+use super::{Draft, Parts, Result, Tally, list, store_index};
+use crate::store::{Condition, END, Payload, Store, StoreError};
+
+/// What is wrong with sound parts whose manifest is not the one in the job's outcome.
+pub(crate) const NOT_AS_COMMITTED: &str = "its files are not those that it committed to";
+
+impl Parts {
+    /// Stores the manifest that has `crc32`, and reads it back. The parts are checked before,
+    /// unless a tally has just given their `fresh` manifest, and again after: the write may have
+    /// been held up for any length of time. If they are sound, their other editions are deleted.
+    pub async fn publish(&mut self, crc32: u32, fresh: Option<Manifest>) -> Result<Tally> {
+        let manifest = match fresh {
+            Some(manifest) => manifest,
+            None => {
+                let tally = self.tally().await?;
+                match tally.manifest {
+                    Some(Draft::AtHand(manifest)) => manifest,
+                    _ => return Ok(tally),
+                }
+            }
+        };
+        let renamed = manifest.renamed();
+        let index = ManifestIndex::of(&manifest).filter(|it| it.whole().crc32 == crc32);
+        let Some(bytes) = self.encode_as_committed(manifest, crc32) else {
+            return Ok(Finding::Disproved(NOT_AS_COMMITTED.to_owned()).into());
+        };
+        self.fix_editions(renamed);
+        let store = self.store.clone();
+        let prefix = Series::Parts.prefix(self.expected.job);
+        let payload = bytes.into();
+        store.put(MANIFEST, &payload, &Condition::Absent).await?;
+        let published_at = Some(Instant::now());
+        let check = async {
+            let listed = list(&store, &self.expected, self.cells()).await?;
+            Ok((self.tally_listed(&listed).await?, listed))
+        };
+        let ((), (tally, listed)) =
+            tokio::try_join!(read_manifest_back(&store, &payload, &prefix), check)?;
+        if let Some(index) = &index {
+            store_index(&store, index).await?;
+        }
+        if let Some(Draft::AtHand(manifest)) = &tally.manifest {
+            store.delete(&manifest.superseded(listed.keys())).await?;
+        }
+        Ok(Tally {
+            published_at,
+            ..tally
+        })
+    }
+
+    /// The bytes of `manifest` that have `crc32`, as this version or an earlier one stores them.
+    fn encode_as_committed(&mut self, mut manifest: Manifest, crc32: u32) -> Option<Vec<u8>> {
+        let find = |manifest: &Manifest| {
+            let encodings = [Manifest::encode, Manifest::encode_unsealed].into_iter();
+            (encodings.map(|encode| encode(manifest))).find(|it| crc32fast::hash(it) == crc32)
+        };
+        let mut found = find(&manifest);
+        if found.is_none() && manifest.job.take().is_some() {
+            found = find(&manifest);
+        }
+        if found.is_some() || !self.expected.is_plain() {
+            return found;
+        }
+        // Versions before 0.5.0 listed no CRC-32 for a plain file.
+        manifest.files.iter_mut().for_each(|file| file.crc32 = None);
+        let bytes = find(&manifest)?;
+        let files = self.receipts.values_mut().flat_map(|it| &mut it.files);
+        files.for_each(|file| file.summary.encoded = None);
+        Some(bytes)
+    }
+}
+
+/// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.
+pub(crate) fn check_manifest(bytes: &[u8], crc32: u32) -> std::result::Result<(), Damage> {
+    if crc32fast::hash(bytes) == crc32 {
+        return Ok(());
+    }
+    Err(Damage::new(match is_whole(bytes) {
+        true => {
+            "it is not the manifest that the job committed, but another job's; once it is \
+             deleted, the same sort stores the right one"
+        }
+        false => "it is not the manifest that the job committed",
+    }))
+}
+
+/// Whether `bytes` are a manifest that passes its own checksum.
+fn is_whole(bytes: &[u8]) -> bool {
+    Manifest::is_sealed(bytes) && Manifest::decode(bytes).is_ok()
+}
+
+/// Fails unless the stored manifest is `payload`. It is written once more if the store has lost
+/// it, or holds a damaged one that lists parts with the job's `prefix`.
+pub(super) async fn read_manifest_back(
+    store: &Store,
+    payload: &Payload,
+    prefix: &str,
+) -> Result<()> {
+    let compare = |bytes: &[u8]| check_manifest(bytes, payload.crc32);
+    let error = match store.fetch(MANIFEST, 0..END, compare).await {
+        Err(error @ (StoreError::Missing(_) | StoreError::Damaged(..))) => error,
+        result => return result,
+    };
+    // A whole one may list other editions, if the outcome that chose them has been lost.
+    let is_own =
+        |bytes: &[u8]| Ok(String::from_utf8_lossy(bytes).contains(prefix) && !is_whole(bytes));
+    let condition = match store.head(MANIFEST).await? {
+        None => Condition::Absent,
+        Some(head) if store.fetch(MANIFEST, 0..END, is_own).await? => Condition::Matches(head.etag),
+        Some(_) => return Err(error),
+    };
+    tracing::warn!(%error, "writing the manifest again");
+    store.put(MANIFEST, payload, &condition).await?;
+    store.fetch(MANIFEST, 0..END, compare).await
+}
