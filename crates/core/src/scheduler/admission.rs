@@ -7,11 +7,15 @@
 //!   found.
 //! - A *window* bounds the opening reads that have yet to be acknowledged by a worker's record. If
 //!   the store slows down suddenly, admission stops at once, before any refusal has been reported.
+//!
+//! Those are for the scratch buckets, if there are any. The input's bucket then has a limit of its
+//! own, on its [readers](super::readers).
 
 use std::time::Duration;
 
 use super::Tuning;
 use super::congestion::{Congestion, Load};
+use super::readers::Readers;
 use super::refusals::{Outcomes, requests_between};
 use crate::attempts::{Attempt, Demand};
 use crate::platform::Platform;
@@ -22,6 +26,10 @@ use crate::step::Step;
 pub(super) struct Admission {
     tuning: Tuning,
     congestion: Congestion,
+    /// The rate that the input's bucket is believed to have, if the intermediates are in others.
+    input_rate: Option<f64>,
+    /// Nothing until a step that reads many files is to start.
+    readers: Option<Readers>,
     /// The sum over the running attempts. Openings leave it when they are acknowledged.
     demand: Demand,
     /// The most that the window may be, in slow start.
@@ -55,6 +63,8 @@ impl Admission {
         Self {
             tuning,
             congestion: Congestion::new(platform.reads_per_s * buckets, tuning),
+            input_rate: (platform.scratch_buckets > 0).then_some(platform.reads_per_s),
+            readers: None,
             demand: Demand::default(),
             proven_window: tuning.first_window * buckets,
             has_been_refused: false,
@@ -73,8 +83,37 @@ impl Admission {
         self.congestion.begin(now);
     }
 
+    /// Whether the workers of `step` are [`Readers`].
+    pub fn limits_readers(&self, step: &Step) -> bool {
+        let reads_many = step.cell_reads >= f64::from(self.tuning.least_paced);
+        self.input_rate.is_some() && step.kind.reads_input() && reads_many
+    }
+
+    /// Takes in how many readers are `running`, and a guess at the reads a second of each.
+    pub fn count_readers(&mut self, now: Duration, running: u32, worker_rate: f64) {
+        if let Some(rate) = self.input_rate {
+            let first = || Readers::new(now, rate, worker_rate, self.tuning);
+            self.readers.get_or_insert_with(first).set_running(running);
+        }
+    }
+
+    /// How many workers of `step` are expected to run at once, if the input's bucket limits them.
+    pub fn expected_readers(&self, step: &Step) -> Option<f64> {
+        let readers = self.readers.as_ref().filter(|_| self.limits_readers(step));
+        readers?.expected_window()
+    }
+
+    /// How many readers the input's bucket keeps busy, if it is refusing them just now.
+    pub fn enough_readers(&self, now: Duration) -> Option<u32> {
+        let readers = self.readers.as_ref()?;
+        (now <= readers.last_refusing()? + self.tuning.limiting_period).then(|| readers.window())
+    }
+
     /// Whether an attempt at `step` may start. If not, the store is taken to be holding work back.
     pub fn admits(&mut self, now: Duration, step: &Step, is_urgent: bool) -> bool {
+        if self.limits_readers(step) {
+            return self.readers.as_mut().is_none_or(Readers::admits);
+        }
         let burst = if is_urgent {
             self.tuning.urgent_burst
         } else {
@@ -113,6 +152,7 @@ impl Admission {
         let cut = self.congestion.last_cut();
         cut.is_some_and(|cut| now <= cut + self.tuning.round_trips_to_drain * self.round_trip())
             || self.background() > self.tuning.high_background
+            || self.enough_readers(now).is_some()
     }
 
     /// Whether work is being held back because of the store's refusals.
@@ -181,6 +221,13 @@ impl Admission {
     pub fn on_report(&mut self, now: Duration, attempt: &mut Attempt, opens: u32, report: &Report) {
         let (mut reads, writes) = requests_between(&attempt.report, report);
         let interval = report.elapsed.saturating_sub(attempt.report.elapsed);
+        let background = self.background();
+        if let Some(readers) = &mut self.readers
+            && attempt.launch.kind.reads_input()
+        {
+            let time = (attempt.reported_at(), interval);
+            readers.on_reads(now, time, std::mem::take(&mut reads), background);
+        }
         self.has_been_refused |= reads.refused > 0.0;
         let was_opening = attempt.demand.opening > 0.0;
         if was_opening {

@@ -7,7 +7,7 @@ use tracing::debug;
 use super::board::Claim;
 use super::sizing::Inputs;
 use super::{Action, Assignment, Scheduler};
-use crate::attempts::{Demand, Role};
+use crate::attempts::{Attempt, Demand, Role};
 use crate::formats::session::{Launch, Reason};
 use crate::names::Series;
 use crate::step::{Span, Step, StepId};
@@ -16,6 +16,7 @@ use crate::tuning::HEARTBEAT_PERIOD;
 impl Scheduler<'_> {
     /// Starts the most urgent work that has a slot and that the store can take.
     pub(super) fn dispatch(&mut self) -> Option<Action> {
+        self.count_readers();
         let running = self.table.running();
         if !self.leads || !self.concurrency.has_room(self.now, running) {
             return None;
@@ -37,6 +38,26 @@ impl Scheduler<'_> {
             .filter(|&(step, _)| (self.concurrency).has_worker(self.now, &steps[step], self.table))
             .find(|&(step, is_urgent)| self.admission.admits(self.now, &steps[step], is_urgent))?;
         Some(self.start_owner(step))
+    }
+
+    /// Tells admission how many workers read an input of many files, and stops those that are far too
+    /// many for its bucket.
+    fn count_readers(&mut self) {
+        let first = self.board.steps().first();
+        let Some(step) = first.filter(|step| self.admission.limits_readers(step)) else {
+            return;
+        };
+        let worker_rate = self.reads_per_s(step, self.speeds.guessed_cell_time(step));
+        let is_reader = |it: &Attempt| it.owns() && it.launch.kind.reads_input();
+        let running = self.table.open.values().filter(|it| is_reader(it)).count() as u32;
+        self.admission.count_readers(self.now, running, worker_rate);
+        if let Some(enough) = self.admission.enough_readers(self.now)
+            && f64::from(running) > f64::from(enough) * self.tuning.most_crowding
+            && self.leads
+            && self.config.has_records
+        {
+            self.stop_all_but(enough, is_reader);
+        }
     }
 
     /// Whether the cost limit leaves enough for a worker to store a cell of any step that is wanted.
@@ -96,8 +117,22 @@ impl Scheduler<'_> {
             speeds: &self.speeds,
         };
         let cells = self.sizing.span_cells(self.now, step, &inputs);
+        let cells = cells.max(self.readers_share(step));
         let claim = self.board.claim(step, cells, self.tuning.even_tolerance);
         self.start(claim, Role::Owner { has_backup: false })
+    }
+
+    /// The fewest cells for a span of `step`. Readers are fewer than the slots, so each takes half of
+    /// its share of what is left, and they end together.
+    fn readers_share(&self, step: StepId) -> f64 {
+        let step = &self.board.steps()[step];
+        let Some(window) = self.admission.expected_readers(step) else {
+            return 0.0;
+        };
+        let unread = (self.board.backlog()).filter(|(it, _)| it.kind.reads_input());
+        let unread: u32 = unread.map(|(_, open)| open).sum();
+        let timely = self.platform.longest_span_s() / self.speeds.cell_time(step).as_secs_f64();
+        (f64::from(unread) / window / 2.0).min(timely)
     }
 
     pub(super) fn start(&mut self, claim: Claim, role: Role) -> Action {
@@ -192,18 +227,32 @@ impl Scheduler<'_> {
         // Records must not crowd out cells. The square did better than the share itself in the
         // sweep.
         let served_share = (1.0 - self.admission.worst_for_writes()).max(0.1);
-        period
+        let is_sampler = self.admission.limits_readers(step)
+            && (self.table.opened()).is_multiple_of(self.tuning.readers_per_sampler);
+        let longest = match is_sampler {
+            true => self.tuning.round / 2,
+            false => Duration::MAX,
+        };
+        (period.min(longest))
             .min(usual.mul_f64(self.tuning.late))
             .div_f64(served_share.powi(2))
             .clamp(HEARTBEAT_PERIOD.0, HEARTBEAT_PERIOD.1)
     }
 
     fn steady_reads_per_s(&self, step: &Step) -> f64 {
+        if self.admission.limits_readers(step) {
+            return 0.0;
+        }
         let mut cell_time = self.speeds.cell_time(step);
         if self.admission.is_refusing(self.now) {
             // Peers that wait for the store are slow, which must not pass for a small demand.
             cell_time = cell_time.min(self.speeds.guessed_cell_time(step));
         }
+        self.reads_per_s(step, cell_time)
+    }
+
+    /// The reads a second of a worker of `step` that takes `cell_time` for each cell.
+    fn reads_per_s(&self, step: &Step, cell_time: Duration) -> f64 {
         let per_s = step.cell_reads / cell_time.as_secs_f64().max(1e-6);
         per_s.min(self.tuning.most_worker_reads_per_s)
     }

@@ -19,7 +19,7 @@
 //! | --- | --- |
 //! | Which cells are stored, and which can run? | `board` |
 //! | May another worker run? | `concurrency`, `turns` |
-//! | Can the store take its reads? | `admission`, `congestion`, `refusals` |
+//! | Can the store take its reads? | `admission`, `congestion`, `readers`, `refusals` |
 //! | How many cells should it get? | `sizing`, `slots`, `speeds` |
 //! | How much memory? | `headroom` |
 //! | Should a running one be replaced? | `speculation`, `flags` |
@@ -55,6 +55,7 @@ mod invariants;
 mod monitor;
 mod patience;
 mod protocol;
+mod readers;
 mod recovery;
 mod refusals;
 mod replies;

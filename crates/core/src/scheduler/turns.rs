@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use tracing::debug;
 
 use super::{Action, PassProgress, Scheduler};
-use crate::attempts::Role;
+use crate::attempts::{Attempt, Role};
 use crate::platform::Platform;
 use crate::queue::{Need, Turn};
 
@@ -53,15 +53,21 @@ impl Scheduler<'_> {
         !self.waits_for().is_empty()
     }
 
-    /// Takes in the job's `turn`, and stops the workers that it has beyond that. Those that would
-    /// run longest go first, and one that is about to end is left to do so.
+    /// Takes in the job's `turn`, and stops the workers that it has beyond that.
     pub fn take_turn(&mut self, turn: &Turn) {
         self.concurrency.set_turn(self.now, turn);
         if !self.leads || turn.ahead.is_empty() || turn.slots >= self.table.running() {
             return;
         }
-        let working = (self.table.open.iter())
-            .filter(|(_, it)| matches!(it.role, Role::Owner { .. } | Role::Backup));
+        self.stop_all_but(turn.slots, |it| {
+            matches!(it.role, Role::Owner { .. } | Role::Backup)
+        });
+    }
+
+    /// Stops the workers that `is_chosen` picks, but for so many that are `kept`. Those that would run
+    /// longest go first, and one that is about to end is left to do so.
+    pub(super) fn stop_all_but(&mut self, kept: u32, is_chosen: impl Fn(&Attempt) -> bool) {
+        let working = (self.table.open.iter()).filter(|(_, it)| is_chosen(it));
         let mut ends = Vec::from_iter(working.map(|(&ticket, attempt)| {
             let step = &self.board.steps()[attempt.span.step];
             // What has outlasted its time is likely to last as long again.
@@ -72,9 +78,9 @@ impl Scheduler<'_> {
         }));
         ends.retain(|&(left, _)| left > self.tuning.least_preempted);
         ends.sort_by_key(|&it| Reverse(it));
-        ends.truncate(ends.len().saturating_sub(turn.slots as usize));
+        ends.truncate(ends.len().saturating_sub(kept as usize));
         for (_, ticket) in ends {
-            debug!(%ticket, "stopping a worker for another job");
+            debug!(%ticket, "stopping a worker that is one too many");
             // Nothing went wrong, so this is no try of its cells. Its last report will say which of
             // them it has stored, and asking the store as well would take the driver many seconds.
             self.withdraw(ticket);
