@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use rand::Rng;
+use skysort_core::functions::Spread;
 use skysort_core::names::Scratch;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
@@ -22,9 +23,10 @@ use skysort_engine::store::{Notify, Stores};
 use skysort_engine::{
     Client, Environment, Fleet, Location, Result, Settings, SortOptions, Sorted, Status,
 };
+use skysort_local_cloud::Function;
 use tokio_util::sync::CancellationToken;
 
-use crate::functions::{self, Call};
+use crate::functions::{self, Call, Version};
 use crate::machine::Machine;
 use crate::tenant::{CommandId, Event, Tenant};
 use crate::time::{sleep, within};
@@ -51,6 +53,7 @@ pub struct Command {
 struct Laptop {
     machine: Arc<Machine>,
     command: CommandId,
+    spread: Arc<Spread>,
 }
 
 impl Command {
@@ -59,6 +62,7 @@ impl Command {
         let laptop = Laptop {
             machine: Machine::laptop(tenant),
             command: tenant.begin_command(),
+            spread: Spread::new(scenario.conditions.functions.worker_functions()).into(),
         };
         let settings = Settings {
             workers: scenario.workers,
@@ -170,6 +174,7 @@ impl Environment for Laptop {
                 architecture: function.arch.unwrap_or_default(),
                 scratch_buckets: conditions.scratch_buckets,
                 ..Platform::lambda(function.concurrency, function.memory_bytes, timeout_s)
+                    .on_functions(function.worker_functions())
             },
             scratch: Scratch {
                 prefix: SCRATCH_PREFIX.to_owned(),
@@ -201,15 +206,19 @@ impl Invoker for Laptop {
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let patience = self.machine.world().conditions().functions.timeout + REPLY_GRACE;
         let never = || Ok(Reply::Died("the worker never replied".to_owned()));
-        within(patience, self.exchange(memory_bytes, task))
-            .await
-            .unwrap_or_else(never)
+        let pick = self.spread.pick(memory_bytes);
+        let version = Version {
+            function: Function::Workers(pick.function),
+            memory_bytes,
+        };
+        let reply = within(patience, self.exchange(version, task)).await;
+        reply.unwrap_or_else(never).inspect(|it| pick.settle(it))
     }
 }
 
 impl Laptop {
     /// Sends `task`, and waits for a reply that may never come.
-    async fn exchange(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
+    async fn exchange(&self, version: Version, task: Vec<u8>) -> Result<Reply, Stop> {
         let machine = &self.machine;
         let world = machine.world();
         let (request_bytes, reply_bytes) = INVOKE_HEADER_BYTES;
@@ -223,7 +232,7 @@ impl Laptop {
             tenant: machine.tenant.clone(),
             command: Some(self.command),
             task: serde_json::from_slice(&task).expect("the driver's tasks parse"),
-            memory_bytes,
+            version,
         };
         let reply = match functions::start(call) {
             None => Reply::Refused,

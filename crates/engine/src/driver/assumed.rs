@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use skysort_core::functions::worker_functions_for;
 use skysort_core::names::Scratch;
 use skysort_core::planner::SUGGESTED_SCRATCH_BUCKETS;
 use skysort_core::platform::{MemorySizes, Platform};
@@ -27,6 +28,7 @@ pub(super) fn fleet(workers: Option<u32>) -> Fleet {
             smaller_sizes: MemorySizes::below(memory_bytes),
             scratch_buckets: SUGGESTED_SCRATCH_BUCKETS,
             ..Platform::lambda(quota, memory_bytes, TIMEOUT_SECONDS.into())
+                .on_functions(worker_functions_for(quota))
         },
         // A preview sends no request to them, so they need no true names.
         scratch: Scratch {

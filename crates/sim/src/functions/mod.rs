@@ -5,7 +5,7 @@ mod launcher;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use launcher::Launcher;
+pub use launcher::{Launcher, Version};
 use skysort_core::report::Report;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::{Stop, Task};
@@ -30,8 +30,7 @@ pub struct Call {
     /// Who sent it, unless it is the service's own second delivery.
     pub command: Option<CommandId>,
     pub task: Task,
-    /// The size of worker that it asks for.
-    pub memory_bytes: u64,
+    pub version: Version,
 }
 
 /// What interrupts an invocation.
@@ -62,7 +61,7 @@ impl Call {
 /// its reply. A worker that vanishes gives none.
 pub fn start(call: Call) -> Option<JoinHandle<Option<Reply>>> {
     let world = &call.tenant.world;
-    let start_up = world.launcher.admit(world.elapsed(), call.memory_bytes)?;
+    let start_up = world.launcher.admit(world.elapsed(), call.version)?;
     Some(tokio::task::spawn_local(invocation(call, start_up)))
 }
 
@@ -92,11 +91,11 @@ async fn invocation(call: Call, start_up: Duration) -> Option<Reply> {
         Some(Reply::Reported(report)) => Some(report),
         _ => None,
     };
-    let survivor = report.map(|_| call.memory_bytes);
+    let survivor = report.map(|_| call.version);
     (world.launcher).release(now, now - admitted_at - start_up, survivor);
     let mut bill = tenant.bill.lock();
     bill.invocations += 1;
-    bill.add_time(call.memory_bytes, (now - admitted_at).as_secs_f64());
+    bill.add_time(call.version.memory_bytes, (now - admitted_at).as_secs_f64());
     if let Some(pass) = pass.filter(|_| report.is_some_and(|report| report.stop.is_none())) {
         tenant.timeline.lock().note_end(now, pass);
     }
@@ -131,8 +130,8 @@ async fn live(call: &Call, kill_switch: CancellationToken) -> Option<Reply> {
         1.0
     };
     let host = Host {
-        machine: Machine::worker(&call.tenant, call.memory_bytes, speed, kill_switch),
-        memory_bytes: call.memory_bytes,
+        machine: Machine::worker(&call.tenant, call.version.memory_bytes, speed, kill_switch),
+        memory_bytes: call.version.memory_bytes,
         speed,
     };
     let mut work = Box::pin(worker::run(&host, call.task.clone()));
