@@ -7,7 +7,22 @@ Each function runs the `skysort` program's command of the same name, and takes i
 is `--max-cost 20`. `skysort COMMAND --help` lists them.
 """
 
-from .commands import cancel, clean, deploy, doctor, gen, jobs, report, resume, simulate, sort, status, undeploy, verify
+from .commands import (
+    cancel,
+    clean,
+    deploy,
+    doctor,
+    gen,
+    jobs,
+    report,
+    resume,
+    simulate,
+    sort,
+    status,
+    undeploy,
+    verify,
+    wait,
+)
 from .errors import (
     CancelledError,
     CostLimitError,
@@ -60,4 +75,5 @@ __all__ = [
     "status",
     "undeploy",
     "verify",
+    "wait",
 ]

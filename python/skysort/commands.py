@@ -17,9 +17,21 @@ def sort(
     *,
     by: str | Sequence[str] | None = ...,
     dry_run: Literal[False] = ...,
+    detach: Literal[False] = ...,
     progress: OnProgress = ...,
     **options: object,
 ) -> Sorted: ...
+@overload
+def sort(
+    inputs: Path | Sequence[Path],
+    output: Path,
+    *,
+    by: str | Sequence[str] | None = ...,
+    dry_run: Literal[False] = ...,
+    detach: Literal[True],
+    progress: OnProgress = ...,
+    **options: object,
+) -> None: ...
 @overload
 def sort(
     inputs: Path | Sequence[Path],
@@ -36,18 +48,29 @@ def sort(
     *,
     by: str | Sequence[str] | None = None,
     dry_run: bool = False,
+    detach: bool = False,
     progress: OnProgress = print_progress,
     **options: object,
-) -> Sorted | Plan:
-    """Sorts `inputs` into `output`, or resumes doing so. With `dry_run`, it only plans."""
+) -> Sorted | Plan | None:
+    """Sorts `inputs` into `output`, or resumes doing so.
+
+    With `dry_run`, it only plans. With `detach`, it returns once the job runs in the cloud, and `wait` has the result.
+    """
     paths = [inputs, output] if isinstance(inputs, str | os.PathLike) else [*inputs, output]
-    figures = run_for_json("sort", paths, {**options, "by": by, "dry_run": dry_run}, progress)
+    figures = run_for_json("sort", paths, {**options, "by": by, "dry_run": dry_run, "detach": detach}, progress)
+    if detach:
+        return None
     return Plan(figures) if dry_run else Sorted(output, figures, **options)
 
 
 def resume(output: Path, *, progress: OnProgress = print_progress, **options: object) -> Sorted:
     """Goes on with the job in `output`, by what its records say."""
     return Sorted(output, run_for_json("resume", [output], options, progress), **options)
+
+
+def wait(output: Path, *, progress: OnProgress = print_progress, **options: object) -> Sorted:
+    """Follows the job in `output` to its end. To interrupt this leaves the job running."""
+    return Sorted(output, run_for_json("wait", [output], options, progress), **options)
 
 
 def gen(output: Path, *, size: str | int, progress: OnProgress = print_progress, **options: object) -> DataFigures:

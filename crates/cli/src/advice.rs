@@ -21,28 +21,31 @@ const ACCESS_FLAGS: [(&str, &str); 3] = [
 pub struct Adviser<'a> {
     /// The arguments of the subcommand.
     arguments: &'a ArgMatches,
-    /// Whether that is `resume`, which has few of the options of `sort`.
-    is_resume: bool,
+    command: &'a str,
 }
 
 impl<'a> Adviser<'a> {
-    pub fn new(command: &str, arguments: &'a ArgMatches) -> Self {
-        let is_resume = command == "resume";
-        Self {
-            arguments,
-            is_resume,
-        }
+    pub fn new(command: &'a str, arguments: &'a ArgMatches) -> Self {
+        Self { arguments, command }
     }
 
     /// The error's message, followed by its remedies.
     pub fn explain(&self, error: &Error) -> String {
         let advised = self.with_remedies(error);
-        let is_option_of_sort = |it: &Remedy| matches!(it, Remedy::Restart | Remedy::KeyType);
-        if !self.is_resume || !error.remedies().iter().any(is_option_of_sort) {
+        if !error.remedies().iter().any(|it| self.lacks_option(it)) {
             return advised;
         }
         let status = self.command(&["status", self.output().unwrap_or("OUTPUT")]);
         format!("{advised}, in the `sort` command that {status} gives")
+    }
+
+    /// Whether `remedy` takes an option of `sort` that this command does not have.
+    fn lacks_option(&self, remedy: &Remedy) -> bool {
+        match remedy {
+            Remedy::Restart | Remedy::KeyType => matches!(self.command, "resume" | "wait"),
+            Remedy::CostLimit(_) | Remedy::MemoryAtLeast(_) => self.command == "wait",
+            _ => false,
+        }
     }
 
     fn with_remedies(&self, error: &Error) -> String {
@@ -65,8 +68,16 @@ impl<'a> Adviser<'a> {
             (false, false) => "run the command again with that change",
             (false, true) => "run the command again with that change, and without --restart",
         };
-        let cancel = self.command(&["cancel", self.output().unwrap_or("OUTPUT")]);
-        format!("To resume, {again}. To give the job up, run {cancel}.")
+        let [resume, cancel] =
+            ["resume", "cancel"].map(|it| self.command(&[it, self.output().unwrap_or("OUTPUT")]));
+        let way_on = match (self.command, error.kind(), error.remedies()) {
+            ("wait", ErrorKind::Interrupted, _) | (_, _, [Remedy::Wait(_)]) => {
+                "This has not stopped the job".to_owned()
+            }
+            ("wait", ..) => format!("To resume, run {resume}"),
+            _ => format!("To resume, {again}"),
+        };
+        format!("{way_on}. To give the job up, run {cancel}.")
     }
 
     fn word(&self, remedy: &Remedy) -> String {
@@ -107,7 +118,7 @@ impl<'a> Adviser<'a> {
             Remedy::DriveHere => "sort or resume with --driver laptop".to_owned(),
             Remedy::Wait(output) => {
                 let wait = self.command(&["wait", output]);
-                format!("the job may be going on without this machine, so follow it with {wait}")
+                format!("to follow the job again, run {wait}")
             }
             Remedy::KeyType => {
                 "with :text no work is done again, and any other change needs --restart".to_owned()

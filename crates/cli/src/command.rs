@@ -6,7 +6,7 @@ use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{
     cat, demo, deploy, doctor, files, generate, job, jobs, local_cloud, repeats, report, resume,
-    simulate, sort, status, verify,
+    simulate, sort, status, verify, wait,
 };
 
 const EXAMPLES: &str = "\
@@ -40,6 +40,8 @@ enum Command {
     Sort(sort::Sort),
     /// Go on with the job in OUTPUT, from any machine
     Resume(resume::Resume),
+    /// Follow the job in OUTPUT to its end, from any machine
+    Wait(wait::Wait),
     /// Make test data
     Gen(generate::Generate),
     /// Read a result again, and check its order, count and checksum
@@ -102,6 +104,7 @@ impl Cli {
             Command::Demo(demo) => block_on(demo.run()),
             Command::Sort(sort) => block_on(sort.run(adviser)),
             Command::Resume(resume) => block_on(resume.run(adviser)),
+            Command::Wait(wait) => block_on(wait.run(adviser)),
             Command::Gen(generate) => block_on(generate.run()),
             Command::Verify(verify) => block_on(verify.run()),
             Command::Cat(cat) => block_on(cat.run()),

@@ -122,8 +122,9 @@ impl WorkerFlags {
 pub struct PlaceFlags {
     #[command(flatten)]
     workers: WorkerFlags,
-    /// In the cloud, the job goes on without this machine
-    #[arg(long, env = "SKYSORT_DRIVER", value_parser = driver(), hide = true)]
+    /// Where the job is driven from; in the cloud it goes on without this machine [default: cloud, where the
+    /// deployment allows]
+    #[arg(long, env = "SKYSORT_DRIVER", hide_env_values = true, value_parser = driver(), help_heading = "Workers")]
     driver: Option<Driver>,
 }
 

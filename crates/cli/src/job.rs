@@ -20,9 +20,17 @@ pub struct Job {
 impl Job {
     /// A client that can reach the job, and where the job is.
     pub fn open(self) -> std::io::Result<(Client, Location)> {
+        let (client, output, _) = self.open_with_display()?;
+        Ok((client, output))
+    }
+
+    /// The same, and what shows that client's events.
+    pub fn open_with_display(self) -> std::io::Result<(Client, Location, Display)> {
         let display = Display::new(Work::Sort, &self.output);
-        let client = self.access.client(WorkerFlags::default(), display)?;
-        Ok((client, self.output))
+        let client = self
+            .access
+            .client(WorkerFlags::default(), display.clone())?;
+        Ok((client, self.output, display))
     }
 
     pub async fn cancel(self) -> anyhow::Result<()> {

@@ -33,6 +33,7 @@ mod sort;
 mod state;
 mod status;
 mod verify;
+mod wait;
 
 use std::process::ExitCode;
 

@@ -27,7 +27,7 @@ Examples:
   skysort sort events.dat sorted/ --record-size 64 --key-offset 8 --key-size 16 --compress zstd
 
 The result is the files that OUTPUT/_manifest.json lists. Equal keys keep their input order.
-After Ctrl-C or a crash, run the same command again to resume.";
+On Lambda the job goes on if this machine sleeps or dies. After Ctrl-C, run the same command again to resume.";
 
 // clap can fill a list before a last argument only if no flag stands between them. So the list
 // comes last here, and `locations` takes OUTPUT from its end.
@@ -49,6 +49,9 @@ pub struct Sort {
     /// Print the plan with its time and cost, and start nothing
     #[arg(long)]
     dry_run: bool,
+    /// Return once the job runs in the cloud; `skysort wait OUTPUT` follows it
+    #[arg(long, conflicts_with = "dry_run")]
+    detach: bool,
     /// Refuse a job that is forecast to cost more, and stop one that does; counts earlier runs of
     /// the job
     #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
@@ -114,6 +117,11 @@ impl Sort {
             print_preview(&output, &preview, display.saw_assumption(), self.json);
             return Ok(());
         }
+        if self.detach {
+            display.during(client.detach(&spec, options)).await?;
+            print_detached(&output, adviser, self.json);
+            return Ok(());
+        }
         watch(
             client.sort(&spec, options),
             &display,
@@ -146,6 +154,15 @@ pub async fn watch(
         Err(error) => return Err(error.into()),
     }
     Ok(())
+}
+
+fn print_detached(output: &Location, adviser: &Adviser, json: bool) {
+    let output = output.to_string();
+    if json {
+        return figures::print_json(&serde_json::json!({ "output": output }));
+    }
+    let wait = human::printable(&adviser.command(&["wait", &output]));
+    println!("The job no longer needs this machine. For its result, run {wait}.");
 }
 
 fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {

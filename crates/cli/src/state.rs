@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use skysort_engine::job::{Outcome, Request, tells_guesses};
 use skysort_engine::spec::{Format, JobSpec, Order};
-use skysort_engine::{Location, State, Status};
+use skysort_engine::{CloudDrivers, Location, State, Status};
 
 use crate::human;
 
@@ -36,7 +36,13 @@ pub fn explanation(status: &Status) -> Option<String> {
         .silence
         .map(|it| human::seconds(it.as_secs_f64().round()));
     match (status.state, &status.outcome, silence) {
+        (State::Running, ..) if status.cloud_drivers == Some(CloudDrivers::Running) => {
+            Some("a driver is at work on it, in the cloud".to_owned())
+        }
         (State::Running, ..) => Some("a driver is at work on it".to_owned()),
+        (State::Abandoned, ..) if has_lost_drivers(status) => {
+            Some("all its cloud drivers are lost".to_owned())
+        }
         (State::Abandoned, _, None) => Some("its driver has stopped".to_owned()),
         (State::Abandoned, _, Some(silence)) => {
             Some(format!("its driver was last heard from {silence} ago"))
@@ -50,6 +56,12 @@ pub fn explanation(status: &Status) -> Option<String> {
     }
 }
 
+/// Whether the job is unfinished only because its drivers in functions are gone.
+fn has_lost_drivers(status: &Status) -> bool {
+    let is_unfinished = matches!(status.state, State::Abandoned | State::Publishing);
+    is_unfinished && status.cloud_drivers == Some(CloudDrivers::Lost)
+}
+
 /// How many records its result has. For a table with no result yet, that is an estimate.
 pub fn records(Status { job, manifest, .. }: &Status) -> u64 {
     match manifest {
@@ -61,7 +73,7 @@ pub fn records(Status { job, manifest, .. }: &Status) -> u64 {
     }
 }
 
-/// The `sort` that a job with no result and no driver needs.
+/// The command that a job with no result and no driver needs.
 pub struct NextStep {
     /// What it does.
     pub purpose: &'static str,
@@ -73,6 +85,13 @@ pub struct NextStep {
 
 impl NextStep {
     pub fn of(status: &Status, output: &Location) -> Option<Self> {
+        if has_lost_drivers(status) && status.job.is_runnable() {
+            return Some(Self {
+                purpose: "To start another driver",
+                words: vec!["wait".to_owned(), output.to_string()],
+                caution: None,
+            });
+        }
         let last = status.sessions.last();
         let recorded = status.job.last_request(&status.sessions);
         let mut words = sort_words(&status.job.spec(recorded, &output.to_string()), recorded);

@@ -7,7 +7,7 @@ use serde::Serialize;
 use skysort_engine::job::{JobId, Outcome};
 use skysort_engine::plan::Plan;
 use skysort_engine::result::{Checksum, Overview};
-use skysort_engine::{Error, ErrorKind, Location, State};
+use skysort_engine::{CloudDrivers, Error, ErrorKind, Location, State};
 
 use crate::advice::Adviser;
 use crate::figures::{self, Bill, Figures};
@@ -163,7 +163,8 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
             format!("{invocations}: {}", incidents.join(", ")),
         );
     }
-    let runs = human::count(history.runs.len(), "run");
+    let commands = history.runs.iter().filter(|it| !it.session.continues);
+    let runs = human::count(commands.count(), "run");
     row(
         "Time",
         format!(
@@ -179,6 +180,8 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
     struct Json<'a> {
         state: &'static str,
         running: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        cloud_drivers: Option<CloudDrivers>,
         error: Option<&'a str>,
         job: JobId,
         started_at: f64,
@@ -199,6 +202,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
     figures::print_json(&Json {
         state: state::name(state),
         running: state == State::Running,
+        cloud_drivers: status.cloud_drivers,
         error: match &status.outcome {
             Some(Outcome::Failed(failure)) => Some(&failure.error),
             _ => None,

@@ -3,6 +3,7 @@
 //! A run lends the table to its scheduler. So the two are separate fields, and what a
 //! [`Recorder`] does meanwhile takes the table as an argument.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use skysort_core::attempts::AttemptTable;
@@ -21,6 +22,7 @@ use super::clock::Clock;
 use super::lease::{PERIOD, Term};
 use super::output::files_of;
 use super::queue::Queue;
+use super::relay::Shift;
 use super::run::Outbound;
 use super::sessions::{
     ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Known, News, Purpose, Sessions, Writer,
@@ -61,6 +63,8 @@ pub(super) struct Recorder {
     /// What a run that was interrupted had just invoked.
     pub outbound: Option<Outbound>,
     stores: Stores,
+    /// The driver's shift, if it runs in a function.
+    shift: Option<Arc<Shift>>,
     /// The parts of the session's record that do not follow from the table.
     session: Session,
     /// What all of the job is expected to cost, if it is done once.
@@ -111,9 +115,11 @@ impl Ledger {
                 term: None,
                 outbound: None,
                 stores: access.stores.clone(),
+                shift: client.shift.clone(),
                 session: Session {
                     started_at: origin.as_secs_f64(),
                     limits: Some(limits),
+                    continues: client.is_successor(),
                     ..Session::default()
                 },
                 forecast_dollars: 0.0,
@@ -340,8 +346,14 @@ impl Recorder {
     pub fn advance<'t>(&self, table: &'t mut AttemptTable) -> &'t mut AttemptTable {
         table.advance(self.clock.now());
         table.watch_link(self.term.as_ref().map(Term::is_fresh));
-        table.set_driver_usage(self.stores.usage());
+        let mut usage = self.stores.usage();
+        usage += self.relay_usage();
+        table.set_driver_usage(usage);
         table
+    }
+
+    fn relay_usage(&self) -> Usage {
+        self.shift.as_deref().map(Shift::usage).unwrap_or_default()
     }
 
     fn bill(&self, table: &AttemptTable) -> Bill {
@@ -446,6 +458,7 @@ impl Recorder {
         Draft {
             session,
             closed: table.take_unsaved(),
+            relay_requests: self.relay_usage().requests,
             slack: Requests {
                 get: slack(get + put + list),
                 list: slack(put + list),

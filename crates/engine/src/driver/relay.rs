@@ -12,6 +12,7 @@
 //! - A driver is on [`standby`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
 
 mod duty;
+mod hosting;
 mod meter;
 mod records;
 mod standby;

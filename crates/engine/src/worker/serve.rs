@@ -23,6 +23,7 @@ use super::{cut, digest, in_order, memory, merge, sort, table};
 use crate::aws::loan::Borrower;
 use crate::aws::{self, SdkConfig};
 use crate::doctor::worker::{Findings, Order};
+use crate::driver::Client;
 use crate::error::{ErrorKind, Result, describe};
 use crate::http::Tuning;
 use crate::invoker::lines::{Greeting, PULSE, keys_line, keys_message};
@@ -135,6 +136,7 @@ struct Worker {
 enum Answer {
     Report(Box<Report>),
     Findings(Findings),
+    Driver(Box<RawValue>),
 }
 
 impl Worker {
@@ -144,6 +146,11 @@ impl Worker {
                 let config = self.config(LONGEST_START).await?;
                 Answer::Findings(Box::pin(order.obey(config, limits.memory_bytes)).await)
             }
+            None if Client::is_summons(payload) => Answer::Driver(Client::host(
+                payload,
+                limits.time_left,
+                limits.memory_bytes,
+            )?),
             None => Answer::Report(self.handle(payload, limits).await.into()),
         })
     }

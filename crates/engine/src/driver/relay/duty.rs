@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use skysort_core::cost::Usage;
 use skysort_core::formats::session::Limit;
 use skysort_core::relay::{BEAT, Exhaustion, LONGEST_LIFE, SILENT, Silence};
 use tokio::sync::Notify;
@@ -323,6 +324,11 @@ impl Client {
 }
 
 impl Shift {
+    /// What the driver's session must bill for the relay.
+    pub fn usage(&self) -> Usage {
+        self.state().meter.usage()
+    }
+
     fn hear(&self, event: Event) {
         let mut state = self.state();
         match event {

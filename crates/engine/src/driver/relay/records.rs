@@ -21,7 +21,7 @@ use crate::store::{Condition, Object, Store, Written};
 
 /// The payload that starts a driver.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Summons {
+pub(super) struct Summons {
     pub(super) engine: String,
     pub(super) output: String,
     pub(super) relay: u32,

@@ -1,0 +1,224 @@
+//! Jobs whose drivers run in functions.
+
+use rustix::process::Signal;
+use serde_json::Value;
+use skysort_core::formats::sealed::unseal;
+use skysort_core::formats::session::Session;
+
+use crate::world::{Running, World, until};
+
+const SORT: &str = "sort @in/ @out/ --workers 4 --memory 32MiB --passes 2 --driver cloud";
+
+fn cloud(options: &str) -> World {
+    World::cloud(&format!("--concurrency 16 {options}"))
+}
+
+/// A cloud on which the sort takes at least so many `seconds`, that sort, and its result.
+fn slow(seconds: usize, options: &str) -> (World, String, Vec<u8>) {
+    let world = cloud(&format!("--link 200kB {options}"));
+    let expected = world.input(seconds * 4000);
+    (world, format!("{SORT} --worker-link 200kB"), expected)
+}
+
+/// Starts `sort`, and returns once its job has a leader and a standby.
+fn start(world: &World, sort: &str) -> Running {
+    let laptop = world.start(sort);
+    until(|| !world.names("-lease").is_empty() && !world.names(".standby").is_empty());
+    laptop
+}
+
+fn status(world: &World) -> Value {
+    world.run("status @out/ --json").ok().json()
+}
+
+/// The invocations of drivers that have ended.
+fn drivers(world: &World) -> Vec<Value> {
+    let mut invocations = world.invocations();
+    invocations.retain(|it| it["function"] == "skysort-driver");
+    invocations
+}
+
+fn sessions(world: &World) -> Vec<Session> {
+    let names = world.names(".session-").into_iter();
+    let sessions = names.filter_map(|name| unseal(&world.get(&name)).ok());
+    sessions.collect()
+}
+
+#[test]
+fn a_job_commits_across_three_handovers_after_its_laptop_is_killed() {
+    let (world, sort, expected) = slow(60, "--timeout 30s --double-event 50%");
+    start(&world, &sort).signal(Signal::KILL);
+    until(|| world.names(".brief").is_empty());
+    world.assert_result("out", &expected);
+    world.assert_tidy();
+    let sessions = sessions(&world);
+    assert!(sessions.iter().filter(|it| it.continues).count() >= 3);
+    assert!(sessions.iter().all(|it| it.ended), "a driver was cut short");
+    assert!(drivers(&world).iter().all(|it| it["fate"] == "ok"));
+    assert_eq!(status(&world)["state"], "committed");
+}
+
+#[test]
+fn the_laptop_says_what_it_would_as_the_driver_and_leaves_no_record_of_the_relay() {
+    let world = cloud("");
+    let expected = world.input(10_000);
+    world.put("in/_hidden", b"x");
+    let [there, here] = ["out/ --driver cloud", "own/ --driver laptop"]
+        .map(|rest| world.run(&format!("sort @in/ @{rest} --json")).ok());
+    world.assert_result("out", &expected);
+    let said = |err: &str| {
+        Vec::from_iter(
+            err.lines()
+                .filter_map(|it| Some(it.split_once(':')?.0.to_owned())),
+        )
+    };
+    assert_eq!(said(&there.err), said(&here.err));
+    assert!(there.err.contains("not sorted"), "{}", there.err);
+    for field in ["records", "bytes", "checksum", "skipped"] {
+        assert_eq!(there.json()[field], here.json()[field], "{field}");
+    }
+    until(|| !drivers(&world).is_empty() && world.names("relay-").is_empty());
+}
+
+#[test]
+fn the_bill_has_the_drivers() {
+    let (world, sort, _) = slow(4, "");
+    let figures = world.run(&format!("{sort} --json")).ok().json();
+    world.settle();
+    let number = |it: &Value, field: &str| it[field].as_f64().unwrap();
+    let gb_seconds = |it: &Value| {
+        (number(it, "end") - number(it, "start")) * number(it, "memory_bytes") / f64::from(1 << 30)
+    };
+    let logged: f64 = world.invocations().iter().map(gb_seconds).sum();
+    for figures in [figures, status(&world)] {
+        let said = number(&figures, "gb_seconds");
+        assert!((said / logged - 1.0).abs() < 0.05, "{said} for {logged}");
+    }
+}
+
+#[test]
+fn a_refusal_reaches_the_laptop_with_its_remedy_and_leaves_nothing() {
+    let world = cloud("");
+    world.input(1000);
+    let refused = world.run(&format!("{SORT} --max-cost 0.000001"));
+    refused.fails(1, &["nothing was started", "pass --max-cost"]);
+    until(|| !drivers(&world).is_empty() && world.names("out/").is_empty());
+}
+
+#[test]
+fn the_standby_takes_over_from_a_killed_driver() {
+    let (world, sort, expected) = slow(8, "--kill-first-drivers 1 --strike-drivers-after 6s");
+    start(&world, &sort).signal(Signal::KILL);
+    until(|| world.names(".brief").is_empty());
+    world.assert_result("out", &expected);
+    assert!(drivers(&world).iter().any(|it| it["fate"] == "killed"));
+}
+
+#[test]
+fn status_says_that_all_drivers_are_lost_and_wait_starts_another() {
+    let faults = "--drop-event 100% --kill-first-drivers 1 --strike-drivers-after 6s";
+    let (world, sort, expected) = slow(8, faults);
+    let laptop = world.start(&sort);
+    until(|| !world.names("-lease").is_empty());
+    drop(laptop);
+    until(|| status(&world)["cloud_drivers"] == "lost");
+    let text = String::from_utf8(world.run("status @out/").ok().out).unwrap();
+    assert!(
+        text.contains("cloud drivers are lost") && text.contains("skysort wait"),
+        "{text}"
+    );
+    world.run("wait @out/").ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn ctrl_c_stops_every_driver_of_the_job_and_leaves_it_to_resume() {
+    let (world, sort, expected) = slow(12, "");
+    drop(start(&world, &sort));
+    let again = world.start(&sort);
+    until(|| sessions(&world).len() == 2);
+    again.signal(Signal::INT);
+    again
+        .wait()
+        .fails(130, &["another driver", "the job holds", "To resume"]);
+    world
+        .run("wait @out/")
+        .fails(1, &["its driver has stopped"]);
+    assert_eq!(status(&world)["running"], false);
+    world
+        .run("resume @out/ --driver cloud")
+        .fails(0, &["resuming the job"]);
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn a_sort_goes_on_when_another_on_the_same_job_is_interrupted() {
+    let (world, sort, expected) = slow(8, "");
+    let first = start(&world, &sort);
+    let second = world.start(&sort);
+    until(|| sessions(&world).len() == 2);
+    second.signal(Signal::INT);
+    second.wait().fails(130, &[]);
+    first.wait().ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn wait_gives_the_result_of_a_detached_sort_and_ctrl_c_stops_only_the_waiting() {
+    let (world, sort, expected) = slow(8, "");
+    let detached = world.run(&format!("{sort} --detach --json")).ok().json();
+    assert_eq!(detached["output"], world.location("@out/"));
+    assert_eq!(status(&world)["cloud_drivers"], "running");
+    let before = world.requests().len();
+    let impatient = world.start("wait @out/");
+    let is_its_read =
+        |it: &Value| it["worker"].is_null() && it["key"].to_string().contains(".events");
+    until(|| world.requests()[before..].iter().any(is_its_read));
+    impatient.signal(Signal::INT);
+    impatient.wait().fails(130, &[]);
+    for _ in ["while it runs", "after its end"] {
+        let figures = world.run("wait @out/ --json").ok().json();
+        let manifest = world.assert_result("out", &expected);
+        assert_eq!(figures["checksum"], manifest.checksum.to_string());
+    }
+}
+
+#[test]
+fn cancel_ends_a_detached_job_and_its_drivers() {
+    let (world, sort, _) = slow(20, "");
+    world.run(&format!("{sort} --detach")).ok();
+    world.run("cancel @out/").ok();
+    world.run("wait @out/").fails(1, &["was cancelled"]);
+    world.settle();
+    world.assert_tidy();
+}
+
+#[test]
+fn a_relay_ends_when_its_drivers_run_out_of_time_with_no_progress() {
+    let world = cloud("--timeout 6s");
+    world.input(1000);
+    world.set_faults("--internal-error 100% --fault-keys in/");
+    let ran = world.run(&format!("{SORT} --patience 12s"));
+    ran.fails(1, &["in a row", "--driver laptop"]);
+    world.settle();
+}
+
+#[test]
+fn the_laptop_drives_where_no_function_can_and_then_cannot_detach() {
+    for (options, flags, code, cause) in [
+        ("--concurrency 15", "", 1, "quota of 16"),
+        ("--no-driver-function", "", 1, "no driver function"),
+        ("", "--local", 2, "workers on this machine"),
+    ] {
+        let world = cloud(options);
+        let expected = world.input(1000);
+        world
+            .run(&format!("{SORT} {flags} --detach"))
+            .fails(code, &[cause]);
+        assert!(world.names("out/").is_empty());
+        let ran = world.run(&format!("{SORT} {flags}"));
+        ran.fails(0, &["the driver runs on this machine", cause]);
+        world.assert_result("out", &expected);
+        assert!(drivers(&world).is_empty());
+    }
+}
