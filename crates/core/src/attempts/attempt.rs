@@ -38,6 +38,8 @@ pub(crate) struct Attempt {
     /// That record. Until it has one, this is of a worker that has just begun.
     pub report: Report,
     pub started: Duration,
+    /// How long it then waited on the driver's link. Until it is heard of, how long it may have.
+    pub wait: Duration,
     /// When its worker had begun. An invocation can be delivered late, so a record tells best.
     pub begun_by: Duration,
     /// When its latest record was first seen, or else when its worker should have begun.
@@ -162,6 +164,7 @@ impl Attempt {
                 ..Report::default()
             },
             started,
+            wait: Duration::ZERO,
             begun_by: started + CLOCK_SLACK,
             heard: started,
             missed: Duration::ZERO,
@@ -212,7 +215,7 @@ impl Attempt {
 
     /// When its latest record was written, at the earliest.
     pub fn reported_at(&self) -> Duration {
-        self.started + self.report.elapsed
+        self.started + self.wait + self.report.elapsed
     }
 
     /// How long its worker waits between that record and the next.
@@ -259,6 +262,20 @@ impl Attempt {
         asked >= self.begun_by + self.report.elapsed + 2 * VANISHED
     }
 
+    /// Whether nothing shows that this driver's invocation has left its link.
+    pub(super) fn may_be_waiting(&self) -> bool {
+        !self.is_heard() && !self.is_replayed
+    }
+
+    /// Takes in that it may have had such a `wait` on the link, which is no time of its worker's.
+    pub(super) fn allow_for(&mut self, wait: Duration) {
+        let more = wait.saturating_sub(self.wait);
+        self.wait += more;
+        self.begun_by += more;
+        self.heard += more;
+        self.advanced += more;
+    }
+
     /// Takes in a `report` that is first seen `now`.
     pub(super) fn hear(&mut self, now: Duration, report: &Report) {
         assert!(!self.has_ended(), "nothing follows a worker's last record");
@@ -268,7 +285,7 @@ impl Attempt {
             || report.done.len() > self.report.done.len()
             || self.report.phase == Phase::Opening
         {
-            self.advanced = self.started + report.elapsed;
+            self.advanced = self.started + self.wait + report.elapsed;
         }
         let begun_by = now.saturating_sub(report.elapsed) + CLOCK_SLACK;
         if !self.is_heard() || begun_by < self.begun_by {

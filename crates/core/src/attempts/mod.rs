@@ -9,6 +9,7 @@
 //! | `attempt` | an *open* row, whose worker may be running |
 //! | `table` | all rows, and the events that change them |
 //! | `replay` | rows on their way to the store, and back |
+//! | `uplink` | how long invocations wait on the driver's link |
 //! | `peers` | what is usual for each kind of work |
 //! | `bill` | the cost as a sum over the rows, and what the next worker may spend |
 //! | `incidents` | what went wrong, and what that cost |
@@ -23,6 +24,7 @@ mod replay;
 mod table;
 #[cfg(test)]
 pub(crate) mod tests;
+mod uplink;
 
 #[cfg(test)]
 pub(crate) use attempt::State;

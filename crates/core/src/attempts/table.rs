@@ -14,10 +14,11 @@ use std::time::Duration;
 use super::attempt::{Attempt, State, Ticket, reported, shorten};
 use super::bill::Account;
 use super::peers::Peers;
+use super::uplink::Uplink;
 use crate::cost::{Prices, Usage};
 use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::report::Report;
-use crate::scheduler::Reply;
+use crate::scheduler::{Reply, TICK};
 use crate::step::Kind;
 
 /// A longer gap means that the laptop slept, which says nothing of the services or the workers.
@@ -26,6 +27,9 @@ pub(crate) const LONGEST_GAP: Duration = Duration::from_secs(5);
 const LONGEST_TRANSIT_S: f32 = 10.0;
 /// The same for the reply alone. The link is prompt if a request and its answer take less.
 const LONGEST_RETURN: Duration = Duration::from_secs(3);
+/// An invocation that is not heard of may have waited this many times as long as the latest that
+/// were, since it is further back in the queue.
+const UNHEARD_WAITS: u32 = 2;
 
 /// News of an open row.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +58,9 @@ pub struct AttemptTable {
     woke_s: f32,
     /// Whether nothing would show it that its link is slow.
     is_link_unwatched: bool,
+    uplink: Uplink,
+    /// What `uplink` said at the last tick.
+    link_wait: Duration,
     /// How long a worker may run.
     pub(super) timeout: Duration,
     /// Past every number that any session is known to have used.
@@ -91,6 +98,8 @@ impl AttemptTable {
             now,
             woke_s: 0.0,
             is_link_unwatched: false,
+            uplink: Uplink::default(),
+            link_wait: Duration::ZERO,
             timeout,
             next_number: 0,
             open: BTreeMap::new(),
@@ -130,8 +139,31 @@ impl AttemptTable {
         if passed >= LONGEST_GAP {
             self.excuse(passed);
             self.woke_s = (now - self.origin).as_secs_f32();
+            self.uplink.on_wake(now);
         }
+        let tick = |time: Duration| time.as_millis() / TICK.as_millis();
+        let is_new_tick = tick(now) > tick(self.now);
         self.now += passed;
+        if is_new_tick {
+            self.allow_for_link();
+        }
+    }
+
+    /// How long invocations now wait on the driver's link.
+    pub(crate) fn link_wait(&self) -> Duration {
+        self.link_wait
+    }
+
+    /// Stops the clocks of the invocations that may still be waiting on the link.
+    fn allow_for_link(&mut self) {
+        self.link_wait = self.uplink.wait(self.now);
+        if self.link_wait > LONGEST_RETURN {
+            self.woke_s = self.seconds() as f32;
+        }
+        let longest = UNHEARD_WAITS * self.link_wait;
+        for attempt in self.open.values_mut().filter(|it| it.may_be_waiting()) {
+            attempt.allow_for(longest.min(self.now - attempt.started));
+        }
     }
 
     /// Takes in whether the driver's link `is_prompt` now, if that is known. A reply that may have
@@ -229,6 +261,10 @@ impl AttemptTable {
                 self.overdue -= usize::from(!replace(&mut attempt.holds_slot, true));
                 if let Some(dollars) = attempt.launch.dollars.filter(|_| report.is_spent) {
                     self.exhausted_dollars = self.exhausted_dollars.max(dollars);
+                }
+                if let Some(began_s) = report.began_s.filter(|_| attempt.may_be_waiting()) {
+                    let latest = self.now.saturating_sub(report.elapsed);
+                    attempt.wait = self.uplink.on_arrival(began_s, attempt.started..=latest);
                 }
                 attempt.hear(self.now, report);
             }

@@ -30,11 +30,14 @@ impl Checks {
         queue.due.insert((due, ticket));
     }
 
-    /// Begins a check that is due, if there is room for it.
-    pub fn begin(&mut self, now: Duration, tuning: &Tuning) -> Option<Ticket> {
+    /// Begins a check that is due, if there is room for it. Checks share the driver's link with
+    /// invocations, so there is less room the longer the `link_wait` of those is.
+    pub fn begin(&mut self, now: Duration, link_wait: Duration, tuning: &Tuning) -> Option<Ticket> {
+        let share = tuning.tolerated_wait.div_duration_f64(link_wait).min(1.0);
+        let room = |most: usize| (most as f64 * share).ceil() as usize;
         self.acks
-            .begin(now, tuning.most_ack_checks)
-            .or_else(|| self.routine.begin(now, tuning.most_routine_checks))
+            .begin(now, room(tuning.most_ack_checks))
+            .or_else(|| self.routine.begin(now, room(tuning.most_routine_checks)))
     }
 
     /// The attempts whose check is due at some time, or is under way.

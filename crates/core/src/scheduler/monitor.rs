@@ -135,7 +135,8 @@ impl Scheduler<'_> {
     pub(super) fn start_checks(&mut self) {
         let listing = self.flags.begin_listing(self.now);
         self.actions.extend(listing.map(Action::ListFlags));
-        while let Some(ticket) = self.checks.begin(self.now, &self.tuning) {
+        let link_wait = self.table.link_wait();
+        while let Some(ticket) = self.checks.begin(self.now, link_wait, &self.tuning) {
             match self.table.open.get(&ticket) {
                 Some(attempt) if attempt.has_ended() => {
                     self.checks.end(ticket);

@@ -223,6 +223,8 @@ tuning! {
     /// The most other records that are read at once. The two leave room in the driver's 64 reads
     /// for its listings.
     most_routine_checks: usize = 24,
+    /// Fewer records are read at once while invocations wait longer than this on the driver's link.
+    tolerated_wait: Duration = Duration::from_secs(2),
 
     // Speculation
 

@@ -11,7 +11,7 @@ mod uploads;
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use skysort_core::attempts::Ticket;
@@ -111,10 +111,20 @@ impl Invocation {
         }
     }
 
-    /// The same invocation, if it is billed from `started`: making its clients takes time too.
+    /// The same invocation, on a real machine that bills it from `started`: making its clients takes
+    /// time too.
     #[must_use]
     pub fn started_at(self, started: Instant) -> Self {
-        Self { started, ..self }
+        Self { started, ..self }.dated(SystemTime::now())
+    }
+
+    /// The same invocation, on a machine whose clock tells that it is `now`. Its reports then show the
+    /// driver how long it was on the way.
+    #[must_use]
+    pub fn dated(self, now: SystemTime) -> Self {
+        let began = (now.duration_since(SystemTime::UNIX_EPOCH + self.started.elapsed())).ok();
+        self.report().began_s = began.map(|it| it.as_secs_f64());
+        self
     }
 
     /// Stores the cells that `produce` makes, until it ends or there is a reason to stop.

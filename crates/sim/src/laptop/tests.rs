@@ -5,6 +5,7 @@ mod limit;
 mod outage;
 #[cfg(debug_assertions)]
 mod outcome;
+mod slow_link;
 
 use std::collections::BTreeSet;
 use std::pin::pin;

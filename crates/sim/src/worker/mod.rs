@@ -91,6 +91,8 @@ pub async fn run(host: &Host, task: Task) -> Report {
     };
     let launch = task.heartbeat.as_ref().and_then(|it| it.launch);
     let report = Invocation::new(task, stores, &output)
+        // This is far from the laptop's clock, as a real one may be.
+        .dated(std::time::UNIX_EPOCH + host.machine.world().elapsed())
         .run(scenario.conditions.functions.timeout, model)
         .await;
     tracing::debug!(
