@@ -38,6 +38,8 @@ pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> AttemptEntry {
         opened_s: 0.0,
         cpu_s: 1.0,
         frozen_s: None,
+        silent_s: None,
+        owes_reply: false,
         dollars: None,
         error: None,
     }

@@ -7,7 +7,7 @@
 //! rows and the allowances of the open ones never add up to more than the limit.
 
 use super::attempt::{Attempt, State, Ticket};
-use super::table::AttemptTable;
+use super::table::{AttemptTable, LONGEST_RETURN};
 use crate::allowance::Allowance;
 use crate::cost::{Bill, InputReads, Prices, Usage};
 use crate::formats::session::{AttemptEntry, Fate, Launch, Silences};
@@ -312,7 +312,12 @@ impl AttemptTable {
     pub(super) fn stopped(&self, attempt: &Attempt) -> AttemptEntry {
         let so_far = self.so_far(attempt);
         if attempt.has_ended() {
-            return so_far;
+            let can_reply = !attempt.is_unanswered() && self.missing_replies == 0;
+            let owes_reply = can_reply && self.now > attempt.heard + LONGEST_RETURN;
+            return AttemptEntry {
+                owes_reply,
+                ..so_far
+            };
         }
         let course = self.peers.course(&attempt.launch);
         let seconds = match attempt.is_heard() {
@@ -375,6 +380,25 @@ impl AttemptTable {
             }
         }
         rows
+    }
+
+    /// The rows that owed their replies when the job ended, each with the mean of the freezes that
+    /// other workers have told of. Few freezes come after a last record, so if there are half as many
+    /// such rows as those, their replies were lost instead.
+    pub(super) fn with_last_freezes(&self) -> Vec<(Ticket, AttemptEntry)> {
+        let told = Vec::from_iter(self.closed.values().filter_map(|it| it.silent_s));
+        let owing = self.closed.iter().filter(|(_, it)| it.owes_reply);
+        if 2 * owing.clone().count() >= told.len() {
+            return Vec::new();
+        }
+        let mean_s = told.iter().sum::<f32>() / told.len() as f32;
+        let frozen = |entry: &AttemptEntry| AttemptEntry {
+            billed_s: entry.billed_s - entry.frozen_s.unwrap_or(0.0) + mean_s,
+            frozen_s: None,
+            owes_reply: false,
+            ..entry.clone()
+        };
+        Vec::from_iter(owing.map(|(&ticket, entry)| (ticket, frozen(entry))))
     }
 
     /// The silences of all the job's sessions, since a new driver has seen none end.

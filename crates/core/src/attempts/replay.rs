@@ -176,6 +176,9 @@ impl AttemptTable {
                 self.apply(ticket, Event::Gone);
             }
         }
+        for (ticket, entry) in self.with_last_freezes() {
+            self.close(ticket, entry);
+        }
     }
 
     /// The entries of `session` by now, in order of their tickets.

@@ -20,13 +20,14 @@ use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::report::Report;
 use crate::scheduler::{Reply, TICK};
 use crate::step::Kind;
+use crate::tuning::VANISHED;
 
 /// A longer gap means that the laptop slept, which says nothing of the services or the workers.
 pub(crate) const LONGEST_GAP: Duration = Duration::from_secs(5);
 /// The most that an invocation and its reply spend on the way, while the driver's link is prompt.
 const LONGEST_TRANSIT_S: f32 = 10.0;
 /// The same for the reply alone. The link is prompt if a request and its answer take less.
-const LONGEST_RETURN: Duration = Duration::from_secs(3);
+pub(super) const LONGEST_RETURN: Duration = Duration::from_secs(3);
 /// An invocation that is not heard of may have waited this many times as long as the latest that
 /// were, since it is further back in the queue.
 const UNHEARD_WAITS: u32 = 2;
@@ -294,8 +295,11 @@ impl AttemptTable {
             Event::Overdue => self.overdue += usize::from(replace(&mut attempt.holds_slot, false)),
             Event::Gone => match self.remove(ticket) {
                 attempt if attempt.has_ended() => {
-                    self.missing_replies += u32::from(!attempt.is_unanswered());
-                    self.close(ticket, attempt.entry);
+                    // Otherwise it is only that its run is over, and nobody waits for it any more.
+                    let is_missing =
+                        self.missing_replies > 0 || self.now >= attempt.heard + VANISHED;
+                    self.missing_replies += u32::from(is_missing && !attempt.is_unanswered());
+                    self.close(ticket, self.stopped(&attempt));
                 }
                 attempt if attempt.state == State::Doubtful => {}
                 attempt => {

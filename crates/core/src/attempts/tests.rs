@@ -546,19 +546,18 @@ fn workers_without_allowances_are_stopped_before_they_pass_the_limit() {
 
 #[test]
 fn where_workers_die_and_replies_go_missing_a_silent_worker_may_be_dead() {
+    // Four are killed, one is frozen for a minute, and of four that finish only two reply.
     let mut table = at_work(10);
-    stay_awake_until(&mut table, 34);
-    // One was frozen for 30 s, four were killed, and of four that finished only two replied.
-    table.apply(0.into(), Event::Missed(table.now()));
-    table.apply(0.into(), Event::Heard(&report(Phase::Working, 34, 1, 9)));
     (1..5).for_each(|number| die(&mut table, number));
-    let last = report(Phase::Ended, 34, 4, 12);
+    let last = report(Phase::Ended, 4, 4, 12);
     let reply = Reply::Reported(last.clone().into());
-    for (number, end) in (5..9).zip([Event::Gone, Event::Replied(&reply)].repeat(2)) {
-        table.apply(number.into(), Event::Heard(&last));
-        table.apply(number.into(), end);
-    }
+    (5..9).for_each(|number| table.apply(number.into(), Event::Heard(&last)));
+    (5..7).for_each(|number| table.apply(number.into(), Event::Replied(&reply)));
+    stay_awake_until(&mut table, 64);
+    (7..9).for_each(|number| table.apply(number.into(), Event::Gone));
+    table.apply(0.into(), Event::Missed(table.now()));
+    table.apply(0.into(), Event::Heard(&report(Phase::Working, 64, 1, 9)));
     table.apply(9.into(), Event::Missed(table.now()));
     let billed_s = table.entries_of(0)[9].billed_s;
-    assert!((billed_s - (5.0 + 30.0 / 5.0)).abs() < 0.01, "{billed_s}");
+    assert!((billed_s - (5.0 + 60.0 / 5.0)).abs() < 0.01, "{billed_s}");
 }

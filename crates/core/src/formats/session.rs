@@ -302,6 +302,12 @@ pub struct AttemptEntry {
     /// has timed shows this, so for the others it is estimated when the job ends.
     #[serde(default, skip_serializing_if = "is_default")]
     pub frozen_s: Option<f32>,
+    /// For how long its worker stored no record, if that was long enough for it to store this itself.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub silent_s: Option<f32>,
+    /// Whether its reply was overdue when the job ended, although no other had gone missing.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub owes_reply: bool,
     /// How many cells it reported as stored.
     pub done: u32,
     /// How it ended.
@@ -399,6 +405,8 @@ impl From<Launch> for AttemptEntry {
             end_s: launch.start_s,
             billed_s: 0.0,
             frozen_s: None,
+            silent_s: None,
+            owes_reply: false,
             done: 0,
             fate: Fate::Outlived,
             estimated: true,

@@ -12,7 +12,7 @@ use skysort_core::attempts::Ticket;
 use skysort_core::commit::Renamed;
 use skysort_core::formats::job::{Decision, Outcome};
 use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::AttemptPage;
+use skysort_core::formats::session::{AttemptEntry, AttemptPage};
 use skysort_core::lifecycle::{Listing, Record};
 use skysort_core::names::{Generation, JobId, WORK, first_edition};
 use skysort_core::task::Stop;
@@ -79,7 +79,10 @@ impl Invocation {
         }
         let mut report = self.snapshot(true);
         report.usage.requests.put += 1;
-        let page = vec![ticket.entry(&report)?];
+        let page = vec![AttemptEntry {
+            silent_s: Some(silence.as_secs_f32()),
+            ..ticket.entry(&report)?
+        }];
         let name = generation.late_page(ticket.session, ticket.number, ticket.copy);
         let payload = seal(&AttemptPage { page }).into();
         // Without it the bill stays an estimate, and says so.
