@@ -14,15 +14,12 @@ import shutil
 import statistics
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from peers import data
 from peers.engines import ENGINES, Job
-
-CASES = [f"{shape}-{form}" for shape in data.SHAPES for form in data.FORMATS]
-FILES = 32
 
 
 def time_sort(engine: str, job: Job) -> tuple[float, float]:
@@ -32,18 +29,6 @@ def time_sort(engine: str, job: Job) -> tuple[float, float]:
     started, cpu_before = time.monotonic(), sum(os.times()[:4])
     sort()
     return time.monotonic() - started, sum(os.times()[:4]) - cpu_before
-
-
-def make_input(job: Job, gigabytes: float, seed: int) -> None:
-    rows = round(gigabytes * 1e9 / job.shape.csv_row_bytes / FILES)
-
-    def write(number: int) -> None:
-        path = job.source / f"{number:02}.{job.source_extension}"
-        data.write_file(path, job.source_extension, job.shape, range(number * rows, (number + 1) * rows), seed)
-
-    job.source.mkdir()
-    with ThreadPoolExecutor(job.cores) as pool:
-        list(pool.map(write, range(FILES)))
 
 
 def run_once(engine: str, job: Job, expected: object) -> tuple[float, float, int]:
@@ -87,7 +72,7 @@ def compare(job: Job, engines: list[str], repeats: int) -> dict[str, Any]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="+", choices=CASES, metavar="CASE", help="one of %(choices)s")
+    parser.add_argument("cases", nargs="+", choices=data.CASES, metavar="CASE", help="one of %(choices)s")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
     parser.add_argument("--gigabytes", type=float, default=2, help="the input's size as CSV [default: %(default)s]")
@@ -113,7 +98,7 @@ def main() -> None:
                 memory_bytes=round(args.memory_gb * 1e9),
                 binary=args.binary.resolve(),
             )
-            make_input(job, args.gigabytes, seed)
+            data.write_files(job.source, job.source_extension, job.shape, args.gigabytes, seed, job.cores)
             print(case, json.dumps({"seed": seed} | compare(job, args.engines, args.repeats)), flush=True)
 
 

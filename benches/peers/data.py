@@ -1,5 +1,6 @@
 """Tables to sort. DuckDB makes them, and checks every result."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -68,6 +69,10 @@ FORMATS = {
     "parquet": ("parquet", "parquet"),
 }
 
+# CSV has no nested values.
+CASES = [f"{shape}-{form}" for shape in SHAPES for form in FORMATS if shape != "nested" or "csv" not in form]
+FILES = 32
+
 COPY_OPTIONS = {
     "csv": "FORMAT csv",
     "jsonl": "FORMAT json",
@@ -98,6 +103,24 @@ def write_file(path: Path, extension: str, shape: Shape, rows: range, seed: int)
     with connect(threads="1") as database:
         table = f"SELECT {values} FROM range({rows.start}, {rows.stop})"
         database.execute(f"COPY ({table}) TO '{path}' ({COPY_OPTIONS[extension]})")
+
+
+def write_files(folder: Path, extension: str, shape: Shape, gigabytes: float, seed: int, threads: int) -> None:
+    rows = round(gigabytes * 1e9 / shape.csv_row_bytes / FILES)
+
+    def write(number: int) -> None:
+        numbers = range(number * rows, (number + 1) * rows)
+        write_file(folder / f"{number:02}.{extension}", extension, shape, numbers, seed)
+
+    folder.mkdir()
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(write, range(FILES)))
+
+
+def skysort_options(shape: Shape, source_extension: str, result_extension: str) -> list[str]:
+    options = ["--by", ",".join(shape.keys)]
+    options += ["--compress", "none"] * (result_extension == "jsonl")
+    return options + ["--to", "parquet"] * (result_extension == "parquet" != source_extension)
 
 
 def survey(folder: Path, extension: str, shape: Shape) -> tuple[Any, int]:

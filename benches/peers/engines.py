@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from .data import COPY_OPTIONS, Shape, connect, read_sql
+from .data import COPY_OPTIONS, Shape, connect, read_sql, skysort_options
 
 Sort = Callable[[], object]
 
@@ -36,10 +36,9 @@ class Job:
 
 
 def skysort(job: Job) -> Sort:
-    command = [str(job.binary), "sort", str(job.source), str(job.result), "--by", job.order]
+    command = [str(job.binary), "sort", str(job.source), str(job.result)]
     command += ["--workers", str(job.cores), "--memory", str(job.memory_bytes // job.cores)]
-    command += ["--compress", "none"] * (job.result_extension == "jsonl")
-    command += ["--to", "parquet"] * (job.result_extension == "parquet" != job.source_extension)
+    command += skysort_options(job.shape, job.source_extension, job.result_extension)
 
     def sort() -> None:
         done = subprocess.run(command, env={"AWS_EC2_METADATA_DISABLED": "true"}, capture_output=True, text=True)

@@ -62,6 +62,7 @@ class Skysort:
             "s3",
             endpoint_url=self.env["AWS_ENDPOINT_URL"],
             region_name=self.env["AWS_REGION"],
+            verify=self.env.get("AWS_CA_BUNDLE"),
             aws_access_key_id=self.env["AWS_ACCESS_KEY_ID"],
             aws_secret_access_key=self.env["AWS_SECRET_ACCESS_KEY"],
         )
