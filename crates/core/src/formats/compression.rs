@@ -4,11 +4,15 @@
 //! nothing but its records and the codec.
 
 use super::frame::{Codec, FrameKind};
-use super::{Damage, packed_block};
+use super::{Damage, packed_block, sheet};
 use crate::records::{Packed, Packer};
 
 /// Level 3 takes a third more time, and makes blocks of clicks no smaller.
 const ZSTD_LEVEL: i32 = 1;
+
+/// Each stretch of a sheet is compressed by itself, so that it has an entropy code of its own. One that
+/// is smaller than this would not pay for that, and joins the next.
+const MIN_STRETCH_BYTES: usize = 1500;
 
 /// The most memory that zstd's tables take, for a [`Compressor`] and an [`Expander`] together.
 pub const TABLE_BYTES: u64 = 1 << 20;
@@ -18,6 +22,7 @@ pub struct Compressor {
     codec: Codec,
     payload: Vec<u8>,
     zstd: Option<zstd::bulk::Compressor<'static>>,
+    sheets: sheet::Writer,
 }
 
 impl Compressor {
@@ -27,6 +32,7 @@ impl Compressor {
             codec,
             payload: Vec::new(),
             zstd: None,
+            sheets: sheet::Writer::default(),
         }
     }
 
@@ -36,32 +42,64 @@ impl Compressor {
         let (kind, bytes) = match self.codec {
             Codec::None | Codec::Packed => return None,
             Codec::Lz4 => (FrameKind::Lz4, self.lz4(records)),
-            Codec::Zstd => (FrameKind::Zstd, self.zstd(records)),
+            Codec::Zstd => match self.sheets(records) {
+                Some(bytes) => (FrameKind::Sheets, bytes),
+                None => (FrameKind::Zstd, self.zstd(records)),
+            },
         };
         (bytes < records.len() - records.len() / 8).then(|| (kind, &self.payload[..bytes]))
     }
 
     fn lz4(&mut self, records: &[u8]) -> usize {
-        self.make_room(lz4_flex::block::get_maximum_output_size(records.len()));
-        lz4_flex::block::compress_into(records, &mut self.payload)
+        let most_bytes = lz4_flex::block::get_maximum_output_size(records.len());
+        lz4_flex::block::compress_into(records, room(&mut self.payload, 0, most_bytes))
             .expect("there is room for the worst case")
     }
 
     fn zstd(&mut self, records: &[u8]) -> usize {
-        self.make_room(zstd::zstd_safe::compress_bound(records.len()));
-        self.zstd
-            .get_or_insert_with(|| {
-                zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid")
-            })
-            .compress_to_buffer(records, &mut self.payload[..])
-            .expect("there is room for the worst case")
+        zstd_frame(&mut self.zstd, records, &mut self.payload, 0)
     }
 
-    fn make_room(&mut self, bytes: usize) {
-        if self.payload.len() < bytes {
-            self.payload.resize(bytes, 0);
+    /// Nothing unless `records` are typed rows.
+    fn sheets(&mut self, mut records: &[u8]) -> Option<usize> {
+        let (block_bytes, mut end) = (records.len(), 0);
+        while !records.is_empty() {
+            let (sheet, stretch_ends) = self.sheets.take(&mut records, block_bytes)?;
+            let (size_at, mut start) = (end..end + size_of::<u32>(), 0);
+            end = size_at.end;
+            for &next in stretch_ends {
+                if next >= sheet.len().min(start + MIN_STRETCH_BYTES) && next > start {
+                    end += zstd_frame(&mut self.zstd, &sheet[start..next], &mut self.payload, end);
+                    start = next;
+                }
+            }
+            let size = (end - size_at.end) as u32;
+            self.payload[size_at].copy_from_slice(&size.to_le_bytes());
         }
+        Some(end)
     }
+}
+
+/// Puts a frame of zstd that holds `plain` `at` some place in `payload`, and returns its size.
+fn zstd_frame(
+    zstd: &mut Option<zstd::bulk::Compressor<'static>>,
+    plain: &[u8],
+    payload: &mut Vec<u8>,
+    at: usize,
+) -> usize {
+    let room = room(payload, at, zstd::zstd_safe::compress_bound(plain.len()));
+    zstd.get_or_insert_with(|| zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"))
+        .compress_to_buffer(plain, room)
+        .expect("there is room for the worst case")
+}
+
+/// So many `bytes` of `payload` from `at` on. It grows if it must.
+fn room(payload: &mut Vec<u8>, at: usize, bytes: usize) -> &mut [u8] {
+    if payload.len() < at + bytes {
+        payload.reserve_exact(at + bytes - payload.len());
+        payload.resize(at + bytes, 0);
+    }
+    &mut payload[at..at + bytes]
 }
 
 /// Expands blocks, and keeps its working memory from one to the next.
@@ -70,6 +108,7 @@ pub struct Expander {
     payload: Vec<u8>,
     zstd: Option<zstd::bulk::Decompressor<'static>>,
     unpacking: Option<Unpacking>,
+    sheet: Vec<u8>,
 }
 
 /// What becomes of blocks of packed records.
@@ -117,10 +156,29 @@ impl Expander {
                     .decompress_to_buffer(&self.payload, buffer)
                     .map_err(Damage::new)
             }
+            FrameKind::Sheets => {
+                buffer[..payload_bytes].clone_into(&mut self.payload);
+                (self.sheets(buffer)).ok_or_else(|| Damage::new("a block's columns are malformed"))
+            }
             FrameKind::Meta | FrameKind::End | FrameKind::Packed => {
                 Err(Damage::new("another frame stands in place of a block"))
             }
         }
+    }
+
+    fn sheets(&mut self, buffer: &mut [u8]) -> Option<usize> {
+        let (mut rest, mut filled) = (&self.payload[..], 0);
+        let zstd = self.zstd.get_or_insert_default();
+        while !rest.is_empty() {
+            let size;
+            (size, rest) = rest.split_first_chunk()?;
+            let frames = rest.split_off(..u32::from_le_bytes(*size) as usize)?;
+            self.sheet.clear();
+            self.sheet.reserve_exact(sheet::MAX_BYTES.min(buffer.len()));
+            zstd.decompress_to_buffer(frames, &mut self.sheet).ok()?;
+            filled += sheet::Reader::new(&self.sheet)?.read(&mut buffer[filled..])?;
+        }
+        Some(filled)
     }
 }
 

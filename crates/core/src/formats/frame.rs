@@ -38,6 +38,8 @@ pub enum FrameKind {
     Zstd = 4,
     /// A [block of packed records](super::packed_block).
     Packed = 5,
+    /// A block of typed rows, as sheets that are compressed with Zstandard. Each follows its size.
+    Sheets = 6,
 }
 
 /// How a writer tries to compress blocks. Each frame names its own.
@@ -49,7 +51,7 @@ pub enum Codec {
     None,
     /// LZ4's block format, which takes the least processor time.
     Lz4,
-    /// Zstandard at level 1, which gives the smaller blocks.
+    /// Zstandard at level 1, which gives the smaller blocks. Typed rows are first laid out by column.
     Zstd,
     /// Each record is [packed](crate::records::Packed) by the job's model, from the first pass to
     /// the last.
@@ -81,6 +83,7 @@ impl Header {
             3 => FrameKind::End,
             4 => FrameKind::Zstd,
             5 => FrameKind::Packed,
+            6 => FrameKind::Sheets,
             other => return Err(Damage::new(format!("a frame is of unknown kind {other}"))),
         };
         Ok(Self {

@@ -13,6 +13,7 @@ pub mod manifest;
 pub mod packed_block;
 pub mod sealed;
 pub mod session;
+mod sheet;
 
 use serde::{Deserialize, Serialize};
 

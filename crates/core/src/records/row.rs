@@ -21,9 +21,23 @@ impl<'a> Row<'a> {
     /// The row that `bytes` starts with, which must be whole.
     #[inline]
     pub fn at(bytes: &'a [u8]) -> Self {
-        let (row_bytes, key_bytes) = sizes(bytes).expect("a row has a header");
-        let (key, payload) = bytes[Self::HEADER_BYTES..row_bytes].split_at(key_bytes);
-        Self { key, payload }
+        Self::first(bytes).expect("a row is whole")
+    }
+
+    /// The row that `bytes` starts with, if it is whole.
+    #[inline]
+    pub fn first(bytes: &'a [u8]) -> Option<Self> {
+        let (row_bytes, key_bytes) = sizes(bytes)?;
+        let (key, payload) =
+            (bytes.get(Self::HEADER_BYTES..row_bytes)?).split_at_checked(key_bytes)?;
+        Some(Self { key, payload })
+    }
+
+    /// What is stored before the key of a row that has these sizes.
+    #[inline]
+    pub fn header(row_bytes: usize, key_bytes: usize) -> [u8; Row::HEADER_BYTES] {
+        let [sizes @ .., _, _] = (row_bytes as u64 | (key_bytes as u64) << 24).to_le_bytes();
+        sizes
     }
 
     /// The rows of `bytes`, which must be whole.
@@ -37,10 +51,8 @@ impl<'a> Row<'a> {
 
     /// Whether `bytes` is whole rows and nothing else.
     pub fn are_whole(mut bytes: &[u8]) -> bool {
-        while let Some((row_bytes, key_bytes)) = sizes(bytes)
-            && (Self::HEADER_BYTES + key_bytes..=bytes.len()).contains(&row_bytes)
-        {
-            bytes = &bytes[row_bytes..];
+        while let Some(row) = Row::first(bytes) {
+            bytes = &bytes[row.bytes()..];
         }
         bytes.is_empty()
     }
@@ -55,9 +67,8 @@ impl<'a> Row<'a> {
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         debug_assert!(self.bytes() <= Self::MAX_BYTES);
-        let sizes = self.bytes() as u64 | (self.key.len() as u64) << 24;
         out.reserve(self.bytes());
-        out.extend_from_slice(&sizes.to_le_bytes()[..Self::HEADER_BYTES]);
+        out.extend_from_slice(&Self::header(self.bytes(), self.key.len()));
         out.extend_from_slice(self.key);
         out.extend_from_slice(self.payload);
     }

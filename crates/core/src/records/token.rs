@@ -52,11 +52,11 @@ impl<'a> Token<'a> {
         &self.onward[..self.size]
     }
 
-    /// What is stored before its bytes, and how much of that counts.
+    /// What is stored before the `size` bytes of one, and how much of that counts.
     #[inline(always)]
-    pub fn header(&self) -> ([u8; 8], usize) {
-        let label = u64::from(self.column) << KIND_BITS | u64::from(self.kind);
-        let size = self.size as u64;
+    pub fn header(column: u16, kind: u8, size: usize) -> ([u8; 8], usize) {
+        let label = u64::from(column) << KIND_BITS | u64::from(kind);
+        let size = size as u64;
         match size < u64::from(LONG) {
             true => ((label | size << 16).to_le_bytes(), 3),
             false => (
@@ -69,7 +69,7 @@ impl<'a> Token<'a> {
     /// Appends its stored form.
     #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) {
-        let (header, header_bytes) = self.header();
+        let (header, header_bytes) = Self::header(self.column, self.kind, self.size);
         let end = out.len() + header_bytes;
         out.extend_from_slice(&header);
         out.truncate(end);

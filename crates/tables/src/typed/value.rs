@@ -225,13 +225,8 @@ fn put_time(column: u16, written: &[u8], quoted: u8, out: &mut Vec<u8>) -> Optio
         | (u8::from(time.offset_seconds.is_some()) * Time::HAS_ZONE)
         | (u8::from(offset != 0) * Time::HAS_OFFSET);
     let offset_bytes = usize::from(offset != 0) * size_of::<i32>();
-    let token = Token {
-        column,
-        kind: kind::TIME,
-        size: 1 + offset_bytes + zone.len() + size_of::<i64>(),
-        onward: &[],
-    };
-    let ([low, high, size, ..], _) = token.header();
+    let size = 1 + offset_bytes + zone.len() + size_of::<i64>();
+    let ([low, high, size, ..], _) = Token::header(column, kind::TIME, size);
     out.extend_from_slice(&[low, high, size, style]);
     if offset != 0 {
         out.extend_from_slice(&offset.to_le_bytes());
