@@ -31,6 +31,8 @@ pub(super) const LONGEST_RETURN: Duration = Duration::from_secs(3);
 /// An invocation that is not heard of may have waited this many times as long as the latest that
 /// were, since it is further back in the queue.
 const UNHEARD_WAITS: u32 = 2;
+/// A check that takes longer may have waited on the link.
+const PROMPT_CHECK: Duration = Duration::from_millis(500);
 
 /// News of an open row.
 #[derive(Clone, Copy, Debug)]
@@ -161,7 +163,19 @@ impl AttemptTable {
         if self.link_wait > LONGEST_RETURN {
             self.woke_s = self.seconds() as f32;
         }
-        let longest = UNHEARD_WAITS * self.link_wait;
+        self.allow_unheard(self.link_wait);
+    }
+
+    /// Takes in how long a check of a record `took`. Invocations that share the link evenly all arrive
+    /// at once, and until then only the slow answers to other requests show them.
+    pub(crate) fn note_check(&mut self, took: Duration) {
+        if took > PROMPT_CHECK {
+            self.allow_unheard(took.min(LONGEST_GAP));
+        }
+    }
+
+    fn allow_unheard(&mut self, wait: Duration) {
+        let longest = UNHEARD_WAITS * wait;
         for attempt in self.open.values_mut().filter(|it| it.may_be_waiting()) {
             attempt.allow_for(longest.min(self.now - attempt.started));
         }

@@ -81,6 +81,7 @@ impl Scheduler<'_> {
     pub fn handle_record(&mut self, now: Duration, ticket: Ticket, record: Option<Report>) {
         self.advance(now);
         let asked = self.checks.end(ticket).unwrap_or(now);
+        self.table.note_check(now.saturating_sub(asked));
         let Some(attempt) = self.table.open.get(&ticket) else {
             return;
         };

@@ -319,3 +319,17 @@ fn without_records_a_probe_keeps_to_the_limit_on_workers() {
     let running = rig.scheduler.table().running();
     assert!(running <= 2, "known issue: {running} workers run");
 }
+
+#[test]
+fn a_worker_is_not_silent_while_slow_checks_show_that_it_may_not_have_begun() {
+    let mut rig = Rig::new(4, 1);
+    while !matches!(rig.scheduler.poll(rig.now), Some(Action::Check(_))) {
+        rig.now += TICK;
+    }
+    rig.now += Duration::from_secs(4);
+    rig.scheduler.handle_record(rig.now, 0.into(), None);
+    rig.run(0.5);
+    assert_eq!(rig.revoked, []);
+    rig.run(5.0);
+    assert_eq!(rig.revoked, [Ticket::from(0)]);
+}
