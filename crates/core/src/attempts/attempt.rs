@@ -54,7 +54,7 @@ pub(crate) struct Attempt {
     pub holds_slot: bool,
     /// Whether it was found in the store, so that no reply is awaited.
     pub is_replayed: bool,
-    /// Whether its record has been deleted at the cost limit.
+    /// Whether its record has been deleted, or is about to be, to stop its worker.
     pub is_stopped: bool,
 
     // The rest is the scheduler's to decide.

@@ -361,6 +361,7 @@ impl Scheduler<'_> {
     pub(super) fn revoke(&mut self, ticket: Ticket, reason: Reason) {
         self.dismiss(ticket, reason, None);
         if self.config.has_records {
+            (self.table.open.entry(ticket)).and_modify(|it| it.is_stopped = true);
             self.actions.push_back(Action::Revoke(ticket));
         }
     }

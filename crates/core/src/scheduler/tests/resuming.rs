@@ -17,3 +17,23 @@ fn only_its_own_workers_halt_a_run() {
         assert_eq!(rig.verdict, Some(Err(stop)));
     }
 }
+
+#[test]
+fn the_figures_of_a_deleted_record_stay_in_the_session_through_later_runs() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(0.5);
+    rig.record(0, 0.5);
+    rig.run(10.0);
+    assert_eq!(rig.revoked, [Ticket::from(0)]);
+    rig.scheduler
+        .table
+        .open
+        .get_mut(&0.into())
+        .unwrap()
+        .launch
+        .series = None;
+    let next = Rig::with_table(rig.scheduler.table.clone(), 4, 1);
+    let mut session = crate::formats::session::Session::default();
+    next.scheduler.table.save(&mut session, usize::MAX);
+    assert!(session.running[0].known.is_some());
+}
