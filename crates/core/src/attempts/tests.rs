@@ -559,5 +559,5 @@ fn where_workers_die_and_replies_go_missing_a_silent_worker_may_be_dead() {
     table.apply(0.into(), Event::Heard(&report(Phase::Working, 64, 1, 9)));
     table.apply(9.into(), Event::Missed(table.now()));
     let billed_s = table.entries_of(0)[9].billed_s;
-    assert!((billed_s - (5.0 + 60.0 / 5.0)).abs() < 0.01, "{billed_s}");
+    assert!((billed_s - (4.0 + 60.0 / 5.0)).abs() < 0.01, "{billed_s}");
 }

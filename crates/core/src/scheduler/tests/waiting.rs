@@ -328,7 +328,7 @@ fn a_worker_is_not_silent_while_slow_checks_show_that_it_may_not_have_begun() {
     }
     rig.now += Duration::from_secs(4);
     rig.scheduler.handle_record(rig.now, 0.into(), None);
-    rig.run(0.5);
+    rig.run(1.5);
     assert_eq!(rig.revoked, []);
     rig.run(5.0);
     assert_eq!(rig.revoked, [Ticket::from(0)]);
