@@ -81,6 +81,14 @@ impl Account {
         allowed.map_or(0.0, |allowed| (allowed - billed).max(0.0))
     }
 
+    fn is_guess(&self) -> bool {
+        // Once a worker has been frozen, the freezes that no reply has shown are guessed.
+        let has_freezes = self.silences.frozen > 0;
+        // A driver in a function cannot count its own last moments.
+        let has_unlisted = self.unlisted.0.invocations > 0;
+        !self.is_counted || self.uncounted_rows > 0 || has_freezes || has_unlisted
+    }
+
     fn bill(&self) -> Bill {
         let parts = [self.unlisted, self.closed].into_iter();
         parts
@@ -173,16 +181,13 @@ impl AttemptTable {
         let open = self
             .billable()
             .map(|(id, it)| self.price(id, &self.so_far(it)));
-        // Once a worker has been frozen, the freezes that no reply has shown are guessed.
-        let is_guess =
-            |it: &Account| !it.is_counted || it.uncounted_rows > 0 || it.silences.frozen > 0;
         let (saved, first) = (
             self.accounts.values().map(Account::bill),
             self.unsaved_first(),
         );
         Bill {
             is_estimate: !self.open.is_empty()
-                || self.accounts.values().any(is_guess)
+                || self.accounts.values().any(Account::is_guess)
                 || first.is_some(),
             ..saved.chain(first).chain(open).sum()
         }
