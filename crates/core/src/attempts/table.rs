@@ -169,7 +169,7 @@ impl AttemptTable {
     /// Takes in how long a check of a record `took`. Invocations that share the link evenly all arrive
     /// at once, and until then only the slow answers to other requests show them.
     pub(crate) fn note_check(&mut self, took: Duration) {
-        if took > PROMPT_CHECK {
+        if took > PROMPT_CHECK && self.uplink.is_awake_since(self.now.saturating_sub(took)) {
             self.allow_unheard(took.min(LONGEST_GAP));
         }
     }

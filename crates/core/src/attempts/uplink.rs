@@ -28,6 +28,10 @@ impl Uplink {
         self.woke = now;
     }
 
+    pub fn is_awake_since(&self, time: Duration) -> bool {
+        time >= self.woke
+    }
+
     /// Takes in an invocation that began at `began_s` by its worker's clock, and gives its wait. By
     /// the driver's clock it began `between` its launch and the latest time that its report allows.
     pub fn on_arrival(&mut self, began_s: f64, between: RangeInclusive<Duration>) -> Duration {
@@ -39,7 +43,7 @@ impl Uplink {
             .min(offset_at(launched));
         self.offset_s = Some(offset_s);
         let wait = Duration::try_from_secs_f64(offset_at(launched) - offset_s).unwrap_or_default();
-        if launched >= self.woke {
+        if self.is_awake_since(launched) {
             self.latest.insert((launched + wait, wait));
         }
         if self.latest.len() > SAMPLES {
