@@ -279,6 +279,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 - [A job took the sessions of an earlier one for its own](bug-earlier-sessions-counted.md)
 - [The bill lacked a killed driver's first requests](bug-first-requests-unbilled.md)
+- [Seven bills that missed by over 5%](bug-bills-that-missed.md)
 - [One hung upload of the session lost the bill](bug-hung-save-loses-the-bill.md)
 - [Stopping at the cost limit deleted last records unread](bug-last-records-deleted-at-the-limit.md)
 - [Probes of `gen` and `verify` can pass `--workers` (open)](bug-probes-pass-workers.md)
@@ -477,6 +478,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Proving where a record starts](text-boundaries.md)
 - [Scanners for CSV and JSON, and the level of gzip](text-scanners.md)
 - [A bill that does not depend on replies](the-bill.md)
+- [Allowances, requests and slots after an outage](after-an-outage.md)
+- [A driver measures its own link](a-slow-laptop.md)
 - [What broke with 2,000 live workers](two-thousand-workers.md)
 - [A split that outlasts its workers](undivided-splits.md)
 - [Measuring a deployment](measuring-a-deployment.md)
