@@ -19,13 +19,15 @@ use crate::error::{ErrorKind, Result};
 /// How much of the parts a driver downloads for one check. Records stay off its link, but a blank or
 /// a tiny part is not worth a worker.
 pub(super) const DOWNLOAD_BYTES: u64 = 64 << 10;
+/// Among parts that are planned to be this large, hardly any is small enough for that.
+pub(super) const LARGE_PART_BYTES: u64 = 4 << 20;
 /// The most parts that a driver looks at, or that one worker reads and reports on.
 const MOST_INSPECTED: usize = 256;
 /// Workers tally while up to this many parts are being read. Their receipts must then fit a task.
 pub(super) const MOST_READ_ASIDE: usize = 2000;
 /// A worker is not started for less reading than this. Each is one more that can freeze or be lost
 /// at the very end of the job.
-const LEAST_INSPECTING_S: f64 = 2.0;
+const LEAST_INSPECTING_S: f64 = 0.3;
 /// The share of a longest span that a worker's parts should take, as their size is an estimate.
 const INSPECTING_SHARE: f64 = 0.25;
 
@@ -121,7 +123,8 @@ impl Committer<'_> {
         }
         self.load_earlier_receipts().await?;
         let unread = self.parts.unread();
-        if unread.len() <= MOST_INSPECTED {
+        let may_suit_driver = self.part_bytes < LARGE_PART_BYTES && unread.len() <= MOST_INSPECTED;
+        if may_suit_driver {
             let inspected = self
                 .parts
                 .read(&unread, RECORDS_AT_ONCE, Duration::MAX)
@@ -183,9 +186,8 @@ impl Committer<'_> {
         tally: Option<&Round>,
     ) -> Result<Result<RunResults, Stop>> {
         let platform = &self.fleet.platform;
-        let parts_in = |seconds: f64| {
-            (platform.link_bytes_per_s * seconds / self.part_bytes.max(1) as f64) as usize
-        };
+        let part_s = platform.latency_s + self.part_bytes as f64 / platform.link_bytes_per_s;
+        let parts_in = |seconds: f64| (seconds / part_s) as usize;
         let most = parts_in(platform.longest_span_s() * INSPECTING_SHARE);
         let share = cells.len().div_ceil(self.most_workers().max(1) as usize);
         let each = share
