@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skysort_core::commit::{Finding, InspectTask, Inspection};
-use skysort_core::formats::session::AttemptEntry;
+use skysort_core::formats::session::{AttemptEntry, Fate, Reason};
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stop, Work};
 
@@ -227,7 +227,11 @@ impl Committer<'_> {
     /// `step`, for the last pass's warm workers if they have `memory_bytes`.
     pub(super) fn after_the_passes(&self, step: Step, memory_bytes: u64) -> Step {
         let pass = self.passes - 1;
+        let shows_fault =
+            |it: &AttemptEntry| it.fate == Fate::Lost || it.reason == Reason::Speculation;
         Step {
+            // Each run has a new scheduler, which has not seen the faults of the passes.
+            is_backed_up: !self.ledger.table.tickets(shows_fault).is_empty(),
             pass: pass as u8,
             memory_bytes: Some(self.job.plan.memory_of(pass).max(memory_bytes)),
             ..step
