@@ -13,6 +13,7 @@
 //! as it is, and its repair is a new edition. The outcome says which editions the manifest lists.
 
 mod dividing;
+mod inspecting;
 mod tallying;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ use tokio::time::Instant;
 
 use self::dividing::are_too_many_for_a_driver;
 pub(super) use self::dividing::is_sooner_on_a_worker;
+use self::inspecting::Inspecting;
 use self::tallying::DOWNLOAD_BYTES;
 use super::input::{Comparison, Surveying};
 use super::ledger::Ledger;
@@ -432,6 +434,7 @@ impl<'a> Committer<'a> {
             .chain(lost.clone())
             .collect();
         let steps = stages.shape().steps().to_vec();
+        let mut workflow = Inspecting::new(&mut stages);
         let run = Run {
             is_committed,
             stored,
@@ -440,10 +443,11 @@ impl<'a> Committer<'a> {
                 .map(|(cell, _)| (Series::Parts, *cell))
                 .collect(),
             destinations,
-            ..self.run_of(&steps, &mut stages)
+            ..self.run_of(&steps, &mut workflow)
         };
         let results = self.client.run(self.fleet, run, self.ledger).await?;
         self.ledger.end_run();
+        self.inspected.extend(workflow.into_cells());
         self.expect_result_of(&stages)?;
         Ok(results.map(|results| {
             for (cell, receipt) in results.receipts {
