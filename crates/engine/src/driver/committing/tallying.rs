@@ -189,7 +189,10 @@ impl Committer<'_> {
         let part_s = platform.latency_s + self.part_bytes as f64 / platform.link_bytes_per_s;
         let parts_in = |seconds: f64| (seconds / part_s) as usize;
         let most = parts_in(platform.longest_span_s() * INSPECTING_SHARE);
-        let share = cells.len().div_ceil(self.most_workers().max(1) as usize);
+        let free_slots = self
+            .most_workers()
+            .saturating_sub(self.ledger.table.running());
+        let share = cells.len().div_ceil(free_slots.max(1) as usize);
         let each = share
             .max(parts_in(LEAST_INSPECTING_S))
             .min(most)
