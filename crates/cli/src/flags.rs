@@ -14,8 +14,8 @@ use skysort_engine::units::{parse_rate, parse_size, parse_time};
 use skysort_engine::{Client, Driver, Error, ErrorKind, Settings, aws};
 
 pub use self::table::{FormatName, TableFlags, compression};
-use crate::interrupt;
 use crate::progress::Display;
+use crate::{interrupt, log};
 
 /// How bytes divide into records and keys.
 #[derive(Args, Clone, Copy, Debug)]
@@ -192,6 +192,7 @@ impl AccessFlags {
             link_bytes_per_s: workers.worker_link,
             reads_per_s: workers.reads_per_second.map(f64::from),
             writes_per_s: workers.writes_per_second.map(f64::from),
+            log: log::filter(),
             program: std::env::current_exe()?,
         };
         Ok(Client::new(

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use clap::{Args, ValueHint};
@@ -12,7 +13,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::fmt::writer::{BoxMakeWriter, MakeWriter};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
@@ -23,6 +24,9 @@ pub const VARIABLE: &str = "SKYSORT_LOG";
 /// The start of the name of each of our crates. Libraries stay silent unless they are named,
 /// since the AWS SDK's events are many, and hold request headers.
 const OWN_TARGETS: &str = "skysort";
+
+/// What is logged, and the file that it goes to unless that is standard error.
+static STARTED: OnceLock<(Targets, Option<Arc<File>>)> = OnceLock::new();
 
 /// The flag that every command takes.
 #[derive(Args)]
@@ -67,18 +71,15 @@ impl LogFlags {
         };
         let filter =
             filter.unwrap_or_else(|| Targets::new().with_target(OWN_TARGETS, LevelFilter::DEBUG));
-        let writer = match file {
-            Some(path) => {
-                let file = File::options().create(true).append(true).open(&path);
-                let file =
-                    file.with_context(|| format!("cannot write the log `{}`", path.display()))?;
-                BoxMakeWriter::new(file)
-            }
-            None => BoxMakeWriter::new(|| AboveProgress),
+        let open = |path: PathBuf| {
+            let file = File::options().create(true).append(true).open(&path);
+            file.with_context(|| format!("cannot write the log `{}`", path.display()))
         };
+        let file = file.map(open).transpose()?.map(Arc::new);
+        STARTED.get_or_init(|| (filter.clone(), file));
         let lines = tracing_subscriber::fmt::layer()
             .with_timer(clock)
-            .with_writer(writer)
+            .with_writer(writer())
             // A full disk must not bury the command's own messages, or stop it.
             .log_internal_errors(false);
         tracing_subscriber::registry()
@@ -88,6 +89,23 @@ impl LogFlags {
         let arguments: Vec<_> = std::env::args_os().skip(1).collect();
         tracing::info!(version = env!("CARGO_PKG_VERSION"), ?arguments, "started");
         Ok(())
+    }
+}
+
+/// What is logged, if anything is.
+pub fn filter() -> Option<String> {
+    STARTED.get().map(|(filter, _)| filter.to_string())
+}
+
+/// Adds `lines` that another machine has logged.
+pub fn append(lines: &str) {
+    let _ = writer().make_writer().write_all(lines.as_bytes());
+}
+
+fn writer() -> BoxMakeWriter {
+    match STARTED.get().and_then(|(_, file)| file.clone()) {
+        Some(file) => BoxMakeWriter::new(file),
+        None => BoxMakeWriter::new(|| AboveProgress),
     }
 }
 

@@ -13,7 +13,7 @@ use skysort_engine::{Check, Error, Event, Location, Progress};
 use self::pace::Pace;
 use crate::events;
 use crate::holding::Holding;
-use crate::{figures, human};
+use crate::{figures, human, log};
 
 /// Plain lines come at least this far apart.
 const LINE_GAP_S: f64 = 5.0;
@@ -86,6 +86,7 @@ impl Display {
                 "another driver is at work on this job. This one shows its progress, and takes \
                  over if it stops",
             ),
+            Event::Log(lines) => log::append(&lines),
             Event::Leftovers(error) => screen.leftovers = Some(error),
             Event::Holds(counted) => note(&format!(
                 "until it is finished or cancelled, the job holds {}",

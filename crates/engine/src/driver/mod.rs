@@ -113,6 +113,8 @@ pub struct Settings {
     pub reads_per_s: Option<f64>,
     /// Likewise, the writes.
     pub writes_per_s: Option<f64>,
+    /// What a driver in the cloud is to send as [`Event::Log`], such as `skysort=debug`.
+    pub log: Option<String>,
     /// The program that serves [`serve_stdio`](crate::worker::serve_stdio) when given the argument
     /// `worker`.
     #[serde(skip)]
@@ -133,6 +135,7 @@ impl Default for Settings {
             link_bytes_per_s: None,
             reads_per_s: None,
             writes_per_s: None,
+            log: None,
             program: PathBuf::from("skysort"),
         }
     }
@@ -173,6 +176,8 @@ pub enum Event {
     /// The sort has been stopped, and its job keeps so many bytes in the store. There is no number
     /// if they could not be counted in a moment.
     Holds(Option<u64>),
+    /// Whole lines of the log of a driver in the cloud.
+    Log(String),
     /// Sent a few times a second while workers run.
     Progress(Progress),
 }
@@ -218,6 +223,8 @@ pub struct Client {
     assumes_deployment: bool,
     /// The shift that it works, if it runs in a function.
     shift: Option<Arc<Shift>>,
+    /// The way to the store, if all that it does is to be in one count of requests.
+    stores: Option<Stores>,
 }
 
 /// The way to the store of one command.
@@ -251,6 +258,7 @@ impl Client {
             function_bytes: Arc::default(),
             assumes_deployment: false,
             shift: None,
+            stores: None,
         }
     }
 
@@ -304,7 +312,10 @@ impl Client {
         let observer = self.observer.clone();
         let notify = Box::new(move |text| observer(Event::Notice(text)));
         let patience = self.settings.patience;
-        let stores = self.environment.stores(output, patience, notify).await?;
+        let stores = match &self.stores {
+            Some(stores) => stores.clone(),
+            None => self.environment.stores(output, patience, notify).await?,
+        };
         stores.keep_reads_in_flight(LEAST_READS_IN_FLIGHT);
         Ok(Access {
             stores,

@@ -10,9 +10,11 @@
 //! - [`records`] are all that they know of each other.
 //! - The laptop is [`starting`] a relay, [`watching`] it, or [`waiting`] for someone else's job.
 //! - A driver is on [`standby`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
+//! - A function's process is [`hosting`] it, and gathers its [`log`].
 
 mod duty;
 mod hosting;
+mod log;
 mod meter;
 mod records;
 mod standby;

@@ -130,9 +130,14 @@ impl Client {
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
     pub async fn sort(&self, spec: &JobSpec, options: SortOptions) -> Result<Sorted> {
         let request = &SortRequest::new(spec, options)?;
-        match self.commission(request, Subject::Requested).await? {
-            Some(commission) => self.relay(commission).await,
-            None => Box::pin(self.sort_here(request)).await,
+        let access = self.access(&request.output, &request.inputs.locations);
+        let client = Self {
+            stores: Some(self.interruptible(access).await?.stores),
+            ..self.clone()
+        };
+        match client.commission(request, Subject::Requested).await? {
+            Some(commission) => client.relay(commission).await,
+            None => Box::pin(client.sort_here(request)).await,
         }
     }
 

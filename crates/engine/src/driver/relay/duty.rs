@@ -13,13 +13,16 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::meter::Meter;
+use super::meter::{Carried, Meter};
 use super::records::{Answer, Brief, Bulletin, JobName, Seat};
 use super::standby::Member;
 use crate::driver::output::StoredJob;
 use crate::driver::{Client, Event, Settings, SortRequest, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
+use crate::store::DENIED;
 
+/// How long IAM may take to spread a permission.
+const NEW_PERMISSION: Duration = Duration::from_secs(60);
 /// The pause after a summons that has brought no standby. It doubles, up to the second.
 const SUMMONS_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(16));
 
@@ -62,6 +65,7 @@ impl<'a> Duty<'a> {
     /// Follows the driver whose `last` bulletin has stood for `silence`, unless another is first.
     pub async fn take(
         member: &'a Member<'a>,
+        brief: &Brief,
         last: Option<Bulletin>,
         silence: Duration,
     ) -> Result<Option<Self>> {
@@ -73,6 +77,7 @@ impl<'a> Duty<'a> {
         let now = member.client.unix_time();
         let mut bulletin = last.unwrap_or_else(|| Bulletin {
             begun_at: now - tenure.age().as_secs_f64(),
+            carried: Carried::unbilled(brief.spent),
             ..Bulletin::default()
         });
         (bulletin.driver, bulletin.is_vacant, bulletin.has_standby) = (tenure.driver, false, false);
@@ -175,6 +180,11 @@ impl<'a> Duty<'a> {
             self.member.relay.set_events(&events).await?;
             self.shift.state().bulletin.events = events.len();
         }
+        if let Some(lines) = self.member.log.take() {
+            let number = self.shift.state().bulletin.log_pages;
+            self.member.relay.set_log_page(number, &lines).await?;
+            self.shift.state().bulletin.log_pages += 1;
+        }
         let bulletin = self.shift.next_bulletin();
         Ok(self.seat.hold(&bulletin).await?.then_some(bulletin))
     }
@@ -196,8 +206,7 @@ impl Member<'_> {
             shift: Some(shift.clone()),
             ..self.client.clone()
         };
-        let bulletin = shift.next_bulletin();
-        let mut command = Box::pin(client.carry_out(brief, &bulletin));
+        let mut command = Box::pin(client.carry_out(brief, shift));
         let leave = tokio::select! {
             biased;
             end = &mut command => return Some(end),
@@ -308,8 +317,25 @@ impl Client {
         (self.shift.as_ref()).is_some_and(|it| it.state().is_handing_over)
     }
 
-    /// Does what `brief` asks, from where `bulletin` says that the relay stands.
-    async fn carry_out(&self, brief: &Brief, bulletin: &Bulletin) -> Result<Sorted> {
+    /// Does what `brief` asks. A survey does without some permissions, so it waits for none, and is
+    /// repeated instead if its role may just have been given one.
+    async fn carry_out(&self, brief: &Brief, shift: &Shift) -> Result<Sorted> {
+        let deadline = Instant::now() + NEW_PERMISSION.min(self.settings.patience);
+        loop {
+            let end = self.try_brief(brief, &shift.next_bulletin()).await;
+            let may_repeat = shift.state().bulletin.job.is_none() && Instant::now() < deadline;
+            match end {
+                Err(denial) if may_repeat && denial.to_string().contains(DENIED) => self.notice(format!(
+                    "the cloud driver keeps trying for up to a minute, in case a permission is new: {denial}"
+                )),
+                end => return end,
+            }
+            sleep(4 * BEAT).await;
+        }
+    }
+
+    /// One try at that, from where `bulletin` says that the relay stands.
+    async fn try_brief(&self, brief: &Brief, bulletin: &Bulletin) -> Result<Sorted> {
         let request = &SortRequest::new(&brief.spec, brief.options)?;
         // A command looks at its input once, however many drivers it has.
         let compares = brief.job.is_some() && bulletin.progress.is_none();

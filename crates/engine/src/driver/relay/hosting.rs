@@ -1,10 +1,13 @@
 //! A function's process as a driver.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::value::RawValue;
+use tracing::dispatcher::set_default;
 
+use super::log::Log;
 use super::records::Summons;
 use crate::driver::{Client, Settings};
 
@@ -25,10 +28,17 @@ impl Client {
         memory_bytes: u64,
     ) -> io::Result<Box<RawValue>> {
         let serve = || {
+            let (payload, log) = (payload.as_bytes(), Arc::new(Log::default()));
+            let filter = Summons::parse(payload).and_then(|it| it.log?.parse().ok());
+            let dispatch = filter.map(|filter| log.dispatch(filter));
+            // These threads end with the invocation, so none has an earlier log to go back to.
+            let start_log = move || std::mem::forget(dispatch.as_ref().map(set_default));
+            start_log();
             let client = Self::new(Settings::default(), drop, Default::default());
-            let answer = client.drive(payload.as_bytes(), time_left, memory_bytes);
+            let answer = client.drive_with_log(payload, time_left, memory_bytes, &log);
             let runtime = tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(2)
+                .on_thread_start(start_log)
                 .enable_all()
                 .build()?;
             let answer = runtime.block_on(answer);

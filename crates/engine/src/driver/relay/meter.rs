@@ -52,6 +52,15 @@ impl Tenure {
     }
 }
 
+impl Carried {
+    pub fn unbilled(usage: Usage) -> Self {
+        Self {
+            billed: None,
+            unbilled: Some(usage),
+        }
+    }
+}
+
 impl Meter {
     pub fn new(tenure: Tenure, carried: Carried) -> Self {
         Self {

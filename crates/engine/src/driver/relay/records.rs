@@ -22,10 +22,11 @@ use crate::store::{Condition, Object, Store, Written};
 /// The payload that starts a driver.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Summons {
-    pub(super) engine: String,
-    pub(super) output: String,
-    pub(super) relay: u32,
-    pub(super) patience: Duration,
+    pub engine: String,
+    pub output: String,
+    pub relay: u32,
+    pub patience: Duration,
+    pub log: Option<String>,
 }
 
 /// Tells a [`Summons`] from a worker's task.
@@ -46,6 +47,8 @@ pub(super) struct Brief {
     pub settings: Settings,
     /// The job to take up, unless the command is to find or begin one.
     pub job: Option<JobName>,
+    /// What the laptop has used to start the relay.
+    pub spent: Usage,
 }
 
 /// One job of an OUTPUT.
@@ -73,6 +76,8 @@ pub(super) struct Bulletin {
     pub progress: Option<Progress>,
     /// How many other events are stored. They are apart, since they are large and seldom change.
     pub events: usize,
+    /// How many pages of the log are.
+    pub log_pages: u32,
     pub endurance: Endurance,
     pub carried: Carried,
     /// How the command has ended. Its seconds count from `begun_at`.
@@ -228,12 +233,13 @@ impl Relay {
     }
 
     /// The payload that starts one of its drivers.
-    pub(super) fn summons(&self, patience: Duration) -> Vec<u8> {
+    pub(super) fn summons(&self, settings: &Settings) -> Vec<u8> {
         let summons = Summons {
             engine: ENGINE_VERSION.to_owned(),
             output: self.store.url(""),
             relay: self.id,
-            patience,
+            patience: settings.patience,
+            log: settings.log.clone(),
         };
         serde_json::to_vec(&Payload::Drive(summons)).expect("a summons serializes")
     }
@@ -262,6 +268,17 @@ impl Relay {
         self.put(Self::EVENTS, &events).await
     }
 
+    pub(super) async fn log_page(&self, number: u32) -> Result<String> {
+        Ok(self
+            .read(&format!("log-{number}"))
+            .await?
+            .unwrap_or_default())
+    }
+
+    pub(super) async fn set_log_page(&self, number: u32, lines: &str) -> Result<()> {
+        self.put(&format!("log-{number}"), &lines).await
+    }
+
     pub(super) async fn standby(&self) -> Result<Option<Standby>> {
         self.read(Self::STANDBY).await
     }
@@ -273,10 +290,9 @@ impl Relay {
         write: Option<(u32, u64)>,
     ) -> Result<Option<Seat>> {
         let Some(head) = self.store.head(&self.name(Self::BULLETIN)).await? else {
-            let seat = self.seat(Self::BULLETIN, driver, Condition::Absent);
-            return Ok(write.is_none().then_some(seat));
+            return Ok(Some(self.seat(Self::BULLETIN, driver, Condition::Absent)));
         };
-        let is_same = self.bulletin().await?.as_ref().map(Bulletin::write) == write;
+        let is_same = (self.bulletin().await?).is_none_or(|it| Some(it.write()) == write);
         Ok(is_same.then(|| self.seat(Self::BULLETIN, driver, Condition::Matches(head.etag))))
     }
 
@@ -299,7 +315,8 @@ impl Relay {
 
     /// Deletes all its records, which also stops any driver that is left.
     pub(super) async fn remove(&self) -> Result<()> {
-        (self.delete(&[Self::BRIEF, Self::BULLETIN, Self::EVENTS, Self::STANDBY])).await
+        self.store.delete_all(&self.prefix()).await?;
+        Ok(())
     }
 
     fn seat(&self, record: &str, driver: u32, condition: Condition) -> Seat {

@@ -10,6 +10,7 @@ use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::duty::Duty;
+use super::log::Log;
 use super::meter::Tenure;
 use super::records::{Answer, Bulletin, Found, Relay, Standby, Summons};
 use crate::driver::Client;
@@ -22,12 +23,24 @@ pub(super) struct Member<'a> {
     pub relay: Relay,
     pub tenure: Tenure,
     pub timetable: Timetable,
+    pub log: &'a Log,
 }
 
 impl Client {
     /// Serves one invocation of the driver's function, which has `memory_bytes` and may run for
     /// `time_left`. Gives its reply. The settings are those of the command that has sent `payload`.
     pub async fn drive(&self, payload: &[u8], time_left: Duration, memory_bytes: u64) -> Vec<u8> {
+        (self.drive_with_log(payload, time_left, memory_bytes, &Log::default())).await
+    }
+
+    /// The same, and it passes on what gathers in `log`.
+    pub(super) async fn drive_with_log(
+        &self,
+        payload: &[u8],
+        time_left: Duration,
+        memory_bytes: u64,
+        log: &Log,
+    ) -> Vec<u8> {
         let (started, timetable) = (Instant::now(), Timetable::new(time_left));
         let serve = async {
             let (summons, output) = understood(payload)?;
@@ -35,6 +48,7 @@ impl Client {
                 .environment
                 .stores(&output, summons.patience, Box::new(drop));
             let stores = stores.await?;
+            stores.await_permissions();
             let member = Member {
                 client: self,
                 relay: Relay {
@@ -48,6 +62,7 @@ impl Client {
                     stores,
                 },
                 timetable,
+                log,
             };
             member.serve().await
         };
@@ -82,7 +97,7 @@ impl Member<'_> {
             let Some((last, silence)) = self.await_vacancy(seen).await? else {
                 return Ok(None);
             };
-            if let Some(duty) = Duty::take(self, last, silence).await? {
+            if let Some(duty) = Duty::take(self, &brief, last, silence).await? {
                 return Box::pin(duty.serve(&brief)).await;
             }
             seen = (self.relay.bulletin().await?, Duration::ZERO);
@@ -107,7 +122,8 @@ impl Member<'_> {
                 let (looked, has_brief) = (Instant::now(), self.relay.has_brief());
                 sleep(BEAT).await;
                 match tokio::try_join!(self.relay.bulletin(), has_brief)? {
-                    (latest, true) => bulletin = latest,
+                    // One that is damaged or lost is only silent.
+                    (latest, true) => bulletin = latest.or(bulletin),
                     // This takes away a heartbeat that came after the relay's end.
                     (_, false) => return self.relay.stop().await.map(|()| None),
                 }

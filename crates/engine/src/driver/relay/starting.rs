@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use skysort_core::cost::Usage;
 use skysort_core::relay::{BEAT, LEAST_QUOTA, SILENT};
 use skysort_core::scheduler::Reply;
 use tokio::time::{Instant, sleep, timeout};
@@ -167,10 +168,14 @@ impl Client {
         {
             return Ok(None);
         }
+        let mut spent = access.stores.usage();
+        // The brief's own write is billed too.
+        spent.requests.put += 1;
         let brief = Brief {
             spec: request.spec.clone(),
             options: request.options,
             settings: self.settings.clone(),
+            spent,
             job: match subject {
                 Subject::Requested => None,
                 Subject::Stored(stored) => JobName::of(stored),
@@ -217,9 +222,17 @@ impl Client {
             if !was_stopped || self.interrupt.is_cancelled() {
                 return end.map(Some);
             }
-            // Ctrl-C has ended another command on the same job, and this one takes over. Only `cancel`
-            // stops a relay that has no job.
-            brief.job = Some(watcher.job().ok_or_else(|| cancelled(&relay))?);
+            // Another command has stopped the relay, and a new one finds out what is left to do.
+            brief.job = watcher.job().or(brief.job);
+            (brief.options.restart, brief.spent) = (false, Usage::default());
+            if brief.job.is_none()
+                && self
+                    .interruptible(access.output().latest())
+                    .await?
+                    .is_none()
+            {
+                return Err(cancelled(&relay));
+            }
         }
     }
 }
@@ -262,7 +275,7 @@ impl Summoner<'_> {
             self.drivers = fleet.invoker.drivers();
         }
         let drivers = self.drivers.clone().ok_or_else(undeployed)?;
-        Ok((drivers, self.relay.summons(self.settings.patience)))
+        Ok((drivers, self.relay.summons(self.settings)))
     }
 }
 

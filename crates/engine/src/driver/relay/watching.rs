@@ -1,13 +1,11 @@
 //! Showing what a relay does, and starting a driver for it whenever it has none.
 
-use std::pin::Pin;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use skysort_core::relay::{BEAT, LOST, SILENT, Silence};
 use skysort_core::scheduler::Reply;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::records::{Answer, Bulletin, Found, JobName, Relay};
 use super::starting::Summoner;
@@ -16,6 +14,8 @@ use crate::error::{Error, ErrorKind, Remedy, Result};
 
 /// The longest that a driver takes to stop in good order.
 const TIME_TO_STOP: Duration = Duration::from_secs(15);
+/// The longest wait for a driver that says nothing, before another is invoked.
+const LONGEST_CALL_PAUSE: Duration = Duration::from_secs(30);
 
 /// How long a relay is watched.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,14 +36,18 @@ pub(super) struct Watcher<'a> {
     bulletin: Option<Bulletin>,
     /// How many of its events have been shown.
     shown: usize,
+    /// How many pages of its log have.
+    log_pages: u32,
     silence: Silence,
-    /// The invocation that this watcher has made, and when.
-    call: Option<(AbortOnDropHandle<Result<Answer, Reply>>, Instant)>,
+    /// The invocations that this watcher has made.
+    calls: JoinSet<Result<Answer, Reply>>,
+    /// When it may make another, unless one is answered first.
+    next_call: Instant,
     /// What has come of its invocations since the relay was last heard from.
     setback: Option<Setback>,
     /// When it made the first of those.
     calling_since: Option<Instant>,
-    has_told_of_quota: bool,
+    has_told_of_delay: bool,
 }
 
 enum Setback {
@@ -71,11 +75,13 @@ impl<'a> Watcher<'a> {
             delay_s: f64::INFINITY,
             bulletin: None,
             shown: 0,
+            log_pages: 0,
             silence: Silence::of(None, LOST),
-            call: None,
+            calls: JoinSet::new(),
+            next_call: started,
             setback: None,
             calling_since: None,
-            has_told_of_quota: false,
+            has_told_of_delay: false,
         }
     }
 
@@ -107,11 +113,10 @@ impl<'a> Watcher<'a> {
                 return Ok(None);
             }
             let silence = self.silence_after(&mut looked);
-            let is_calling = (self.call.as_ref()).is_some_and(|(_, at)| at.elapsed() < LOST);
             if silence.is_zero() {
                 (self.setback, self.calling_since) = (None, None);
             } else if silence >= LOST
-                && !is_calling
+                && Instant::now() >= self.next_call
                 && let Err(error) = self.summon().await
             {
                 return Ok(Some(Err(error)));
@@ -175,10 +180,9 @@ impl<'a> Watcher<'a> {
             sleep(BEAT).await;
             relay.bulletin().await
         });
-        let call = OptionFuture::from(self.call.as_mut().map(|(call, _)| Pin::new(call)));
         let bulletin = tokio::select! {
             biased;
-            Some(Ok(answer)) = call => match self.hear(answer) {
+            Some(Ok(answer)) = self.calls.join_next() => match self.hear(answer) {
                 Some(last) => Some(last),
                 None => read.await?,
             },
@@ -191,9 +195,9 @@ impl<'a> Watcher<'a> {
         Ok(has_driver || relay.has_brief().await?)
     }
 
-    /// Takes in what has come of the call, and gives the relay's last bulletin if that has.
+    /// Takes in what has come of a call, and gives the relay's last bulletin if that has.
     fn hear(&mut self, answer: Result<Answer, Reply>) -> Option<Bulletin> {
-        self.call = None;
+        self.next_call = Instant::now();
         self.setback = Some(match answer {
             Ok(Ok(last)) => return last,
             Ok(Err(error)) => Setback::Failure(error),
@@ -216,6 +220,10 @@ impl<'a> Watcher<'a> {
                 self.shown += 1;
                 (self.client.observer)(event);
             }
+        }
+        while self.client.settings.log.is_some() && self.log_pages < bulletin.log_pages {
+            (self.client.observer)(Event::Log(self.relay.log_page(self.log_pages).await?));
+            self.log_pages += 1;
         }
         if let Some(progress) = bulletin.progress.clone() {
             let seconds = self.delay_s + bulletin.seconds;
@@ -248,12 +256,12 @@ impl<'a> Watcher<'a> {
                 .error(facts)
                 .with_remedy(Remedy::DriveHere));
         }
-        if is_refused && waited >= SILENT && !std::mem::replace(&mut self.has_told_of_quota, true) {
+        if waited >= SILENT && !std::mem::replace(&mut self.has_told_of_delay, true) {
             self.client
-                .notice(format!("{cause}, so the job waits for its driver to start"));
+                .notice(format!("no cloud driver has started yet: {cause}"));
         }
-        let call = tokio::spawn(self.summoner.call().await?);
-        self.call = Some((AbortOnDropHandle::new(call), Instant::now()));
+        self.calls.spawn(self.summoner.call().await?);
+        self.next_call = Instant::now() + waited.clamp(LOST, LONGEST_CALL_PAUSE);
         Ok(())
     }
 }
