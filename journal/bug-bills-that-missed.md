@@ -14,7 +14,7 @@ In those four the driver has seen exactly what it sees when workers vanish, whic
 vanished worker for a minute, to correct a twentieth of a bill that says that it is estimated. Adding 2% to such bills would hide the miss and make others less true. Neither was built.
 
 The checker's scenario failed 3 of 10 seeds, and now passes those ten. The six histories pass too, but that proves little, since any change of timing draws other faults.
-Two of 600 new ones miss, by 5% of the GB-seconds. I did not trace them.
+Three of 800 new ones miss, by 5 to 9% of the GB-seconds. I did not trace them.
 
 Changes of timing then brought out two more (simulated):
 
