@@ -11,6 +11,7 @@ mod kernels;
 mod packed;
 mod parsers;
 mod plans;
+mod platform;
 mod proof;
 mod rows;
 mod samples;
