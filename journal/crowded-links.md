@@ -52,9 +52,15 @@ set the time. They mostly ran in slots that were idle anyway.
 | 65 | the last pass. Half its mergers take 48 s, and their links need 38 with the read-back |
 | 5 | reading the parts of killed workers, and the commit |
 
-[The store's copies](the-store-checks-its-parts.md) do not shorten this last pass. Its parts have about 280 kB, and those under 1 MiB are still read back: with copies in the build,
-the job on 100 workers took 121 s and made none. That bound suits 75 MiB/s, but here a read takes 2 s. Setting it by the link's speed should take about 19 s off, for
-one PUT's fee a part. That is reasoned, not built, and would leave the job near 150 s. The rest is in the waits for late groups at both barriers.
+## Copying small parts
+
+[The store's copies](the-store-checks-its-parts.md) at first did not shorten this last pass. Its parts have about 280 kB, and those under 1 MiB were read back. That bound suits 75 MiB/s,
+but here a read takes 2 s. It is now a time on the planned link (49e6cd6a). With `--tls --workers 150 --size 375MB --seed 11`, once each on a busy machine:
+
+| bound | measured | simulated | half the last mergers take | bytes read, over those needed | dollars |
+| --- | --- | --- | --- | --- | --- |
+| 1 MiB | 123 s | 115 s | 47 s | 1.46 | 0.070 |
+| **13 ms of the link** | **98 s** | 94 s | 30 s | 1.11 | 0.070 |
 
 ## Connections of 40 MiB/s
 
@@ -73,4 +79,6 @@ one PUT's fee a part. That is reasoned, not built, and would leave the job near 
 
 The guess was too small a window, or too few streams. But the round trip costs nothing, and nearly all the loss lay in the last pass, which took 146 s. There a part held its
 memory while it went up on one connection and came back on one. The copies ended that, so nothing more was built. Smaller files, of which more can upload at once,
-gain up to 7 s for $0.42, and were not made the default. None of this was run on real processes.
+gain up to 7 s for $0.42, and were not made the default.
+
+On real processes, four workers with TLS and Lambda's share of a processor sorted 5 GB of clicks in three passes. With both limits that took 40.4 s, where the links need 36.3 (measured once, at 49e6cd6a).

@@ -21,7 +21,7 @@ That was 33 s of the 210 s of 10 TB of clicks, and 69 s of the 295 s of random r
   A repair is still read back while its bytes are held.
 - **Nothing measures whether copies are slow.** A read races a copy once the worker would wait for it: eight later parts have been stored, or the span is over. The link is idle then anyway.
 - **A copy gets one try.** Any failure leads to a read. MinIO refuses the copy, and moto gives no checksum; the worker then reads for the rest of its span (both measured).
-- **Parts under 1 MiB are read.** A copy is billed as a PUT, which is 12.5 GETs. That bound is reasoned.
+- **Parts under 1 MiB are read.** A copy is billed as a PUT, which is 12.5 GETs. That bound is reasoned, and [was later made a time](crowded-links.md#copying-small-parts).
 - **No upload stays open.** A worker first aborts an upload that does not exist, which is free and shows that it may. Its copies take eight part numbers in turn, so a killed worker leaves eight at most.
   All of a job's uploads have one name, and the clean-up finds them with one listing. A scratch bucket aborts them after a day.
 

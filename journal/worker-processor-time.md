@@ -60,6 +60,20 @@ The last six rows are of a warm middle merge of 1.5 GB, in builds that were not 
 gave 3.34, 3.45, 3.53, 3.56 and 3.77. The first figure for 20 ms promised a quarter, and three more showed it to be nearer a twentieth.
 Sleeping also caps a merge that draws on one source at one block for each sleep, which is 5 MB/s.
 
+## A buffer below TLS
+
+rustls asks the kernel for 4 KiB at a time, so each record takes four system calls. The guess was that a buffer beneath it would save 0.2 s a GB. It saved nothing (824f1741, dropped in d4070b43).
+These are `worker-768-uniform --gigabytes 2` on Zen 5, measured side by side under a load of 20 to 40:
+
+| buffer | CPU seconds a GB, in the three passes | the I/O thread's samples | of them in `recvfrom` | in copies |
+| --- | --- | --- | --- | --- |
+| none | 3.38, 2.71, 3.11 | 13,022 | 1,791 | 1,444 |
+| 33 kB | 3.66, 2.68, 3.18 | 13,169 | 1,585 | 1,641 |
+
+Buffers of 16 and 66 kB were no different. The time of `recvfrom` goes with the bytes and not with the calls, and the new copy takes what is saved.
+In that thread AES is 13%, all copies 11% and the allocator 5%. So TLS with no copy at all could save about 0.3 s a GB in a pass, a tenth, which is less than the step between two sizes of worker.
+With rustls 0.23 it would take a record layer of our own. Reasoned, not built.
+
 ## A second thread for the sort
 
 Merging and compressing a run of 500 MB takes about a CPU second, which is 2.4 s on a worker of 768 MiB. With one thread, the download
