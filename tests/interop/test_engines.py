@@ -194,11 +194,12 @@ def test_integers_that_only_polars_knows_are_refused_by_name(job: Job, wide: pl.
 
 
 @pytest.mark.parametrize("value", [r'"Sale \ud83d"', r'[1, {"a": "\uDE00"}]', r'{"\ud83d\u0041": 1}'])
-def test_half_of_a_surrogate_pair_is_refused_with_its_line(job: Job, value: str) -> None:
+def test_half_of_a_surrogate_pair_becomes_the_replacement_character(job: Job, value: str) -> None:
     whole = r'{"id": 1, "title": "\ud83d\ude00 \\ud83d"}'
     (job.raw / "a.jsonl").write_text(f'{whole}\n{{"id": 2, "title": {value}}}\n')
-    refusal = job.refusal("--by", "id", "--to", "parquet")
-    assert "line 2" in refusal and "surrogate" in refusal
+    title = pq.read_table(job.sort("--by", "id", "--to", "parquet"))["title"][1].as_py()
+    mended = value.replace(r"\ud83d", r"\ufffd").replace(r"\uDE00", r"\ufffd")
+    assert title == (json.loads(mended) if value.startswith('"') else mended)
     (job.raw / "a.jsonl").write_text(whole)
     assert rows_for_every_engine(job.sort("--by", "id", "--to", "parquet")) == [json.loads(whole)]
 

@@ -42,7 +42,9 @@ impl<'a> Adviser<'a> {
     /// Whether `remedy` takes an option of `sort` that this command does not have.
     fn lacks_option(&self, remedy: &Remedy) -> bool {
         match remedy {
-            Remedy::Restart | Remedy::KeyType => matches!(self.command, "resume" | "wait"),
+            Remedy::Restart | Remedy::KeyType | Remedy::BadRowLimit => {
+                matches!(self.command, "resume" | "wait")
+            }
             Remedy::CostLimit(_) | Remedy::MemoryAtLeast(_) => self.command == "wait",
             _ => false,
         }
@@ -120,6 +122,7 @@ impl<'a> Adviser<'a> {
                 let wait = self.command(&["wait", output]);
                 format!("to follow the job again, run {wait}")
             }
+            Remedy::BadRowLimit => "with a higher --max-bad-rows no work is done again, and any other change needs --restart".to_owned(),
             Remedy::KeyType => {
                 "with :text no work is done again, and any other change needs --restart".to_owned()
             }

@@ -37,7 +37,7 @@ enum Command {
     /// Sort skewed data on a stand-in cloud that kills workers, and verify the result
     Demo(demo::Demo),
     /// Sort INPUT into OUTPUT, or resume doing so
-    Sort(sort::Sort),
+    Sort(Box<sort::Sort>),
     /// Go on with the job in OUTPUT, from any machine
     Resume(resume::Resume),
     /// Follow the job in OUTPUT to its end, from any machine

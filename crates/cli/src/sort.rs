@@ -4,7 +4,7 @@ use clap::{Args, ValueHint};
 use serde::Serialize;
 use skysort_engine::job::Share;
 use skysort_engine::plan::{Plan, Prefer, SUGGESTED_SCRATCH_BUCKETS};
-use skysort_engine::result::{Checksum, Column, Table, Totals};
+use skysort_engine::result::{Checksum, Column, Manifest, REJECTED, Rejected, Table, Totals};
 use skysort_engine::spec::{Format, JobSpec};
 use skysort_engine::{Error, ErrorKind, Location, Preview, SortOptions, Sorted};
 
@@ -175,6 +175,10 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
         #[serde(skip_serializing_if = "Option::is_none")]
         dropped_nulls: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
+        filtered: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        rejected: Option<Rejected>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         table: Option<&'a Table>,
         #[serde(skip_serializing_if = "<[_]>::is_empty")]
         schema: &'a [Column],
@@ -190,6 +194,8 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
             checksum: manifest.checksum,
             dropped: manifest.dropped,
             dropped_nulls: manifest.dropped_nulls,
+            filtered: manifest.filtered,
+            rejected: manifest.rejected,
             table: manifest.form.table(),
             schema: &manifest.schema,
             skipped: &manifest.skipped,
@@ -222,11 +228,35 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
         let nulls = human::count(nulls, "record");
         println!("  That includes {nulls} with a null in the key, since nulls count as equal.");
     }
+    print_sifted(output, manifest);
     let converts = |table: &Table| table.output == Format::Parquet && table.format != table.output;
     if manifest.form.table().is_some_and(converts) {
         print_types(&manifest.schema);
     }
+    for line in manifest.schema.iter().flat_map(|column| &column.drift) {
+        println!("  {}", human::printable(line));
+    }
     println!("Manifest: {}", sorted.manifest_path);
+}
+
+/// The rows that the job with this `manifest` filtered, and those that it set aside under `output`.
+pub fn print_sifted(output: &Location, manifest: &Manifest) {
+    if let Some(filtered) = manifest.filtered {
+        println!("--where left out {}.", human::count(filtered, "row"));
+    }
+    let Rejected {
+        records, cut_files, ..
+    } = manifest.rejected.unwrap_or_default();
+    let folder = format!("{}/{REJECTED}", output.to_string().trim_end_matches('/'));
+    if records > 0 {
+        println!("Set aside {} in {folder}", human::count(records, "bad row"));
+    }
+    if cut_files > 0 {
+        println!(
+            "An unknown number of rows are lost from {}, named in {folder}",
+            human::count(cut_files, "cut file")
+        );
+    }
 }
 
 /// The types that the `columns` of text were given, and the rows that kept some of them text.

@@ -170,6 +170,13 @@ fn sort_words(spec: &JobSpec, request: Option<&Request>) -> Vec<String> {
     words.extend(flags("--skip-lines", source.skip_lines));
     words.extend(flags("--to", sink.to_parquet.then_some(Format::Parquet)));
     words.extend(flags("--type", &transform.types));
+    words.extend(flags("--names", &source.names));
+    words.extend(flags("--select", &transform.select));
+    words.extend(flags("--drop", &transform.drop));
+    words.extend(flags("--where", &transform.condition));
+    words.extend(flags("--null", &transform.nulls));
+    words.extend(flags("--max-bad-rows", transform.max_bad_rows));
+    words.extend(flags("--unique-by", &order.unique_by));
     words.extend(flags("--compress", sink.compression));
     words.extend(flags(
         "--file-size",
@@ -179,7 +186,8 @@ fn sort_words(spec: &JobSpec, request: Option<&Request>) -> Vec<String> {
         ("--header", source.header == Some(true)),
         ("--no-header", source.header == Some(false)),
         ("--no-folder-columns", transform.no_folder_columns),
-        ("--unique", order.ties.unique),
+        ("--allow-cut-files", transform.allow_cut_files),
+        ("--unique", order.ties.unique && order.unique_by.is_empty()),
         ("--keep-together", order.ties.keep_together),
         ("--allow-unchecked-input", source.allow_unchecked_input),
         ("--allow-hidden", source.allow_hidden),

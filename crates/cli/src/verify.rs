@@ -77,6 +77,7 @@ impl Verify {
             "They are in order, and their count and checksum ({}) match {against}.",
             manifest.checksum
         );
+        crate::sort::print_sifted(&self.output, manifest);
         if let Some(dropped) = manifest.dropped {
             let dropped = human::count(dropped.records, "record");
             println!("No key repeats. The input had {dropped} more, which --unique left out.");

@@ -1,10 +1,12 @@
 //! What the first pass finds out about the input. Later stages are planned from it.
 
 mod census;
+mod sifted;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::census::{Census, Doubt, Example, Spread};
+pub use self::sifted::{REJECTED, Rejected, Sifted};
 use crate::formats::Damage;
 use crate::input::{Evidence, Intake};
 use crate::names::{JobId, Series};
@@ -39,6 +41,21 @@ pub struct SplitFacts {
     /// stored before the split's.
     #[serde(skip)]
     pub is_census_apart: bool,
+    /// The rows that it left out. If there are any, that is stored last.
+    #[serde(skip)]
+    pub sifted: Sifted,
+    /// How small some of its rows became in a file of the result, if it tried. It is stored with `sifted`.
+    #[serde(skip)]
+    pub specimen: Option<Specimen>,
+}
+
+/// Some sorted rows that were encoded as the result will be, to see how large its files come out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Specimen {
+    /// Their size as rows.
+    pub row_bytes: u64,
+    /// Their size as a file.
+    pub file_bytes: u64,
 }
 
 /// Consecutive runs of one split.
@@ -146,11 +163,18 @@ impl SplitFacts {
         Self::serialize(self, &mut serializer).expect("facts serialize");
         let bytes = postcard::ser_flavors::Flavor::finalize(serializer.output);
         let mut bytes = bytes.expect("a vector has room");
-        if self.is_census_apart || !self.census.is_empty() {
+        let has_census = self.is_census_apart || !self.census.is_empty();
+        let has_more = !self.sifted.is_empty() || self.specimen.is_some();
+        if has_census || has_more {
             let rest = (self.rows.has_notes, self.is_census_apart, &self.census);
             bytes.extend(postcard::to_stdvec(&rest).expect("a census serializes"));
         } else if self.rows.has_notes {
             bytes.push(1);
+        }
+        if has_more {
+            bytes.extend(
+                postcard::to_stdvec(&(self.sifted, self.specimen)).expect("numbers serialize"),
+            );
         }
         hex::encode(bytes)
     }
@@ -163,8 +187,15 @@ impl SplitFacts {
             [] => {}
             [1] => facts.rows.has_notes = true,
             rest => {
-                (facts.rows.has_notes, facts.is_census_apart, facts.census) =
-                    postcard::from_bytes(rest).map_err(Damage::new)?;
+                let last;
+                (
+                    (facts.rows.has_notes, facts.is_census_apart, facts.census),
+                    last,
+                ) = postcard::take_from_bytes(rest).map_err(Damage::new)?;
+                if !last.is_empty() {
+                    (facts.sifted, facts.specimen) =
+                        postcard::from_bytes(last).map_err(Damage::new)?;
+                }
             }
         }
         Ok(facts)

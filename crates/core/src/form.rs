@@ -64,6 +64,12 @@ impl Form {
         }
     }
 
+    /// As much of a record's `key` as tells whether it is a duplicate.
+    #[inline]
+    pub fn identity<'a>(&self, key: &'a [u8]) -> &'a [u8] {
+        self.table().map_or(key, |table| table.identity(key))
+    }
+
     /// How a result of fixed-width records is compressed. A table has a compression of its own.
     pub fn compression(&self) -> Compression {
         match *self {

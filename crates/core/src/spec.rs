@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::input::{Filter, Waivers};
 use crate::records::{Fixed, Layout, LayoutError, RowEstimate, Ties};
-use crate::table::{self, Compression, Format, GivenType, KeyRequest, Quote, Separator};
+use crate::table::{
+    self, BadRowLimit, Compression, Edits, Format, GivenType, KeyRequest, Quote, Separator,
+    is_same_name,
+};
 
 /// A sort: which records, changed how, in what order, and written where. Each field is an option of
 /// `skysort sort`, and errors call it by that name.
@@ -46,6 +49,9 @@ pub struct Source {
     pub quote: Option<Quote>,
     /// Whether their first line names them.
     pub header: Option<bool>,
+    /// Their names, if no line does.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
     /// How many lines are left out at the start of each file of text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub skip_lines: Option<NonZeroU32>,
@@ -83,6 +89,37 @@ pub struct Transform {
     pub no_folder_columns: bool,
     /// The types of columns that are not to be inferred: `--type`.
     pub types: Vec<GivenType>,
+    /// The columns that are kept, in order, unless all are.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub select: Vec<String>,
+    /// The columns that are left out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// What a row must satisfy to be kept, in SQL: `--where`.
+    #[serde(rename = "where", skip_serializing_if = "Option::is_none")]
+    pub condition: Option<String>,
+    /// The words that are null in every column of text: `--null`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub nulls: Vec<String>,
+    /// How many bad rows may be set aside. A resume may give another limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_bad_rows: Option<BadRowLimit>,
+    /// Whether a compressed file that is cut short gives the rows before the cut.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_cut_files: bool,
+}
+
+impl Transform {
+    fn edits(&self) -> Edits {
+        Edits {
+            select: self.select.clone(),
+            drop: self.drop.clone(),
+            condition: self.condition.clone(),
+            nulls: self.nulls.clone(),
+            sets_aside: self.max_bad_rows.is_some(),
+            allows_cut_files: self.allow_cut_files,
+        }
+    }
 }
 
 /// How a job's records are ordered.
@@ -98,6 +135,9 @@ pub struct Order {
     /// What to do about equal keys: `--unique` and `--keep-together`.
     #[serde(flatten)]
     pub ties: Ties,
+    /// The first of the columns to sort by, if only the first row with each of their values is kept.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unique_by: Vec<String>,
 }
 
 impl Default for Order {
@@ -108,6 +148,7 @@ impl Default for Order {
             key_offset: layout.key_offset(),
             key_size: layout.key_size(),
             ties: Ties::default(),
+            unique_by: Vec::new(),
         }
     }
 }
@@ -153,6 +194,16 @@ pub enum Conflict {
     /// Types are given, and the result has none.
     #[error("--type is for a result in Parquet: pass --to parquet too")]
     TypesOfText,
+    /// Duplicates are told by columns that do not lead the order.
+    #[error(
+        "--unique-by must name the first columns of --by, in order, as in --by id,ts:desc --unique-by id"
+    )]
+    UniqueByOthers,
+    /// Columns are given names, and a header is said to name them.
+    #[error(
+        "--names is for files without a header: leave out --header, and pass --skip-lines 1 to replace one"
+    )]
+    NamesOfHeader,
 }
 
 impl JobSpec {
@@ -184,7 +235,23 @@ impl JobSpec {
             skip_lines: self.source.skip_lines,
             no_folder_columns: self.transform.no_folder_columns,
             types: self.transform.types,
+            names: self.source.names,
+            edits: _,
+            file_bytes: _,
+            unique_keys: _,
         } = request;
+        let sets_aside;
+        Edits {
+            select: self.transform.select,
+            drop: self.transform.drop,
+            condition: self.transform.condition,
+            nulls: self.transform.nulls,
+            sets_aside,
+            allows_cut_files: self.transform.allow_cut_files,
+        } = *request.edits;
+        self.transform.max_bad_rows = sets_aside.then_some(BadRowLimit::Count(0));
+        let identifying = self.order.by.iter().take(request.unique_keys.unwrap_or(0));
+        self.order.unique_by = identifying.map(|key| key.name.clone()).collect();
         self.source.format = request.format.map(SourceFormat::Table);
     }
 
@@ -218,6 +285,11 @@ impl JobSpec {
             skip_lines: self.source.skip_lines,
             no_folder_columns: self.transform.no_folder_columns,
             types: self.transform.types.clone(),
+            names: self.source.names.clone(),
+            file_bytes: self.sink.file_bytes,
+            edits: Box::new(self.transform.edits()),
+            unique_keys: Some(self.order.unique_by.len())
+                .filter(|count| (1..self.order.by.len()).contains(count)),
         })
     }
 
@@ -249,6 +321,14 @@ impl JobSpec {
             ("--quote", self.source.quote.is_some()),
             ("--header", self.source.header.is_some()),
             ("--skip-lines", self.source.skip_lines.is_some()),
+            ("--names", !self.source.names.is_empty()),
+            ("--select", !self.transform.select.is_empty()),
+            ("--drop", !self.transform.drop.is_empty()),
+            ("--where", self.transform.condition.is_some()),
+            ("--null", !self.transform.nulls.is_empty()),
+            ("--max-bad-rows", self.transform.max_bad_rows.is_some()),
+            ("--allow-cut-files", self.transform.allow_cut_files),
+            ("--unique-by", !self.order.unique_by.is_empty()),
         ];
         if let Some((option, _)) = options_of_tables.iter().find(|(_, is_given)| *is_given) {
             return Err(Conflict::OnlyForTables(option));
@@ -260,6 +340,15 @@ impl JobSpec {
     }
 
     fn check_table(&self) -> Result<(), Conflict> {
+        let Order { by, unique_by, .. } = &self.order;
+        let leading =
+            (by.iter().zip(unique_by)).take_while(|(key, name)| is_same_name(&key.name, name));
+        if leading.count() < unique_by.len() {
+            return Err(Conflict::UniqueByOthers);
+        }
+        if self.source.header == Some(true) && !self.source.names.is_empty() {
+            return Err(Conflict::NamesOfHeader);
+        }
         match self.source.format {
             Some(SourceFormat::Fixed) => Err(Conflict::ColumnsOfFixed),
             Some(SourceFormat::Table(format))

@@ -350,6 +350,9 @@ pub enum Stop {
     /// A key that was only guessed to be text needs a type. Stop; the job can be resumed as text.
     #[error("{0}")]
     Untyped(String),
+    /// More rows are bad than the command allows. Stop; the job can be resumed with a higher limit.
+    #[error("{0}")]
+    BadRows(String),
     /// The work does not fit the worker's memory. Try a larger worker, or if there is none, stop;
     /// the job can be resumed with more.
     #[error("{error}")]

@@ -93,6 +93,8 @@ pub enum Remedy {
     RecordSize(usize),
     /// Give a key the type that the message offers. As text, the job goes on from where it stopped.
     KeyType,
+    /// Allow more bad rows. The job then goes on from where it stopped.
+    BadRowLimit,
     /// Sort the input as a table.
     Table,
     /// Declare the input to be fixed-width records, whatever it looks like.
@@ -191,6 +193,10 @@ impl From<Stop> for Error {
             Stop::Halt(_) => ErrorKind::Setup,
             Stop::Absent(_) | Stop::Outlasted(_) => {
                 return ErrorKind::Input.error(stop).resumable();
+            }
+            Stop::BadRows(_) => {
+                let error = ErrorKind::Input.error(stop).resumable();
+                return error.with_remedy(Remedy::BadRowLimit);
             }
             Stop::Untyped(_) => {
                 let error = ErrorKind::Input.error(stop).resumable();

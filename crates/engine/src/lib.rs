@@ -36,6 +36,7 @@ mod driver;
 mod error;
 mod fate;
 pub mod invoker;
+mod sifting;
 pub mod worker;
 
 pub use driver::{
@@ -55,12 +56,14 @@ pub mod spec {
     pub use skysort_core::records::{Keys, Ties};
     pub use skysort_core::spec::{Conflict, JobSpec, Order, Sink, Source, SourceFormat, Transform};
     pub use skysort_core::table::{
-        ColumnType, Compression, Format, GivenType, KeyRequest, KeyType, Quote, Separator,
+        BadRowLimit, ColumnType, Compression, Format, GivenType, KeyRequest, KeyType, Quote,
+        Separator,
     };
 }
 
 /// What a sort leaves: its [`Manifest`](result::Manifest), and how its files and keys are read.
 pub mod result {
+    pub use skysort_core::facts::{REJECTED, Rejected};
     pub use skysort_core::form::Form;
     pub use skysort_core::formats::manifest::{File, Manifest, Overview};
     pub use skysort_core::names::MANIFEST;

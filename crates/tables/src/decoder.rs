@@ -1,13 +1,15 @@
 //! Turning a stretch of a file into rows, whatever its format.
 
-use std::io::BufRead;
+use std::io::{self, BufRead};
 use std::ops::Range;
 use std::sync::Arc;
 
-use skysort_core::facts::Census;
+use skysort_core::facts::{Census, Sifted};
 use skysort_core::table::{Format, Profile, Table};
 
 use crate::census::Counter;
+use crate::infer::is_parquet;
+use crate::transform::{Account, Pruner};
 use crate::{Error, File, Rows, parquet, text};
 
 /// The first place at or after `offset` where `file` can be divided, or else its end. `offset`
@@ -17,32 +19,47 @@ use crate::{Error, File, Rows, parquet, text};
 /// It never falls as `offset` grows, unless the file is malformed. A range whose ends have crossed
 /// must be decoded to the end of the file, so that the fault is found.
 pub fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Error> {
-    match table.format {
-        Format::Parquet => parquet::align(file, offset),
-        _ => text::align(table, file, offset),
+    match reads_as_parquet(table, file.as_ref())? {
+        true => parquet::align(file, offset),
+        false => text::align(table, file, offset),
     }
+}
+
+/// Whether `file`, which is of `table`, is Parquet.
+fn reads_as_parquet(table: &Table, file: &dyn File) -> Result<bool, Error> {
+    const MAGIC_BYTES: u64 = 5;
+    Ok(match table.has_parquet {
+        true => is_parquet(file.name(), &file.read(0..file.bytes().min(MAGIC_BYTES))?),
+        false => table.format == Format::Parquet,
+    })
 }
 
 /// Reads the files of one table.
 pub struct Decoder {
-    kind: Kind,
+    table: Table,
+    /// Nothing if all of them are Parquet.
+    text: Option<Box<text::Decoder>>,
+    parquet: Box<parquet::Decoder>,
+    /// Whether the last one was.
+    was_parquet: bool,
     counter: Counter,
-}
-
-enum Kind {
-    Text(Box<text::Decoder>),
-    Parquet(Box<parquet::Decoder>),
+    account: Account,
+    pruner: Pruner,
 }
 
 impl Decoder {
     /// A decoder that holds at most `memory_bytes`.
     pub fn new(table: &Table, memory_bytes: u64) -> Self {
-        let kind = match table.format {
-            Format::Parquet => Kind::Parquet(Box::new(parquet::Decoder::new(table, memory_bytes))),
-            _ => Kind::Text(Box::new(text::Decoder::new(table, memory_bytes))),
-        };
-        let counter = Counter::new(table);
-        Self { kind, counter }
+        let has_text = table.format != Format::Parquet;
+        Self {
+            table: table.clone(),
+            text: has_text.then(|| Box::new(text::Decoder::new(table, memory_bytes))),
+            parquet: Box::new(parquet::Decoder::new(table, memory_bytes)),
+            was_parquet: false,
+            counter: Counter::new(table),
+            pruner: Pruner::new(table),
+            account: Account::new(memory_bytes),
+        }
     }
 
     /// Gives `rows` the rows in `range` of `file`, whose ends are [aligned](align). `body` has
@@ -54,20 +71,27 @@ impl Decoder {
         body: &mut dyn BufRead,
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
-        let counter = &mut self.counter;
-        match &mut self.kind {
-            Kind::Text(decoder) => decoder.decode(file, range, body, counter, rows),
-            Kind::Parquet(decoder) => decoder.decode(file, range, body, counter, rows),
+        // A job does not list such a file, but `verify` may.
+        if self.pruner.skips(file.path()) {
+            return Ok(io::copy(body, &mut io::sink()).map(drop)?);
         }
+        self.was_parquet = reads_as_parquet(&self.table, file.as_ref())?;
+        let notes = (&mut self.counter, &mut self.account);
+        match self.text.as_mut().filter(|_| !self.was_parquet) {
+            Some(text) => text.decode(file, range, body, notes, rows),
+            None => self.parquet.decode(file, range, body, notes, rows),
+        }
+    }
+
+    /// The rows that were left out since the last call, and the file of those that were set aside.
+    pub fn take_sifted(&mut self) -> (Sifted, Vec<u8>) {
+        self.account.take()
     }
 
     /// What to tell the user of the last stretch: the lines that were left out as a title, unless
     /// the plan has named them.
     pub fn notes(&self) -> &[String] {
-        match &self.kind {
-            Kind::Text(decoder) => decoder.notes(),
-            Kind::Parquet(_) => &[],
-        }
+        (self.text.as_ref().filter(|_| !self.was_parquet)).map_or(&[], |text| text.notes())
     }
 
     /// The census of each key over the rows since the last call. It is empty if no key is guessed to
@@ -76,11 +100,12 @@ impl Decoder {
         self.counter.take()
     }
 
-    /// What the rows since the last call have shown, if the result is Parquet.
+    /// What the rows since the last call have shown, if the result is Parquet. Where formats are mixed, it
+    /// must be called after each file.
     pub fn take_profile(&mut self) -> Option<Profile> {
-        match &mut self.kind {
-            Kind::Text(decoder) => decoder.take_profile(),
-            Kind::Parquet(decoder) => decoder.take_profile(),
+        match self.text.as_mut().filter(|_| !self.was_parquet) {
+            Some(text) => text.take_profile(),
+            None => self.parquet.take_profile(),
         }
     }
 }

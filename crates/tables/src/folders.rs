@@ -38,6 +38,8 @@ pub(crate) struct Folder {
     pub has_null: bool,
     /// Whether one of them is `NULL`, and that is a null.
     pub has_null_word: bool,
+    /// Whether it is the one folder of that name that all files are in, at or above the root.
+    is_in_root: bool,
 }
 
 impl Folder {
@@ -48,7 +50,13 @@ impl Folder {
             is_unpadded: false,
             has_null: false,
             has_null_word: false,
+            is_in_root: false,
         }
+    }
+
+    /// See [`FolderColumn::constant`].
+    pub fn constant(&self) -> Option<String> {
+        self.values.first().filter(|_| self.is_in_root).cloned()
     }
 
     /// Whether its values may join a column that other files have as `known`, where a number loses
@@ -97,6 +105,39 @@ impl Folders {
             root: root.to_owned(),
             links: BTreeMap::new(),
             all: folders,
+        })
+    }
+
+    /// The folders in the root's own path that give no column yet. Of several with one name, the last counts.
+    fn unused_in_root(&self) -> BTreeMap<String, Option<String>> {
+        let each = self
+            .root
+            .split_inclusive('/')
+            .filter_map(|it| Values::in_path(it).ok());
+        each.flat_map(|it| it.0)
+            .filter(|(name, _)| !self.has(name))
+            .collect()
+    }
+
+    /// Has the folders in the root's own path give their columns, if those are `named`.
+    pub(crate) fn add_from_root(&mut self, named: &[String]) {
+        for (name, value) in self.unused_in_root() {
+            if named.iter().any(|it| is_same_name(it, &name)) && !self.has(&name) {
+                let (has_null, values) = (value.is_none(), BTreeSet::from_iter(value));
+                self.all.push(Folder {
+                    values,
+                    has_null,
+                    is_in_root: true,
+                    ..Folder::new(name)
+                });
+            }
+        }
+    }
+
+    /// What to tell the user of each folder in the root's own path that gives no column.
+    pub(crate) fn root_notes(&self) -> impl Iterator<Item = String> {
+        self.unused_in_root().into_keys().map(|name| {
+            format!("the folder `{name}=` in the path of INPUT gives a column only if an option such as --by or --select names it")
         })
     }
 
@@ -189,8 +230,11 @@ impl Values {
         Ok(values)
     }
 
-    /// Makes a null of each `NULL` that is one in its column among `columns`.
+    /// Makes a null of each `NULL` that is one in its column among `columns`, and adds their constants.
     pub fn with_nulls(mut self, columns: &[FolderColumn]) -> Self {
+        let constants = columns.iter().filter(|it| it.constant.is_some());
+        self.0
+            .extend(constants.map(|it| (it.name.clone(), it.constant.clone())));
         for column in columns.iter().filter(|it| it.has_null_word) {
             for (name, value) in &mut self.0 {
                 value.take_if(|it| is_same_name(name, &column.name) && is_null_word(it));

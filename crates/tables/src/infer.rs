@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::table::{
-    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
+    ColumnType, Compression, Format, GivenType, Key, KeyRequest, KeyType, Request, Table,
+    find_columns,
 };
 
 use crate::text::{self, Head};
@@ -37,16 +38,30 @@ impl Sample {
         text::compression(&self.head) != Compression::None
     }
 
-    /// Whether it starts as Parquet does. In text, a header could start with the same letters, but
-    /// would go on with something that can be printed.
+    /// Whether it may be delimited text with a header, as far as `request` and its first bytes tell.
+    pub fn may_have_header(&self, request: &Request) -> bool {
+        let apparent = || Head::new(self, &self.name, request).ok()?.apparent_format();
+        let has_none = request.header == Some(false) || !request.names.is_empty();
+        !has_none
+            && matches!(
+                request.format.or_else(apparent),
+                Some(Format::Csv | Format::Tsv)
+            )
+    }
+
     fn is_parquet(&self) -> bool {
-        match self.head[..] {
-            [b'P', b'A', b'R', b'1' | b'E', next, ..] => {
-                !next.is_ascii_graphic() && !next.is_ascii_whitespace()
-                    || self.name.ends_with(".parquet")
-            }
-            _ => false,
+        is_parquet(&self.name, &self.head)
+    }
+}
+
+/// Whether the file called `name` starts, with `head`, as Parquet does. In text, a header could start with
+/// the same letters, but would go on with something that can be printed.
+pub(crate) fn is_parquet(name: &str, head: &[u8]) -> bool {
+    match head {
+        [b'P', b'A', b'R', b'1' | b'E', next, ..] => {
+            !next.is_ascii_graphic() && !next.is_ascii_whitespace() || name.ends_with(".parquet")
         }
+        _ => false,
     }
 }
 
@@ -66,7 +81,14 @@ pub struct Inferred {
 /// The table that `request` means, for an input with these `samples`. The first is of its first
 /// file.
 pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
-    infer_in(request, &Listing::default(), samples)
+    infer_in(
+        request,
+        &Listing {
+            request: request.clone(),
+            ..Listing::default()
+        },
+        samples,
+    )
 }
 
 /// As [`infer`], for an input that has this `listing`.
@@ -81,10 +103,15 @@ pub fn infer_in(
     let mut inferred = match (request.format, parquet, other) {
         (Some(Format::Parquet), None, None) => Err(Error::Input(text::ALL_EMPTY.to_owned())),
         (Some(Format::Parquet), ..) | (None, Some(_), None) => {
-            let mut inferred = parquet::infer(request, folders, samples)?;
-            parquet::guess_strings(request, listing, &mut inferred.table).map(|()| inferred)
+            infer_parquet(request, listing, samples)
         }
-        (None, Some(parquet), Some(other)) => Err(mixed(&parquet.name, "Parquet", &other.name)),
+        (_, Some(_), Some(_)) if request.to_parquet => infer_mixed(request, listing, samples),
+        (None, Some(parquet), Some(other)) => {
+            let what = mixed(&parquet.name, "Parquet", &other.name);
+            Err(Error::Input(format!(
+                "{what}, or pass --to parquet to sort them together"
+            )))
+        }
         _ => infer_text(request, listing, samples),
     }?;
     let Table {
@@ -102,7 +129,22 @@ pub fn infer_in(
              out, or pass --format csv"
         )));
     }
-    if *format == Format::Parquet && !request.types.iter().all(|given| folders.has(&given.name)) {
+    if dialect.is_none() && !request.names.is_empty() {
+        return Err(Error::Input(format!(
+            "--names is for CSV and TSV, and the input is {format}. Leave it out, or pass --format csv"
+        )));
+    }
+    if *format == Format::Parquet && !request.edits.nulls.is_empty() {
+        return Err(Error::Input(
+            "--null is for text, and the input is Parquet. Leave it out".to_owned(),
+        ));
+    }
+    let is_key_of_doubles = |given: &GivenType| {
+        inferred.table.guesses.doubles.contains(&given.name)
+            && given.column_type == ColumnType::Double
+    };
+    let can_be_typed = |given: &GivenType| folders.has(&given.name) || is_key_of_doubles(given);
+    if *format == Format::Parquet && !request.types.iter().all(can_be_typed) {
         let what =
             "--type is for text and the values of folders, and the input is Parquet. Leave it out";
         return Err(Error::Input(what.to_owned()));
@@ -110,6 +152,20 @@ pub fn infer_in(
     if *format == Format::Parquet && request.skip_lines.is_some() {
         let what = "--skip-lines is for text, and the input is Parquet. Leave it out";
         return Err(Error::Input(what.to_owned()));
+    }
+    inferred.table.unique_keys = request.unique_keys;
+    if inferred.table.output == Format::Parquet {
+        inferred.table.guesses.tells_drift = true;
+        inferred.table.guesses.file_bytes = request.file_bytes;
+    }
+    for name in inferred.table.guesses.unseen.clone() {
+        let note = format!(
+            "the sample has no `{name}`, and unless a later row has, the job fails once it has read them all"
+        );
+        inferred.table.guesses.notes.push(note);
+    }
+    if !request.no_folder_columns {
+        inferred.table.guesses.notes.extend(folders.root_notes());
     }
     inferred.table.skip_lines = request.skip_lines;
     inferred.table.no_folder_columns = request.no_folder_columns;
@@ -151,6 +207,7 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
             _ => Vec::new(),
         },
         is_result: false,
+        unique_keys: request.unique_keys,
         ..own
     };
     request.names(&table).then(|| Inferred {
@@ -161,10 +218,71 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
     })
 }
 
+fn infer_parquet(
+    request: &Request,
+    listing: &Listing,
+    samples: &[Sample],
+) -> Result<Inferred, Error> {
+    let mut inferred = parquet::infer(request, listing, samples)?;
+    parquet::guess_strings(request, listing, &mut inferred.table).map(|()| inferred)
+}
+
+/// The table of the text among `samples`, which takes the Parquet files among them too. A key that those
+/// have sorts as it does there.
+fn infer_mixed(
+    request: &Request,
+    listing: &Listing,
+    samples: &[Sample],
+) -> Result<Inferred, Error> {
+    let (of_parquet, of_text): (Vec<_>, Vec<_>) =
+        samples.iter().cloned().partition(Sample::is_parquet);
+    let listing = &Listing {
+        is_mixed: true,
+        ..listing.clone()
+    };
+    let stored = infer_parquet(request, listing, &of_parquet)?;
+    let guessed = infer_text(request, listing, &of_text).ok();
+    let mut typed = request.clone();
+    for (index, (asked, key)) in typed.keys.iter_mut().zip(&stored.table.keys).enumerate() {
+        let agrees = |it: &Inferred| it.table.keys[index].key_type == key.key_type;
+        let is_boolean = |it: &Inferred| {
+            it.table
+                .guesses
+                .booleans
+                .contains(&it.table.keys[index].name)
+        };
+        let keeps_guess = guessed
+            .as_ref()
+            .is_some_and(|it| agrees(it) && key.key_type != KeyType::Text || is_boolean(it));
+        let is_known = !stored.table.guesses.unseen.contains(&key.name)
+            && !stored.table.guesses.key_types.contains(&key.name);
+        if is_known && !keeps_guess {
+            asked.key_type.get_or_insert(key.key_type);
+        }
+    }
+    let mut text = infer_text(&typed, listing, &of_text)?;
+    let table = &mut text.table;
+    table.has_parquet = true;
+    table
+        .guesses
+        .unseen
+        .retain(|name| stored.table.guesses.unseen.contains(name));
+    table
+        .guesses
+        .pruning
+        .retain(|name| stored.table.guesses.pruning.contains(name));
+    table.guesses.strings = stored.table.guesses.strings;
+    let [text_bytes, stored_bytes] =
+        [&of_text, &of_parquet].map(|it| it.iter().map(|it| it.file_bytes as f64).sum::<f64>());
+    text.expansion = (text.expansion * text_bytes + stored.expansion * stored_bytes)
+        / (text_bytes + stored_bytes);
+    Ok(text)
+}
+
 fn infer_text(request: &Request, listing: &Listing, samples: &[Sample]) -> Result<Inferred, Error> {
     let heads = samples
         .iter()
-        .map(|sample| Head::new(sample, listing.folders.path(sample), request.skip_lines))
+        .map(|sample| Head::new(sample, listing.folders.path(sample), request))
         .collect::<Result<Vec<_>, _>>()?;
     let seems = |format| {
         heads

@@ -21,6 +21,7 @@ mod parquet;
 mod print;
 mod spellings;
 mod text;
+mod transform;
 mod typed;
 mod types;
 
@@ -37,6 +38,7 @@ pub use parquet::{Profiler, columns, merge_files, merge_profiles};
 pub use print::{Reader, print};
 pub use spellings::{lacks_spellings, recall_spellings};
 pub use text::Duplicates;
+pub use transform::Pruner;
 
 use folders::Folders;
 

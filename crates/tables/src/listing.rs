@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use skysort_core::input::{InputFile, Results, job_of_part};
 use skysort_core::table::{FolderValues, Profile, Request, Table, is_same_name};
 
-use crate::{Error, Folders};
+use crate::transform::names;
+use crate::{Error, Folders, Sample};
 
 /// What is known of all the files of an input, without reading any.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +20,12 @@ pub struct Listing {
     pub(crate) jobs: BTreeSet<String>,
     /// The results that are tables.
     pub(crate) results: Vec<Earlier>,
+    /// What the user says of them.
+    pub(crate) request: Request,
+    /// Whether some are Parquet and some are text.
+    pub(crate) is_mixed: bool,
+    /// The first bytes of some files besides the samples, for their headers.
+    pub starts: Vec<Sample>,
 }
 
 /// A result among the input.
@@ -47,8 +54,14 @@ impl Listing {
         let in_folders = paths.filter(|_| !request.no_folder_columns);
         let mut listing = Self {
             folders: Folders::of(root, in_folders)?,
+            request: request.clone(),
             ..Self::default()
         };
+        if !request.no_folder_columns {
+            listing
+                .folders
+                .add_from_root(&names::all(request).map_err(Error::Input)?);
+        }
         for file in files {
             let path = file.table_path();
             if path != file.path {

@@ -177,8 +177,8 @@ def _malformed(trial: Trial, storage: Storage, files: int) -> tuple[Job, str, in
     number = trial.rng.randrange(files)
     place = trial.rng.randrange((cuts[number] + cuts[number + 1]) // 2, cuts[number + 1])
     bad = {
-        "csv": (b"1,2,3", b'1,2,,a"b,4,c', b"1,guest,,a,4,c"),
-        "jsonl": (b'{"user": 1,, "ts": null}', b'{"user": NaN}', b'{"user": "guest"}'),
+        "csv": (b"1,2,3", b'1,2,,"a"b,4,c', b"1,guest,,a,4,c"),
+        "jsonl": (b'{"user": 1,, "ts": null}', b'{"user": None}', b'{"user": "guest"}'),
     }[storage.format]
     job, name = trial.job(dataset), list(dataset.files)[number]
     before = dataset.text(dataset.rows[cuts[number] : place])

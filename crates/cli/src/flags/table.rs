@@ -5,7 +5,8 @@ use std::num::NonZeroU32;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use skysort_engine::spec::{
-    Compression, Format, GivenType, JobSpec, KeyRequest, Quote, Separator, SourceFormat,
+    BadRowLimit, Compression, Format, GivenType, JobSpec, KeyRequest, Quote, Separator,
+    SourceFormat,
 };
 
 /// A value of `--format`.
@@ -43,6 +44,12 @@ fn quote() -> impl TypedValueParser<Value = Quote> {
     PossibleValuesParser::new(["standard", "backslash", "none"]).try_map(|name| name.parse())
 }
 
+fn name(written: &str) -> Result<String, &'static str> {
+    let name = Some(written.trim()).filter(|name| !name.is_empty());
+    name.map(str::to_owned)
+        .ok_or("a column's name cannot be empty")
+}
+
 /// How a table is read, ordered and written.
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Tables")]
@@ -50,6 +57,29 @@ pub struct TableFlags {
     /// The columns to sort by, each as NAME[:text|number|timestamp][:asc|desc]
     #[arg(long, value_name = "KEY,...", value_delimiter = ',', action = clap::ArgAction::Set)]
     by: Vec<KeyRequest>,
+    /// Keep only the first row for each value of these columns, which are the first of --by
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', value_parser = name, requires = "by")]
+    unique_by: Vec<String>,
+    /// Keep only these columns, in this order; a.b is a field inside a
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', value_parser = name)]
+    select: Vec<String>,
+    /// Leave out these columns
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', value_parser = name)]
+    drop: Vec<String>,
+    /// Keep only the rows that satisfy this SQL, such as "country IN ('DE','FR') AND ts >= '2026-03-01'"
+    #[arg(long = "where", value_name = "CONDITION", allow_hyphen_values = true)]
+    condition: Option<String>,
+    /// Set aside up to so many malformed or ill-typed rows in OUTPUT/_rejected/, such as 100 or 0.1%
+    /// [default: the first fails the job]
+    #[arg(long, value_name = "N|SHARE")]
+    max_bad_rows: Option<BadRowLimit>,
+    /// Take the rows of a compressed file that is cut short, and lose the unknown number after the cut
+    #[arg(long, hide_short_help = true)]
+    allow_cut_files: bool,
+    /// A word that is null in every column of text. May be repeated [default: NA, NULL, N/A and \N,
+    /// among numbers or timestamps]
+    #[arg(long = "null", value_name = "WORD", allow_hyphen_values = true)]
+    nulls: Vec<String>,
     /// What the input is [default: with --by, what its names and first bytes show; else fixed]
     #[arg(long)]
     format: Option<FormatName>,
@@ -66,6 +96,9 @@ pub struct TableFlags {
     /// The first line is a row, though it looks like a header
     #[arg(long, requires = "by")]
     no_header: bool,
+    /// The names of the columns, for files that have no header
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = name, requires = "by")]
+    names: Vec<String>,
     /// Leave out the first N lines of every file of text, such as notes above the header
     #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
     skip_lines: u32,
@@ -101,7 +134,15 @@ impl TableFlags {
         spec.source.skip_lines = NonZeroU32::new(self.skip_lines);
         spec.transform.no_folder_columns = self.no_folder_columns;
         spec.transform.types = self.types;
+        spec.transform.select = self.select;
+        spec.transform.drop = self.drop;
+        spec.transform.condition = self.condition;
+        spec.transform.nulls = self.nulls;
+        spec.transform.max_bad_rows = self.max_bad_rows;
+        spec.transform.allow_cut_files = self.allow_cut_files;
+        spec.source.names = self.names;
         spec.order.by = self.by;
+        spec.order.unique_by = self.unique_by;
         spec.sink.to_parquet = self.to.is_some();
         spec.sink.compression = self.compress;
     }

@@ -56,7 +56,7 @@ fn numbers_and_times_that_were_kept_as_text_are_not_sorted_as_text_unasked() {
         assert_eq!(ids(&world, "two"), [2, 3, 1], "{text}");
         world.run("sort one words --by x:text").ok();
     }
-    let world = converted(&csv(&["10", "9", "N/A"]));
+    let world = converted(&csv(&["10", "9", "n/a"]));
     world
         .run("sort one two --by x")
         .fails(1, &["`10`", "`9`", "--by x:text"]);
@@ -145,7 +145,7 @@ fn converted_hours_of_two_widths_are_not_sorted_as_text_unasked() {
 #[test]
 fn converted_numbers_after_a_word_for_a_null_are_not_sorted_as_text_unasked() {
     refused_for_widths(&csv(&["n/a", "9", "10"]), "`10`");
-    refused_for_widths(&csv(&["NULL", "10.5", "", "9.25"]), "`9.25`");
+    refused_for_widths(&csv(&["null", "10.5", "", "9.25"]), "`9.25`");
     refused_for_widths(&csv(&["n/a", "-5", "-3"]), "`-5`");
 }
 
@@ -228,7 +228,7 @@ fn a_key_of_json_booleans_is_converted_in_order_with_nulls_last() {
 }
 
 #[test]
-fn weeks_with_a_key_of_json_booleans_merge_once_they_are_given_one_type() {
+fn weeks_with_a_key_of_json_booleans_merge() {
     let world = world_with(&[
         ("in/a", &json(&["true", "false"])),
         ("in/b", &json(&["null"])),
@@ -242,10 +242,9 @@ fn weeks_with_a_key_of_json_booleans_merge_once_they_are_given_one_type() {
         convert(week, "guessed", "--by x,id");
         convert(week, "text", "--by x:text,id");
     }
-    let merge = world.run("sort a-guessed b-guessed all --by x,id");
-    merge.fails(1, &["--type 'x=boolean'"]);
-    convert("b", "told", "--by x,id --type x=boolean");
-    world.run("sort a-guessed b-told booleans --by x,id").ok();
+    world
+        .run("sort a-guessed b-guessed booleans --by x,id")
+        .ok();
     assert_eq!(type_of_x(&world, "booleans"), "Boolean");
     assert_eq!(ids(&world, "booleans"), [2, 1, 1]);
     world
@@ -284,9 +283,17 @@ fn weeks_of_decimals_merge_with_those_of_other_numbers_as_the_error_says() {
                 .run(&format!("{sort} {week}-told --type x={given}"))
                 .ok();
         }
-        let merge = world.run("sort a-guessed b-guessed both --by x");
-        merge.fails(1, &[&format!("--type 'x={given}'")]);
+        let merge = world.run("sort a-guessed b-guessed widened --by x");
         world.run("sort a-told b-told both --by x").ok();
+        if given == "double" {
+            merge.fails(1, &["--type 'x=double'"]);
+        } else {
+            merge.ok();
+            assert_eq!(
+                world.manifest("widened").checksum,
+                world.manifest("both").checksum
+            );
+        }
     }
 }
 

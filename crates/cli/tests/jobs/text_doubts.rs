@@ -212,7 +212,7 @@ fn all_of_a_folders_values_decide_its_type() {
         world
     };
     let csv = b"k,v\n1,a\n";
-    let world = with(&["NA", "NA", "NA", "10", "NA"], csv);
+    let world = with(&["none", "none", "none", "10", "none"], csv);
     world.run("sort in out --by p").fails(1, &["--by p:text"]);
     let world = with(&["1", "2", "3", "2a", "4"], csv);
     let said = world.run("sort in out --by p").ok().err;
@@ -226,7 +226,7 @@ fn all_of_a_folders_values_decide_its_type() {
     for file in [&parquet[..], b"{}"] {
         let sort = |values| with(values, file).run("sort in out --by p");
         sort(&["08", "10", "9"]).fails(1, &["--by p:number", "--by p:text"]);
-        sort(&["10", "9", "NA"]).fails(1, &["--by p:text"]);
+        sort(&["10", "9", "none"]).fails(1, &["--by p:text"]);
         sort(&["03-04-2026", "12-01-2025"]).fails(1, &["--by p:text"]);
         sort(&["08", "09", "10"]).ok();
     }

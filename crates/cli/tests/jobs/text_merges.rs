@@ -368,10 +368,9 @@ fn parquet_with_no_rows_keeps_its_columns_when_it_is_sorted_again() {
 #[test]
 fn results_whose_types_differ_are_refused_with_a_type_that_merges_them() {
     for (one, two, by, given) in [
-        ("", "5", "c", "int64"),
-        ("", "true", "id", "boolean"),
-        ("5", "5.5", "c", "double"),
-        ("2026-01-05", "2026-01-05T09:30:00", "c", "timestamp"),
+        ("007", "5", "c:number", "int64"),
+        ("yes", "true", "id", "boolean"),
+        ("1767225600.123456789", "5.5", "c", "double"),
         ("true", "5", "id", "text"),
     ] {
         let [one, two] = [one, two].map(|value| format!("id,c\n1,{value}\n"));
@@ -396,7 +395,7 @@ fn results_whose_types_differ_are_refused_with_a_type_that_merges_them() {
 
 #[test]
 fn a_result_beside_one_of_instants_is_refused_with_a_sort_that_joins_them() {
-    for one in ["", "2026-01-05"] {
+    for one in ["2026-01-05T09:30:00", "2026-01-05"] {
         let one = format!("id,c\n1,{one}\n");
         let world = world_with(&[("a", &one), ("b", "id,c\n2,2026-01-05T09:30:00Z\n")]);
         sort(&world, "a", "one", "--by id --to parquet");

@@ -11,6 +11,7 @@ pub use self::index::{Excerpt, Hashed, ManifestIndex, Section};
 pub use self::proof::{Expected, Subtotal};
 use super::Damage;
 use crate::commit::{Renamed, superseded};
+use crate::facts::Rejected;
 use crate::form::Form;
 use crate::names::{JobId, edition_of};
 use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
@@ -59,6 +60,12 @@ pub struct Manifest {
     /// How many of those have a null in their key, if any has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dropped_nulls: Option<u64>,
+    /// How many rows did not satisfy the condition, if there was one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filtered: Option<u64>,
+    /// The rows that were set aside, if that was allowed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejected: Option<Rejected>,
     /// Files beside the input that hold bytes but were not sorted.
     pub skipped: Vec<String>,
     /// The job that made it, if there are no files to name that. Versions before 0.6.0 left it out.

@@ -122,11 +122,12 @@ impl<'a> Divider<'a> {
         }
     }
 
-    /// Gives `take` the records of the next cell.
+    /// Gives `take` the records of the next cell. The `prefixes` of a key are its first column, and as
+    /// much of it as tells a duplicate.
     pub fn take_cell<S, B, E>(
         &mut self,
         merger: &mut Merger<S, B>,
-        first_column: impl Fn(&[u8]) -> &[u8],
+        prefixes: impl Fn(&[u8]) -> [&[u8]; 2],
         mut take: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E>
     where
@@ -146,7 +147,7 @@ impl<'a> Divider<'a> {
         for latest in first..cut + self.reach.cuts.max(1) as usize {
             let mut goes_on = true;
             merger.take_while(point(latest + 1), |record| {
-                goes_on = self.admit(cut, record, &first_column);
+                goes_on = self.admit(cut, record, &prefixes);
                 if goes_on {
                     self.passed.resize(latest + 1, self.kept_bytes);
                     take(record)?;
@@ -161,12 +162,12 @@ impl<'a> Divider<'a> {
     }
 
     /// Counts `record`, which comes after `cut`, if it belongs to the cell before that.
-    fn admit(&mut self, cut: usize, record: &[u8], first_column: impl Fn(&[u8]) -> &[u8]) -> bool {
-        let key = self.layout.key(record);
+    fn admit(&mut self, cut: usize, record: &[u8], prefixes: impl Fn(&[u8]) -> [&[u8]; 2]) -> bool {
+        let [first_column, key] = prefixes(self.layout.key(record));
         let is_dropped = self.ties.unique && key == self.key;
         let kept_bytes = self.kept_bytes + if is_dropped { 0 } else { record.len() as u64 };
         match self.passed.get(cut) {
-            None => first_column(key).clone_into(&mut self.group),
+            None => first_column.clone_into(&mut self.group),
             Some(at_cut) => {
                 let is_one_record = self.ties.unique && self.group == self.key;
                 let goes_on = self.ties.keep_together && !is_one_record;

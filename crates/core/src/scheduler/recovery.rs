@@ -201,9 +201,12 @@ impl Scheduler<'_> {
                 self.patience.on_failure(span.step, cell, &stop.to_string())
             }
             Stop::Memory { error, enough } => self.enlarge(span.step, started, error, enough),
-            Stop::Halt(_) | Stop::Absent(_) | Stop::Untyped(_) | Stop::Abort(_) | Stop::Ended => {
-                Err(stop)
-            }
+            Stop::Halt(_)
+            | Stop::Absent(_)
+            | Stop::Untyped(_)
+            | Stop::BadRows(_)
+            | Stop::Abort(_)
+            | Stop::Ended => Err(stop),
         }
     }
 

@@ -6,10 +6,12 @@
 
 mod column_type;
 mod dialect;
+mod edits;
 mod folders;
 pub mod key;
 mod words;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
+pub use self::edits::{BadRowLimit, Edits};
 pub use self::folders::{FolderColumn, FolderValues};
 
 /// How a file holds rows.
@@ -112,6 +115,18 @@ pub struct Request {
     pub no_folder_columns: bool,
     /// The types of columns of a Parquet result that are not to be inferred.
     pub types: Vec<GivenType>,
+    /// The names of the columns of delimited text that has no header.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
+    /// What is done to each row.
+    #[serde(default, skip_serializing_if = "Edits::is_empty")]
+    pub edits: Box<Edits>,
+    /// The size of the result's files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_bytes: Option<u64>,
+    /// See [`Table::unique_keys`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unique_keys: Option<usize>,
 }
 
 /// A column to sort by, as the input has it.
@@ -131,8 +146,24 @@ pub struct Key {
 pub struct Table {
     /// The input's format.
     pub format: Format,
-    /// Its fields, if it is CSV or TSV.
+    /// The fields that are kept, if it is CSV or TSV.
     pub dialect: Option<Dialect>,
+    /// All its fields, if those are not all kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input_dialect: Option<Box<Dialect>>,
+    /// Whether some of its files are Parquet, though its format is one of text.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_parquet: bool,
+    /// What is done to each row.
+    #[serde(default, rename = "transform", skip_serializing_if = "Edits::is_empty")]
+    pub edits: Box<Edits>,
+    /// Where the input has each column that a key or an edit names, unless that is at the top level and
+    /// by that very name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub paths: BTreeMap<String, Vec<String>>,
+    /// How many of the keys tell whether a row is a duplicate, if not all of them do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unique_keys: Option<usize>,
     /// Whether the user said that they are in quotes where they need it. Then no backslash escapes
     /// the end of a line.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -208,6 +239,16 @@ pub struct Guesses {
     /// The names of the given types that are paths into JSON objects, since no column had them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub nested_types: Vec<String>,
+    /// The columns that options name and that it lacked. The job fails unless some row has each.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unseen: Vec<String>,
+    /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
+    /// not read.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub pruning: Vec<String>,
+    /// The columns of the condition in which it had values other than numbers and timestamps.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub compared_text: Vec<String>,
     /// Those of them that version 0.6.0 took for times. Its manifests are made again with these.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub times: Vec<String>,
@@ -215,7 +256,18 @@ pub struct Guesses {
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub strings: Vec<String>,
-    /// Whether those are all such columns. A release that did not say may have passed any on.
+    /// The size that the files of a Parquet result are to have. A sample cannot tell how many sorted rows make
+    /// that, so sorters encode [specimens](crate::facts::Specimen).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file_bytes: Option<u64>,
+    /// The columns of delimited text that some of its files lack.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sparse_columns: Vec<String>,
+    /// Whether the manifest's columns say how files [drift](Column::drift). That of a job which an earlier
+    /// release committed must be made again as it was.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub tells_drift: bool,
+    /// Whether the `strings` are all such columns. A release that did not say may have passed any on.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_all_strings: bool,
     /// Whether fields are taken to have no quoting only because the sample showed none.
@@ -278,9 +330,17 @@ pub struct Column {
     /// The row that kept it from having a narrower type than text, if it came near to one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub text_because: Option<String>,
+    /// How some files of the input differ from it: in a narrower type, or by lacking it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drift: Vec<String>,
 }
 
 impl Column {
+    /// The [`drift`](Self::drift) of a field at `path` that some files lack.
+    pub fn missing(path: impl std::fmt::Display) -> String {
+        format!("`{path}` is missing from some files")
+    }
+
     /// Whether its values are bytes or UUIDs, which people read and write in hexadecimal.
     pub fn is_binary(&self) -> bool {
         self.column_type.contains("Binary")
@@ -402,6 +462,11 @@ impl Table {
         Self {
             format,
             dialect: None,
+            input_dialect: None,
+            has_parquet: false,
+            edits: Box::default(),
+            paths: BTreeMap::new(),
+            unique_keys: None,
             is_quoted: false,
             skip_lines: None,
             folders: Vec::new(),
@@ -439,6 +504,40 @@ impl Table {
                 }
     }
 
+    /// The names that lead from a row to the column that an option calls `name`.
+    pub fn path<'a>(&'a self, name: &'a String) -> &'a [String] {
+        (self.paths.get(name)).map_or(std::slice::from_ref(name), |path| path)
+    }
+
+    /// The table of the rows as they are read, before any column is left out.
+    pub fn as_read(&self) -> Cow<'_, Self> {
+        match &self.input_dialect {
+            None => Cow::Borrowed(self),
+            Some(dialect) => Cow::Owned(Self {
+                dialect: Some(Dialect::clone(dialect)),
+                input_dialect: None,
+                ..self.clone()
+            }),
+        }
+    }
+
+    /// The keys that tell whether a row is a duplicate.
+    pub fn identifying_keys(&self) -> &[Key] {
+        (self.unique_keys.and_then(|count| self.keys.get(..count))).unwrap_or(&self.keys)
+    }
+
+    /// The start of a row's `encoded` key that has the [`identifying_keys`](Self::identifying_keys).
+    #[inline]
+    pub fn identity<'a>(&self, encoded: &'a [u8]) -> &'a [u8] {
+        if self.unique_keys.is_none() {
+            return encoded;
+        }
+        let keys = self.identifying_keys().iter();
+        &encoded[..keys.fold(0, |at, key| {
+            at + key::first_column_bytes(key, &encoded[at..])
+        })]
+    }
+
     /// The type that the user gave the column `name`.
     pub fn given_type(&self, name: &str) -> Option<ColumnType> {
         let given = self.types.iter().find(|given| given.name == name);
@@ -464,6 +563,13 @@ impl Table {
             parts: BTreeMap::new(),
             guesses: Box::default(),
             skip_lines: None,
+            input_dialect: None,
+            has_parquet: false,
+            // A result of text still has the words for nulls.
+            edits: Box::new(Edits {
+                nulls: self.edits.nulls.clone(),
+                ..Edits::default()
+            }),
             is_result: true,
             ..self.clone()
         }

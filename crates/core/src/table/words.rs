@@ -133,6 +133,30 @@ impl Display for Table {
             compression => write!(f, ", to {compression} {}", self.output),
         }?;
         let mut types = self.types.iter();
-        types.try_for_each(|given| write!(f, ", {given}"))
+        types.try_for_each(|given| write!(f, ", {given}"))?;
+        let edits = &self.edits;
+        let identifying = self
+            .identifying_keys()
+            .iter()
+            .filter(|_| self.unique_keys.is_some());
+        let lists = [
+            ("--select", &edits.select[..]),
+            ("--drop", &edits.drop),
+            ("--where", edits.condition.as_slice()),
+            ("--null", &edits.nulls),
+            (
+                "--unique-by",
+                &Vec::from_iter(identifying.map(|it| it.name.clone())),
+            ),
+        ];
+        for (option, values) in lists.iter().filter(|(_, values)| !values.is_empty()) {
+            write!(f, ", {option} {}", values.join(","))?;
+        }
+        let switches = [
+            ("--max-bad-rows", edits.sets_aside),
+            ("--allow-cut-files", edits.allows_cut_files),
+        ];
+        let mut set = switches.iter().filter(|(_, is_set)| *is_set);
+        set.try_for_each(|(option, _)| write!(f, ", {option}"))
     }
 }

@@ -146,7 +146,7 @@ fn span(
             rows.push(row.to_vec());
             Ok(())
         };
-        let Ok(()) = divider.take_cell(&mut merger, first_column, take);
+        let Ok(()) = divider.take_cell(&mut merger, |key| [first_column(key), key], take);
         rows
     };
     if first > 0 {

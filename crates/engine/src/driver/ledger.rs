@@ -13,7 +13,7 @@ use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request,
 use skysort_core::names::Generation;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::PassProgress;
-use skysort_core::table::KeyRequest;
+use skysort_core::spec::JobSpec;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -152,11 +152,9 @@ impl Ledger {
         self.recorder.bill(self.recorder.advance(&mut self.table))
     }
 
-    /// The keys that the command which has joined a job asked for.
-    pub fn asked_keys(&self) -> Vec<KeyRequest> {
-        let request = self.recorder.session.request.as_ref();
-        let table = request.and_then(|it| it.asked.spec()?.table_request());
-        table.map(|it| it.keys_or_line()).unwrap_or_default()
+    /// What the command which has joined a job asked for.
+    pub fn asked_keys(&self) -> Option<&JobSpec> {
+        self.recorder.session.request.as_ref()?.asked.spec()
     }
 
     /// Whether another worker can be started without waiting for one that is running.

@@ -8,6 +8,7 @@ mod result;
 use futures::future::try_join_all;
 use serde::Serialize;
 use skysort_core::commit::Renamed;
+use skysort_core::facts::REJECTED;
 use skysort_core::formats::Protocol;
 use skysort_core::formats::job::{Decision, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
@@ -261,7 +262,9 @@ impl Output {
         let is_own = |name: &str| {
             let is_part = |(job, _)| jobs.contains(&Some(job)) || jobs.contains(&None);
             let is_hidden = |own| name.strip_prefix('.').is_some_and(|it| it.starts_with(own));
-            [RECORDS, WORK].iter().any(|own| name.starts_with(own))
+            [RECORDS, WORK, REJECTED]
+                .iter()
+                .any(|own| name.starts_with(own))
                 || [PART, MANIFEST].into_iter().any(is_hidden)
                 || JobId::of_part(name).is_some_and(is_part)
         };

@@ -61,6 +61,7 @@ impl SortRequest {
         // Only the paths as they were given show what a shell may have named.
         spec.source.allow_hidden = hidden_input(&spec.source.inputs).is_some();
         spec.sink.output = output.to_string();
+        spec.order.ties.unique |= !spec.order.unique_by.is_empty();
         Ok(Self {
             spec,
             options,

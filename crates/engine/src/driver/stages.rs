@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use skysort_core::facts::{Census, RowFacts, SplitFacts};
+use skysort_core::facts::{Census, RowFacts, Sifted, SplitFacts};
 use skysort_core::formats::Damage;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::Expected;
@@ -14,14 +14,16 @@ use skysort_core::input::{Evidence, Input, Verdict};
 use skysort_core::names::{Generation, JobId, Series, StageId};
 use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::shape::Shape;
-use skysort_core::stage::Stage;
+use skysort_core::spec::JobSpec;
+use skysort_core::stage::{Stage, StagePlanner};
 use skysort_core::step::{PassOutlook, Span, StepId};
-use skysort_core::table::{KeyRequest, Table};
+use skysort_core::table::{BadRowLimit, KeyRequest, Table};
 use skysort_core::task::{Stop, Work};
 
 use super::workflow::{Change, Workflow};
 use crate::columns::{self, Columns, Unread};
 use crate::fate;
+use crate::sifting;
 use crate::store::{Condition, END, Store, StoreError, optional};
 use crate::worker::store_stop;
 
@@ -34,6 +36,8 @@ pub(super) struct Stages<'a> {
     streams: u32,
     /// The keys as this driver's command names them. It may give a type that the job only guessed.
     asked: Vec<KeyRequest>,
+    /// How many bad rows that command allows.
+    bad_row_limit: Option<BadRowLimit>,
     shape: Shape,
     /// By split, for the batches that have no stage yet.
     facts: BTreeMap<u32, SplitFacts>,
@@ -68,6 +72,7 @@ impl<'a> Stages<'a> {
             job,
             streams,
             asked: Vec::new(),
+            bad_row_limit: None,
             shape: Shape::new(job.form.layout(), Input::from(&job.files), &job.plan),
             facts: BTreeMap::new(),
             reread: BTreeSet::new(),
@@ -78,9 +83,23 @@ impl<'a> Stages<'a> {
         }
     }
 
-    /// The same, for a command that `asked` for these keys.
-    pub fn asking(self, asked: Vec<KeyRequest>) -> Self {
-        Self { asked, ..self }
+    /// The same, for a command with this `spec`.
+    pub fn asking(self, spec: Option<&JobSpec>) -> Self {
+        let table = spec.and_then(JobSpec::table_request);
+        Self {
+            asked: table.map(|it| it.keys_or_line()).unwrap_or_default(),
+            bad_row_limit: spec.and_then(|it| it.transform.max_bad_rows),
+            ..self
+        }
+    }
+
+    /// How many rows the splits that are known have kept, and what they did with the others.
+    fn account(&self) -> (u64, Sifted) {
+        let splits = (0..self.shape.split_count()).filter_map(|split| self.facts_of(split));
+        (
+            splits.clone().map(|it| it.totals.records).sum(),
+            splits.map(|it| it.sifted).sum(),
+        )
     }
 
     /// Adds the stages that earlier drivers have stored.
@@ -118,6 +137,7 @@ impl<'a> Stages<'a> {
         Ok(Expected {
             schema: schema.transpose().map_err(Stop::Abort)?.unwrap_or_default(),
             profile: profile.cloned(),
+            sifted: self.account().1,
             together_bytes: self.shape.together_bytes(),
             ..Expected::new(self.job, self.shape.parts(), self.shape.totals())
         })
@@ -142,6 +162,27 @@ impl<'a> Stages<'a> {
             .or_else(|| self.facts.get(&split))
     }
 
+    /// The stage that `decide` makes. The result's files take as many rows as the splits' specimens show them
+    /// to hold, if there are any.
+    fn plan(&self, decide: impl FnOnce(StagePlanner<'_>) -> Stage) -> Stage {
+        let planner = self.shape.planner(self.streams);
+        let Some(wanted_bytes) = self.job.form.table().and_then(|it| it.guesses.file_bytes) else {
+            return decide(planner);
+        };
+        let specimens = (0..self.shape.split_count()).filter_map(|it| self.facts_of(it)?.specimen);
+        let (row_bytes, file_bytes) = specimens.fold((0, 0), |sum, it| {
+            (sum.0 + it.row_bytes, sum.1 + it.file_bytes)
+        });
+        let mut plan = planner.plan.clone();
+        if let Some(last) = plan.merges.last_mut().filter(|_| file_bytes > 0) {
+            last.cell_bytes = (wanted_bytes as f64 * row_bytes as f64 / file_bytes as f64) as u64;
+        }
+        decide(StagePlanner {
+            plan: &plan,
+            ..planner
+        })
+    }
+
     /// Offers each stage whose facts are now known, and has misread splits read again.
     fn decide(&mut self) {
         for batch in self.sorted.clone() {
@@ -152,11 +193,7 @@ impl<'a> Stages<'a> {
                 Verdict::Settled => {
                     let facts: Vec<_> = splits.map(|split| self.facts[&split].clone()).collect();
                     self.sorted.remove(&batch);
-                    self.offer(
-                        self.shape
-                            .planner(self.streams)
-                            .after_batch(batch as u32, &facts),
-                    );
+                    self.offer(self.plan(|planner| planner.after_batch(batch as u32, &facts)));
                 }
                 Verdict::ReadAgain(suspects) => {
                     let error =
@@ -181,7 +218,7 @@ impl<'a> Stages<'a> {
                 let stage = Stage {
                     profiles: profiles.collect(),
                     census,
-                    ..self.shape.planner(self.streams).after_pass(&earlier)
+                    ..self.plan(|planner| planner.after_pass(&earlier))
                 };
                 self.offer(stage);
             }
@@ -231,10 +268,13 @@ impl<'a> Stages<'a> {
         let has_all_rows =
             stage.splits.is_empty() || stage.splits.len() == self.shape.split_count() as usize;
         let (asked, input) = (self.asked.clone(), self.job.input.clone());
+        let (account, limit) = (has_all_rows.then(|| self.account()), self.bad_row_limit);
         let request = async move {
             if let Some(table) = table {
-                let counted = add_census(&store, job, &mut stage).await;
-                if counted.is_ok() && has_all_rows {
+                let settled = sifting::settle_files(&store, job, &table, &stage).await;
+                let counted = settled.and(add_census(&store, job, &mut stage).await);
+                if let Some(account) = account.filter(|_| counted.is_ok()) {
+                    sifting::judge(&store, &table, account, limit)?;
                     check_keys(&table, &asked, &stage.census, &input)?;
                 }
                 let mut profiles = std::mem::take(&mut stage.profiles);

@@ -6,7 +6,8 @@ use std::pin::pin;
 use futures::future::maybe_done;
 use futures::{FutureExt, TryFutureExt};
 use skysort_core::commit::Etags;
-use skysort_core::formats::job::Outcome;
+use skysort_core::facts::Rejected;
+use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::legacy;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
@@ -47,8 +48,12 @@ impl Sweep {
     pub async fn finish(&mut self, stored: &StoredJob, condemned: bool) -> Result<()> {
         let (job, store) = (self.job, &self.store);
         let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
-        let is_own =
-            |name: &str| name.starts_with(&work) || Series::Parts.cell(job, name).is_some();
+        let rejected = Rejected::prefix(job);
+        let is_own = |name: &str| {
+            name.starts_with(&work)
+                || name.starts_with(&rejected)
+                || Series::Parts.cell(job, name).is_some()
+        };
         let mut emptied = vec![work.clone()];
         if condemned {
             self.deleted += store.delete_where(&parts, is_own).await?;
@@ -58,6 +63,11 @@ impl Sweep {
                 self.deleted += store.delete_where(&hidden, is_half_written).await?;
             }
             emptied.push(parts);
+            let has_no_edits = |job: &Job| job.form.table().is_none_or(|it| it.edits.is_empty());
+            if !stored.job().is_ok_and(has_no_edits) {
+                self.deleted += store.delete_where(&rejected, is_own).await?;
+                emptied.push(rejected.clone());
+            }
         } else {
             tokio::try_join!(store.tidy(&parts), store.tidy(MANIFEST))?;
         }

@@ -23,6 +23,7 @@ use super::output::Output;
 use super::run::Run;
 use super::{Check, Client, Fleet};
 use crate::error::{Error, ErrorKind, Result};
+use crate::sifting;
 use crate::store::{Location, Store};
 use crate::worker::list::Inputs;
 
@@ -158,6 +159,9 @@ impl Client {
                 self.check_input(&fleet, &output.store, &manifest, scan, &mut ledger)
                     .await?;
             }
+            if let Some(rejected) = manifest.rejected {
+                sifting::verify_files(&output.store, rejected).await?;
+            }
             Ok(Verified {
                 manifest,
                 seconds: ledger.seconds(),
@@ -206,19 +210,24 @@ impl Client {
         scan: Scan<'_>,
         ledger: &mut Ledger,
     ) -> Result<()> {
-        let mut answers = vec![Vec::<Totals>::new(); scan.cells as usize];
+        let mut answers = vec![Vec::<(Totals, u64)>::new(); scan.cells as usize];
         let mut repeated = vec![None; answers.len()];
         for _ in 0..MOST_SCANS {
             let found = self.scan(fleet, store, scan.clone(), ledger);
             let mut read = Vec::new();
-            for (cell, Summary { totals, .. }) in found.await?.into_iter().enumerate() {
+            for (cell, summary) in found.await?.into_iter().enumerate() {
+                let totals = (
+                    summary.totals,
+                    summary.encoded.map_or(0, |it| it.dropped.records),
+                );
                 if answers[cell].contains(&totals) {
                     repeated[cell].get_or_insert(totals);
                 }
                 answers[cell].push(totals);
                 read.push(repeated[cell].unwrap_or(totals));
             }
-            let outcome = compare_input(manifest, read.into_iter().sum());
+            let outcome = compare_input(manifest, read.iter().map(|it| it.0).sum())
+                .and_then(|()| compare_sifted(manifest, read.iter().map(|it| it.1).sum()));
             if outcome.is_ok() || repeated.iter().all(Option::is_some) {
                 return outcome;
             }
@@ -323,7 +332,9 @@ fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<
     }
     for (file, pair) in manifest.files.iter().skip(1).zip(found.windows(2)) {
         let (before, first) = (&pair[0].last_key, &pair[1].first_key);
-        let repeats = before == first && first.len() < ScanTask::KEY_BYTES;
+        let identity = manifest.form.identity(first);
+        let repeats =
+            manifest.form.identity(before) == identity && identity.len() < ScanTask::KEY_BYTES;
         if before > first || (repeats && manifest.ties.unique) {
             return Err(damaged(store, file, "record 0 is out of order"));
         }
@@ -346,6 +357,20 @@ fn compare_input(manifest: &Manifest, read: Totals) -> Result<()> {
         None => "the result has",
     };
     Err(ErrorKind::Damaged.error(format!("{what} {sorted}, but the input has {read}")))
+}
+
+/// Fails unless the job filtered and set aside as many rows as a reading of the input has `sifted`.
+fn compare_sifted(manifest: &Manifest, sifted: u64) -> Result<()> {
+    let listed = manifest
+        .filtered
+        .unwrap_or(0)
+        .saturating_add(manifest.rejected.map_or(0, |it| it.records));
+    match listed == sifted {
+        true => Ok(()),
+        false => Err(ErrorKind::Damaged.error(format!(
+            "the job filtered or set aside {listed} rows, but the input has {sifted} such rows"
+        ))),
+    }
 }
 
 /// Fails unless `crc32` is the one that the manifest has for the bytes of a file, if it has one.

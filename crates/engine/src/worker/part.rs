@@ -100,7 +100,11 @@ impl PartWriter {
                 }
                 Ok(())
             };
-            divider.take_cell(merger, |key| self.first_column(key), skip)?;
+            divider.take_cell(
+                merger,
+                |key| [self.first_column(key), self.form.identity(key)],
+                skip,
+            )?;
             check_seam(layout, &last_key, merger)?;
         }
         let mut uncounted_bytes = 0;
@@ -109,7 +113,7 @@ impl PartWriter {
             self.check_memory(&part)?;
             let take = |record: &[u8]| {
                 let key = layout.key(record);
-                let is_dropped = ties.unique && key == last_key;
+                let is_dropped = ties.unique && last_key.starts_with(self.form.identity(key));
                 if ties.unique && !is_dropped {
                     if ties.keep_together && table.is_some() {
                         let begins_group = !last_key.starts_with(self.first_column(key));
@@ -117,7 +121,9 @@ impl PartWriter {
                     }
                     key.clone_into(&mut last_key);
                 }
-                if is_dropped && table.is_some_and(|table| key::has_null(&table.keys, key)) {
+                if is_dropped
+                    && table.is_some_and(|table| key::has_null(table.identifying_keys(), key))
+                {
                     part.encoded.dropped_nulls += 1;
                 }
                 uncounted_bytes += record.len();
@@ -140,7 +146,11 @@ impl PartWriter {
                 };
                 part.take(key, payload, converted, is_dropped)
             };
-            divider.take_cell(merger, |key| self.first_column(key), take)?;
+            divider.take_cell(
+                merger,
+                |key| [self.first_column(key), self.form.identity(key)],
+                take,
+            )?;
             if part.summary.totals.records > 0 {
                 last_key.clone_from(&part.summary.last_key);
             }

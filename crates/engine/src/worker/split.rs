@@ -1,6 +1,6 @@
 //! Storing the runs of each split, and the facts about it.
 
-use skysort_core::facts::{Bundle, Census, RowFacts, SplitFacts};
+use skysort_core::facts::{Bundle, Census, RowFacts, Sifted, Specimen, SplitFacts};
 use skysort_core::formats::frame::{Codec, frame_bytes};
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::{Evidence, Intake};
@@ -112,6 +112,29 @@ impl SplitWriter {
         (self.target.outbox).send_spill(cell, name, seal(&notes).into())
     }
 
+    /// Notes what the split `cell` has left out, and stores the `lines` of the rows that it has set aside.
+    pub fn write_sifted(
+        &mut self,
+        cell: u32,
+        (sifted, lines): (Sifted, Vec<u8>),
+    ) -> Result<(), Stop> {
+        self.facts.sifted = sifted;
+        // Once a stage is stored, its files have been checked, and nothing would remove a misreading's.
+        let is_needed = !lines.is_empty() && self.target.settled(cell).is_none();
+        match self.target.series {
+            Series::Runs(batch) if is_needed => {
+                let name = sifted.rejected.name(self.target.job, batch, cell);
+                self.target.outbox.send_spill(cell, name, lines.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes the `specimen` of the split whose last run is stored next.
+    pub fn set_specimen(&mut self, specimen: Option<Specimen>) {
+        self.facts.specimen = specimen;
+    }
+
     /// Notes the `census` of the keys of the split whose last run is stored next.
     pub fn set_census(&mut self, census: Vec<Census>) {
         self.facts.census = census;
@@ -204,7 +227,8 @@ impl SplitWriter {
             bundles: Bundle::gather(&runs),
             ..std::mem::take(&mut self.facts)
         };
-        let reading = |facts: &SplitFacts| (facts.totals, facts.evidence, facts.spills);
+        let reading =
+            |facts: &SplitFacts| (facts.totals, facts.evidence, facts.spills, facts.sifted);
         match self.target.settled(cell) {
             Some(settled) if reading(settled) != reading(&facts) => Err(Stop::Retry(format!(
                 "a split was not read as it was at first: it had {}, and now has {}",

@@ -3,7 +3,7 @@
 use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
-use super::datum::{ID_BYTES, Leaf};
+use super::datum::{ID_BYTES, Leaf, NULL_DATUM};
 use super::from_text::{Shredder, check_nested_types};
 use super::keys::KeyColumn;
 use super::profile::{Seen, of_input};
@@ -18,35 +18,43 @@ pub(crate) struct Converter {
     row: Vec<u8>,
 }
 
+/// What a row of Parquet starts with in a job that has text too. No text does.
+pub(crate) const AMONG_TEXT: u8 = 0xfe;
+
 enum Converted {
     Text(Box<Shredder>),
-    Parquet {
-        /// The id of the result's schema.
-        id: [u8; ID_BYTES],
-        widener: Box<Widener>,
-    },
+    Parquet(Box<Widener>),
+    /// Text becomes a row of a schema of its own, which is then widened as those of Parquet files are.
+    Both(Box<Shredder>, Box<Widener>, Vec<u8>),
 }
 
 impl Converter {
     pub fn new(table: &Table, profile: &Profile) -> Result<Self, Error> {
         let seen = Seen::of(table, profile)?;
         let result = seen.schema()?;
-        let source = match &seen {
-            Seen::Fields(fields) | Seen::Renamed { fields, .. }
-                if table.format != Format::Parquet =>
-            {
-                check_nested_types(table, fields).map_err(of_input)?;
-                Converted::Text(Box::new(Shredder::new(table, fields, &result)))
+        let widener = || {
+            Widener::new(seen.layouts()?, &result)
+                .map(Box::new)
+                .map_err(of_input)
+        };
+        let shredder = |text: &Seen, fields| {
+            check_nested_types(table, fields).map_err(of_input)?;
+            Ok::<_, Error>(Box::new(Shredder::new(table, fields, &text.schema()?)))
+        };
+        let source = match (
+            &seen,
+            seen.fields().filter(|_| table.format != Format::Parquet),
+        ) {
+            (_, None) => Converted::Parquet(widener()?),
+            (Seen::Mixed { text, .. }, Some(fields)) => {
+                Converted::Both(shredder(text, fields)?, widener()?, Vec::new())
             }
-            _ => Converted::Parquet {
-                id: result.id,
-                widener: Box::new(Widener::new(seen.layouts()?, &result).map_err(of_input)?),
-            },
+            (text, Some(fields)) => Converted::Text(shredder(text, fields)?),
         };
         Ok(Self {
             source,
             leaves: result.leaves(),
-            keys: KeyColumn::all(&table.keys, &result).map_err(of_input)?,
+            keys: KeyColumn::all(table, &result),
             row: Vec::new(),
         })
     }
@@ -58,10 +66,16 @@ impl Converter {
             Converted::Text(shredder) => shredder
                 .shred(payload, &mut self.row)
                 .ok_or_else(unforeseen)?,
-            Converted::Parquet { id, .. } if payload.starts_with(id) => return Ok(None),
-            Converted::Parquet { widener, .. } => (widener.widen(payload, &mut self.row))
-                .ok_or_else(unforeseen)?
-                .map_err(of_input)?,
+            Converted::Parquet(widener) if widener.is_wide(payload) => return Ok(None),
+            Converted::Parquet(widener) => widen(widener, payload, &mut self.row)?,
+            Converted::Both(_, widener, _) if let [AMONG_TEXT, row @ ..] = payload => {
+                widen(widener, row, &mut self.row)?
+            }
+            Converted::Both(shredder, widener, narrow) => {
+                narrow.clear();
+                shredder.shred(payload, narrow).ok_or_else(unforeseen)?;
+                widen(widener, narrow, &mut self.row)?;
+            }
         }
         // No key is much more than twice as large as its datum.
         if self.row.len() * (1 + 3 * self.keys.len()) > Row::MAX_BYTES {
@@ -83,7 +97,10 @@ impl Converter {
                 .collect();
             for column in &self.keys {
                 column
-                    .encode(datums[column.index], &mut key)
+                    .encode(
+                        column.index.map_or(NULL_DATUM, |leaf| datums[leaf]),
+                        &mut key,
+                    )
                     .map_err(of_input)?;
             }
         }
@@ -97,6 +114,18 @@ impl Converter {
             Row::MAX_BYTES >> 20
         )))
     }
+}
+
+#[inline]
+fn widen(widener: &mut Widener, row: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
+    if widener.is_wide(row) {
+        out.extend_from_slice(row);
+        return Ok(());
+    }
+    widener
+        .widen(row, out)
+        .ok_or_else(unforeseen)?
+        .map_err(of_input)
 }
 
 #[cold]

@@ -17,6 +17,9 @@ pub(super) use skysort_core::records::append;
 /// The size of the schema's id.
 pub(super) const ID_BYTES: usize = 4;
 
+/// The datum of a null in a [top-level](Leaf::TOP_LEVEL) column.
+pub(super) const NULL_DATUM: &[u8] = &[0];
+
 /// The highest level, so that a level is always one byte.
 pub(super) const MAX_LEVEL: i16 = 100;
 

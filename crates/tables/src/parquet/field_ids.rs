@@ -6,7 +6,7 @@ use parquet::schema::types::{Type, TypePtr};
 
 use super::fault::Result;
 use super::schema::repetition;
-use super::union::{Pairing, rebuild_with_id};
+use super::union::{Pairing, rebuild_as};
 
 /// The ids that some files give their fields.
 #[derive(Default)]
@@ -54,7 +54,13 @@ impl FieldIds {
         let keep = |field: &TypePtr| {
             let inner = field.is_group().then(|| self.keep_true(field.get_fields()));
             let id = field_id(field).filter(|id| !self.untrue.contains(id));
-            rebuild_with_id(field, repetition(field), inner.transpose()?, id)
+            rebuild_as(
+                field.name(),
+                field,
+                repetition(field),
+                inner.transpose()?,
+                id,
+            )
         };
         fields.iter().map(keep).collect()
     }

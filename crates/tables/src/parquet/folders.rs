@@ -83,6 +83,7 @@ pub(crate) fn column_of_type(
         is_literal: false,
         is_early: values.iter().any(|value| is_early(value)),
         has_null_word: false,
+        constant: None,
     })
 }
 
@@ -123,6 +124,7 @@ pub(super) fn columns<'a>(
         };
         Ok(FolderColumn {
             has_null_word: folder.has_null_word,
+            constant: folder.constant(),
             ..column?
         })
     });
@@ -144,6 +146,7 @@ fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderCo
             is_literal: false,
             is_early: false,
             has_null_word: false,
+            constant: None,
         };
         if keeps_apart(&column, values).unwrap_or(false) {
             return Ok(column);

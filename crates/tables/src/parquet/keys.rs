@@ -1,15 +1,15 @@
 //! The keys of Parquet rows.
 
-use parquet::basic::{LogicalType, Type as Physical};
+use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
-use skysort_core::table::{Key, KeyType, key};
+use skysort_core::table::{ColumnType, Key, KeyType, Table, key};
 
 use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
-use super::schema::{Schema, physical};
-use crate::types::value::boolean_as_text;
+use super::schema::{Schema, physical, repetition};
+use crate::types::value::{boolean_as_text, is_null_word};
 
 /// Far more than the 76 digits that any engine has.
 const MAX_DECIMAL_BYTES: usize = 128;
@@ -17,10 +17,14 @@ const MAX_DECIMAL_BYTES: usize = 128;
 /// A key, and where one file has it.
 pub(super) struct KeyColumn {
     pub key: Key,
-    /// Which leaf it is.
-    pub index: usize,
+    /// Which leaf it is. A file that has none has only nulls.
+    pub index: Option<usize>,
     leaf: Leaf,
     meaning: Meaning,
+    /// Whether a narrower float is sorted as the double that it equals, and not by its shortest digits.
+    is_double: bool,
+    /// Why the file's column cannot be this key, unless it has only nulls.
+    misfit: Option<String>,
 }
 
 /// The type of key that a column is, unless it has no values or they have no order.
@@ -36,28 +40,17 @@ pub(super) fn natural_type(meaning: Meaning) -> Option<KeyType> {
     }
 }
 
-/// The fault of a file that has no column `name`.
-pub(super) fn missing(name: &str, schema: &Schema) -> Fault {
-    let names: Vec<_> = schema
-        .columns()
-        .iter()
-        .map(|column| column.name())
-        .collect();
-    Fault::Refused(format!(
-        "it has no column `{name}`. Give --by one of those that it has: {}",
-        names.join(", ")
-    ))
-}
-
-/// The leading `keys` by which Parquet's own order of `schema`'s columns is the result's order.
-pub(super) fn sorting_columns(keys: &[Key], schema: &Schema) -> Option<Vec<SortingColumn>> {
-    let columns = keys.iter().map_while(|key| {
-        let KeyColumn { index, meaning, .. } = KeyColumn::new(key, schema).ok()?;
+/// The leading keys of `table` by which Parquet's own order of `schema`'s columns is the result's order.
+pub(super) fn sorting_columns(table: &Table, schema: &Schema) -> Option<Vec<SortingColumn>> {
+    let columns = table.keys.iter().map_while(|key| {
+        let found = schema.find(table.path(&key.name))?;
         // The format leaves the order of NaN and of INT96 undefined.
-        let is_defined = !matches!(meaning, Meaning::Float { .. } | Meaning::Int96);
-        let field = schema.columns().iter().find(|it| it.name() == key.name)?;
-        (has_own_order(field, key.key_type) && is_defined).then_some(SortingColumn {
-            column_idx: index as i32,
+        let is_defined = !matches!(
+            Meaning::of(found.field),
+            Meaning::Float { .. } | Meaning::Int96
+        );
+        (has_own_order(found.field, key.key_type) && is_defined).then_some(SortingColumn {
+            column_idx: found.leaf as i32,
             descending: key.descending,
             nulls_first: false,
         })
@@ -65,36 +58,103 @@ pub(super) fn sorting_columns(keys: &[Key], schema: &Schema) -> Option<Vec<Sorti
     Some(columns.collect::<Vec<_>>()).filter(|columns| !columns.is_empty())
 }
 
+/// Refuses a file with this `own` schema if its keys would not read back from the `result` as they were
+/// sorted.
+pub(super) fn check_widened(table: &Table, own: &Schema, result: &Schema) -> Result<()> {
+    for (own_key, wide) in KeyColumn::all(table, own)
+        .iter()
+        .zip(KeyColumn::all(table, result))
+    {
+        let (Some(index), name) = (own_key.index, &own_key.key.name) else {
+            continue;
+        };
+        let becomes_double = own_key.is_single() && !wide.is_single();
+        if becomes_double && !own_key.is_double {
+            return Err(Fault::Refused(format!(
+                "the key `{name}` was sorted as floats, and other files make doubles of it. Pass \
+                 --to parquet --type '{name}=double'"
+            )));
+        }
+        let spelt = own.descriptor.column(index);
+        let is_kept = result.find(spelt.path().parts()).map(|it| it.leaf) == wide.index;
+        if own_key.misfit.is_none() && !is_kept {
+            return Err(Fault::Refused(format!(
+                "it has the key `{name}` as `{}`, and other files have both. Rename one",
+                spelt.path().string()
+            )));
+        }
+    }
+    Ok(())
+}
+
 impl KeyColumn {
-    pub fn all(keys: &[Key], schema: &Schema) -> Result<Vec<Self>> {
-        keys.iter().map(|key| Self::new(key, schema)).collect()
+    pub fn all(table: &Table, schema: &Schema) -> Vec<Self> {
+        let keys = table.keys.iter().map(|key| {
+            // A result is read back without its guesses.
+            let is_told = table.given_type(&key.name) == Some(ColumnType::Double);
+            Self {
+                is_double: is_told || table.guesses.doubles.contains(&key.name),
+                ..Self::new(key, table.path(&key.name), schema)
+            }
+        });
+        keys.collect()
     }
 
-    fn new(key: &Key, schema: &Schema) -> Result<Self> {
-        let name = &key.name;
-        let field = schema.columns().iter().find(|column| column.name() == name);
-        let field = field.ok_or_else(|| missing(name, schema))?;
-        let meaning = Meaning::of(field);
-        let refuse =
-            |why: &str| Fault::Refused(format!("column `{name}` is `{}`, {why}", describe(field)));
-        let index = schema
-            .flat_leaf(name)
-            .filter(|_| meaning != Meaning::Unordered);
-        let index = index.ok_or_else(|| refuse("which has no order. Give --by another column"))?;
-        match natural_type(meaning) {
+    /// The `key` that `schema` has at `path`.
+    pub fn new(key: &Key, path: &[String], schema: &Schema) -> Self {
+        let absent = Self {
+            key: key.clone(),
+            index: None,
+            leaf: Leaf::TOP_LEVEL,
+            meaning: Meaning::Null,
+            is_double: false,
+            misfit: None,
+        };
+        let Some(found) = schema.find(path) else {
+            return absent;
+        };
+        let (name, field, meaning) = (&key.name, found.field, Meaning::of(found.field));
+        let why = match natural_type(meaning) {
+            _ if meaning == Meaning::Unordered || repetition(field) == Repetition::REPEATED => {
+                Some("which has no order. Give --by another column".to_owned())
+            }
             Some(natural) if !has_own_order(field, key.key_type) && !can_be_parsed(field) => {
-                Err(refuse(&format!(
+                Some(format!(
                     "so it sorts as `{natural}` and not as `{}`. Pass --by {name}:{natural}, or if the \
                  files differ, sort the two kinds separately",
                     key.key_type
-                )))
+                ))
             }
-            _ => Ok(Self {
-                key: key.clone(),
-                index,
-                leaf: Leaf::of(&schema.descriptor.column(index)),
-                meaning,
-            }),
+            _ => None,
+        };
+        Self {
+            index: Some(found.leaf),
+            leaf: Leaf::of(&schema.descriptor.column(found.leaf)),
+            meaning: if why.is_some() {
+                Meaning::Unordered
+            } else {
+                meaning
+            },
+            misfit: why.map(|why| format!("column `{name}` is `{}`, {why}", describe(field))),
+            ..absent
+        }
+    }
+
+    /// Whether it is a float of fewer bits than a double.
+    pub fn is_single(&self) -> bool {
+        matches!(self.meaning, Meaning::Float { bytes: ..8 })
+    }
+
+    /// Fails unless the column's values can be this key.
+    pub fn check(&self) -> Result<()> {
+        self.misfit.clone().map(Fault::Refused).map_or(Ok(()), Err)
+    }
+
+    /// Fails if a row's `fault` is that the column's values cannot be this key, which is no fault of one row.
+    pub fn check_for(&self, fault: &Fault) -> Result<()> {
+        match fault {
+            Fault::Refused(why) if self.misfit.as_ref() == Some(why) => self.check(),
+            _ => Ok(()),
         }
     }
 
@@ -126,6 +186,7 @@ impl KeyColumn {
                 key::null(out)
             }
             Meaning::Bytes if key::value(&self.key, value, out) => {}
+            Meaning::Bytes if is_null_word(value) => key::null(out),
             Meaning::Bytes => return Err(self.not_of_type(value)),
             Meaning::Unsigned if self.key.key_type == KeyType::Text => {
                 boolean_as_text(bits() != 0, descending, out);
@@ -141,11 +202,15 @@ impl KeyColumn {
             }
             Meaning::Decimal { scale } => put_decimal(value, scale, descending, out)?,
             Meaning::Float { bytes: 8 } => key::float(f64::from_bits(bits()), descending, out),
-            Meaning::Float { bytes: 4 } => {
-                put_single(f32::from_bits(bits() as u32), descending, out)
-            }
-            Meaning::Float { .. } => {
-                put_single(half::f16::from_bits(bits() as u16).into(), descending, out)
+            Meaning::Float { bytes } => {
+                let single = match bytes {
+                    4 => f32::from_bits(bits() as u32),
+                    _ => half::f16::from_bits(bits() as u16).into(),
+                };
+                match self.is_double {
+                    true => key::float(single.into(), descending, out),
+                    false => put_single(single, descending, out),
+                }
             }
             Meaning::Date => key::instant(i128::from(bits() as i32) * DAY_NANOS, descending, out),
             Meaning::Timestamp { nanos } => {
@@ -159,6 +224,7 @@ impl KeyColumn {
             }
             Meaning::Int96 => key::instant(int96_nanos(value), descending, out),
             Meaning::Null | Meaning::Unordered => {
+                self.check()?;
                 return Err(Fault::damaged("a column of nulls has a value"));
             }
         }

@@ -3,13 +3,16 @@
 //! Rows are made from Parquet's leaf columns and turned back into them, with no Arrow arrays in
 //! between. [`datum`] describes their form.
 
+mod cast;
 mod convert;
 mod datum;
+mod drift;
 mod fault;
 mod field_ids;
 pub(crate) mod folders;
 mod from_text;
 mod guessed;
+mod hints;
 mod hybrid;
 mod keys;
 mod layouts;
@@ -22,7 +25,7 @@ mod union;
 mod widen;
 mod write;
 
-pub(crate) use convert::Converter;
+pub(crate) use convert::{AMONG_TEXT, Converter};
 pub use from_text::Profiler;
 pub(crate) use guessed::guess_strings;
 pub(crate) use meaning::int96_nanos;

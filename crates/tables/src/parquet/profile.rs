@@ -1,6 +1,6 @@
 //! What a [`Profile`] holds, and the schema of the result that follows from it.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io;
 
 use arrow_schema::DataType;
@@ -8,13 +8,16 @@ use parquet::basic::LogicalType;
 use serde::{Deserialize, Serialize};
 use skysort_core::table::{Column, FileProfile, Format, Profile, Table};
 
+use super::drift::Drift;
 use super::fault::{self, Fault};
 use super::from_text::{self, Breadth, Causes, Fields};
+use super::hints::Hints;
+use super::keys::check_widened;
 use super::layouts::Layouts;
 use super::meaning::logical;
 use super::notes::{arrow_fields, for_file};
 use super::schema::Schema;
-use super::union::{self, Union};
+use super::union::{self, Member, Union};
 use crate::Error;
 
 /// What some rows have shown.
@@ -24,23 +27,53 @@ pub(super) enum Seen {
     /// The distinct schemas of Parquet files, [as text](Schema::to_text), in the order of the
     /// input.
     Schemas(Vec<String>),
+    /// The same, with the hints of the rows that have each, if there are any.
+    Hinted(Vec<(String, Hints)>),
     /// What Parquet files that differ add up to: the result's schema, and their [`Layouts`].
     Union { schema: String, layouts: String },
     /// The fields of text records.
     Fields(Fields),
     /// Those of records in which two names differ only in case, and the names of their columns.
     Renamed { fields: Fields, names: Vec<String> },
+    /// What the text of an input has shown, and what that adds up to with its Parquet files.
+    Mixed { text: Box<Seen>, all: Box<Seen> },
 }
 
 impl Seen {
     /// What `profile` holds. For no rows of `table`, that is the columns that it must have.
     pub fn of(table: &Table, profile: &Profile) -> Result<Self, Error> {
-        Ok(Self::parse(profile)?.unwrap_or_else(|| Self::Fields(from_text::least_fields(table))))
+        Ok(Self::parse(profile)?
+            .map(Self::without_hints)
+            .unwrap_or_else(|| Self::Fields(from_text::least_fields(table))))
     }
 
     fn parse(profile: &Profile) -> io::Result<Option<Self>> {
         let text = Some(profile.lines().0).filter(|text| !text.is_empty());
         Ok(text.map(serde_json::from_str).transpose()?)
+    }
+
+    /// That of Parquet files with these distinct `schemas`.
+    pub fn of_schemas(schemas: Vec<(String, Hints)>) -> Self {
+        match schemas.iter().all(|(_, hints)| hints.0.is_empty()) {
+            true => Self::Hinted(schemas).without_hints(),
+            false => Self::Hinted(schemas),
+        }
+    }
+
+    /// The fields of the input's text, if it has any.
+    pub fn fields(&self) -> Option<&Fields> {
+        match self {
+            Self::Fields(fields) | Self::Renamed { fields, .. } => Some(fields),
+            Self::Mixed { text, .. } => text.fields(),
+            Self::Schemas(_) | Self::Hinted(_) | Self::Union { .. } => None,
+        }
+    }
+
+    fn without_hints(self) -> Self {
+        match self {
+            Self::Hinted(schemas) => Self::Schemas(schemas.into_iter().map(|it| it.0).collect()),
+            other => other,
+        }
     }
 
     pub fn into_profile(self) -> Profile {
@@ -52,7 +85,7 @@ impl Seen {
 
     /// Its profile, with these `causes` as the examples.
     pub fn into_profile_with(self, causes: &Causes) -> Profile {
-        let is_text = matches!(self, Self::Fields(_) | Self::Renamed { .. });
+        let is_text = self.fields().is_some();
         let mut profile = self.into_profile();
         if is_text {
             profile.0.push('\n');
@@ -71,7 +104,8 @@ impl Seen {
                 }
             }
             Self::Union { layouts, .. } => return Layouts::from_text(layouts).map_err(of_input),
-            Self::Fields(_) | Self::Renamed { .. } => {}
+            Self::Mixed { all, .. } => return all.layouts(),
+            Self::Hinted(_) | Self::Fields(_) | Self::Renamed { .. } => {}
         }
         Ok(layouts)
     }
@@ -83,6 +117,8 @@ impl Seen {
             Self::Schemas(all) => (all.iter().map(|text| Schema::from_text(text)))
                 .collect::<fault::Result<Vec<_>>>()
                 .and_then(|schemas| union::of_listed(&schemas)),
+            Self::Hinted(all) => return Self::Hinted(all.clone()).without_hints().schema(),
+            Self::Mixed { all, .. } => return all.schema(),
             Self::Union { schema, .. } => Schema::from_text(schema),
             Self::Fields(fields) => from_text::schema(fields),
             Self::Renamed { fields, names } => from_text::schema(&fields.renamed(names)),
@@ -115,10 +151,11 @@ pub(super) fn of_input(fault: Fault) -> Error {
     }
 }
 
-/// Adds `schema` to the distinct `schemas`.
-pub(super) fn add_schema(schemas: &mut Vec<String>, schema: &str) {
-    if !schemas.iter().rev().any(|known| known == schema) {
-        schemas.push(schema.to_owned());
+/// Adds `schema`, whose rows have these `hints`, to the distinct `schemas`.
+pub(super) fn add_schema(schemas: &mut Vec<(String, Hints)>, schema: &str, hints: Hints) {
+    match schemas.iter_mut().rfind(|(known, _)| known == schema) {
+        Some((_, known)) => known.merge(&hints),
+        None => schemas.push((schema.to_owned(), hints)),
     }
 }
 
@@ -126,16 +163,54 @@ pub(super) fn add_schema(schemas: &mut Vec<String>, schema: &str) {
 /// in the order of the input. If the files disagree, the error names them.
 pub fn merge_files(
     table: &Table,
-    mut profiles: Vec<FileProfile>,
+    profiles: Vec<FileProfile>,
 ) -> Result<(Vec<FileProfile>, Profile), Error> {
     if table.format == Format::Parquet {
-        let mut known = HashSet::from([""]);
-        let are_new = Vec::from_iter(profiles.iter().map(|it| known.insert(&it.profile.0)));
-        let mut are_new = are_new.into_iter();
-        profiles.retain(|_| are_new.next() == Some(true));
-        let sum = unite_files(&profiles).map_err(of_input)?;
-        return Ok((profiles, sum));
+        let kinds = Kind::all(profiles)?;
+        let sum = unite(table, &kinds).map_err(of_input)?.into_profile();
+        return Ok((kinds.into_iter().map(Kind::into_profile).collect(), sum));
     }
+    match table.has_parquet {
+        true => merge_mixed_files(table, profiles),
+        false => merge_text_files(table, profiles),
+    }
+}
+
+/// As [`merge_files`]. The text takes the types of the Parquet files where it fits those, and then counts
+/// as one more file.
+fn merge_mixed_files(
+    table: &Table,
+    profiles: Vec<FileProfile>,
+) -> Result<(Vec<FileProfile>, Profile), Error> {
+    let is_text = |it: &FileProfile| matches!(Seen::parse(&it.profile), Ok(Some(seen)) if seen.fields().is_some());
+    let (of_text, of_parquet) = profiles.into_iter().partition(is_text);
+    let (mut telling, sum) = merge_text_files(table, of_text)?;
+    let (mut text, mut kinds) = (Seen::of(table, &sum)?, Kind::all(of_parquet)?);
+    if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, false) =
+        (&mut text, kinds.is_empty())
+    {
+        let union = Union::of(kinds.iter().map(Kind::member)).map_err(of_input)?;
+        fields.conform(union.needed.get_fields());
+    }
+    kinds.push(Kind {
+        file: (telling.last()).map_or("the files of text".to_owned(), |it| it.file.clone()),
+        schema: text.schema()?.to_text().map_err(of_input)?,
+        hints: text.fields().map(Fields::hints).unwrap_or_default(),
+    });
+    let all = Box::new(unite(table, &kinds).map_err(of_input)?);
+    kinds.pop();
+    telling.extend(kinds.into_iter().map(Kind::into_profile));
+    let mixed = Seen::Mixed {
+        text: Box::new(text),
+        all,
+    };
+    Ok((telling, mixed.into_profile_with(&causes(&sum)?)))
+}
+
+fn merge_text_files(
+    table: &Table,
+    profiles: Vec<FileProfile>,
+) -> Result<(Vec<FileProfile>, Profile), Error> {
     let (mut telling, mut sum) = (Vec::new(), merge_profiles(table, &[])?);
     let first = profiles.first().map(|it| it.file.clone());
     for next in profiles {
@@ -154,25 +229,78 @@ pub fn merge_files(
     Ok((telling, sum))
 }
 
-/// What Parquet files with these `profiles` add up to.
-fn unite_files(profiles: &[FileProfile]) -> fault::Result<Profile> {
-    let mut union = Union::default();
-    for FileProfile { file, profile } in profiles {
-        let Some(Seen::Schemas(schemas)) = Seen::parse(profile)? else {
-            return Err(mixed().into());
+/// The Parquet files that have one schema.
+struct Kind {
+    /// The first of them.
+    file: String,
+    /// That schema, [as text](Schema::to_text).
+    schema: String,
+    hints: Hints,
+}
+
+impl Kind {
+    /// Those of the files with these `profiles`, in order.
+    fn all(profiles: Vec<FileProfile>) -> io::Result<Vec<Self>> {
+        let mut kinds: HashMap<String, (usize, String, Hints)> = HashMap::new();
+        for FileProfile { file, profile } in profiles {
+            let schemas = match Seen::parse(&profile)? {
+                None => Vec::new(),
+                Some(Seen::Hinted(schemas)) => schemas,
+                Some(Seen::Schemas(all)) => {
+                    all.into_iter().map(|it| (it, Hints::default())).collect()
+                }
+                Some(_) => return Err(mixed()),
+            };
+            for (schema, hints) in schemas {
+                let number = kinds.len();
+                (kinds.entry(schema))
+                    .and_modify(|(.., known)| known.merge(&hints))
+                    .or_insert_with(|| (number, file.clone(), hints));
+            }
+        }
+        let mut kinds = Vec::from_iter(kinds);
+        kinds.sort_by_key(|&(_, (number, ..))| number);
+        let kind = |(schema, (_, file, hints))| Self {
+            file,
+            schema,
+            hints,
         };
-        for text in &schemas {
-            union.add(file, &Schema::from_text(text)?)?;
+        Ok(kinds.into_iter().map(kind).collect())
+    }
+
+    fn member(&self) -> fault::Result<Member<'_>> {
+        Ok(Member {
+            file: &self.file,
+            schema: Schema::from_text(&self.schema)?,
+            hints: &self.hints,
+        })
+    }
+
+    fn into_profile(self) -> FileProfile {
+        let profile = Seen::of_schemas(vec![(self.schema, self.hints)]).into_profile();
+        FileProfile {
+            file: self.file,
+            profile,
         }
     }
-    if !union.is_mixed() {
-        return Ok(profiles
-            .first()
-            .map(|it| it.profile.clone())
-            .unwrap_or_default());
+}
+
+/// What the files of `table` add up to, if they are of these `kinds`.
+fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
+    let Some(first) = kinds.first() else {
+        return Ok(Seen::Schemas(Vec::new()));
+    };
+    let union = Union::of(kinds.iter().map(Kind::member))?;
+    if !union.is_mixed {
+        return Ok(Seen::Schemas(vec![first.schema.clone()]));
     }
-    let (schema, layouts) = (union.schema()?.to_text()?, union.layouts.to_text()?);
-    Ok(Seen::Union { schema, layouts }.into_profile())
+    for kind in kinds {
+        let hollow = kind.hints.hollow(&kind.member()?.schema)?;
+        let own = Schema::new(hollow.get_fields().to_vec(), Vec::new())?;
+        check_widened(table, &own, &union.schema).map_err(|fault| fault.at(&kind.file))?;
+    }
+    let (schema, layouts) = (union.schema.to_text()?, union.layouts.to_text()?);
+    Ok(Seen::Union { schema, layouts })
 }
 
 fn mixed() -> io::Error {
@@ -197,16 +325,16 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
             _ => return Err(mixed().into()),
         }
     }
-    if let Some(Seen::Fields(fields)) = &merged {
-        from_text::check_doubles(table, fields).map_err(of_input)?;
-    }
-    let merged = merged.map(|seen| match seen {
+    let mut merged = merged.map(|seen| match seen {
         Seen::Fields(mut fields) => match fields.settle_twins(&table.keys) {
             Some(names) => Seen::Renamed { fields, names },
             None => Seen::Fields(fields),
         },
         other => other,
     });
+    if let Some(Seen::Fields(fields) | Seen::Renamed { fields, .. }) = &mut merged {
+        from_text::check_keys(table, fields).map_err(of_input)?;
+    }
     let merged = merged.map(|seen| seen.into_profile_with(&all_causes));
     let merged = merged.unwrap_or_default();
     // Files that disagree are reported now, and not when the last pass begins.
@@ -216,12 +344,20 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
 
 /// The columns of the Parquet result of `table`, whose rows have this `profile`.
 pub fn columns(table: &Table, profile: &Profile) -> Result<Vec<Column>, Error> {
-    let schema = Seen::of(table, profile)?.schema()?;
+    let seen = Seen::of(table, profile)?;
+    let schema = seen.schema()?;
+    let layouts = if table.guesses.tells_drift {
+        seen.layouts()?
+    } else {
+        Layouts::default()
+    };
+    let drift = Drift::new(table, &layouts, &schema).map_err(of_input)?;
     let (fields, causes) = (arrow_fields(&schema).map_err(of_input)?, causes(profile)?);
     let columns = fields
         .iter()
         .zip(schema.columns())
-        .map(|(field, stored)| Column {
+        .zip(drift)
+        .map(|((field, stored), drift)| Column {
             name: field.name().clone(),
             // Arrow reads an enum's words as bytes.
             column_type: match logical(stored) {
@@ -229,6 +365,7 @@ pub fn columns(table: &Table, profile: &Profile) -> Result<Vec<Column>, Error> {
                 _ => field.data_type().to_string(),
             },
             text_because: causes.notable(field.name()),
+            drift: drift.0.into_iter().collect(),
         });
     Ok(columns.collect())
 }

@@ -9,9 +9,11 @@ use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaDataReader};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
+use skysort_core::table::find_columns;
 
 use super::datum::{ID_BYTES, Leaf, MAX_LEVEL, number_bytes};
 use super::fault::{Fault, Result, guarded};
+use super::meaning::logical;
 use super::notes;
 
 /// What the footer says wrote a file. Some readers ignore statistics unless it has this shape. The
@@ -26,6 +28,21 @@ pub(super) struct Schema {
     pub descriptor: SchemaDescPtr,
     /// The footer's [notes] on how to understand the columns.
     pub notes: Vec<KeyValue>,
+}
+
+/// A field, and where a schema has it.
+pub(super) struct Found<'a> {
+    pub field: &'a Type,
+    /// The number of its first leaf.
+    pub leaf: usize,
+    /// The least definition level at which it is not null.
+    pub defined: u8,
+}
+
+/// The fields of `field`, if it is a struct or the root.
+pub(super) fn members(field: &Type) -> Option<&[TypePtr]> {
+    let is_struct = field.is_group() && logical(field).is_none();
+    (is_struct && repetition(field) != Repetition::REPEATED).then(|| field.get_fields())
 }
 
 impl Schema {
@@ -57,10 +74,26 @@ impl Schema {
         columns.map(|column| Leaf::of(column)).collect()
     }
 
-    /// The index of the leaf that is the top-level column `name`, if that is a single value.
-    pub fn flat_leaf(&self, name: &str) -> Option<usize> {
-        let mut leaves = self.descriptor.columns().iter();
-        leaves.position(|leaf| leaf.path().parts() == [name] && leaf.max_rep_level() == 0)
+    /// The field at `path`, which passes only through structs. Each name is matched exactly, or else
+    /// ignoring case.
+    pub fn find(&self, path: &[String]) -> Option<Found<'_>> {
+        let mut found = Found {
+            field: self.descriptor.root_schema(),
+            leaf: 0,
+            defined: 0,
+        };
+        for name in path {
+            let fields = members(found.field)?;
+            let names = Vec::from_iter(fields.iter().map(|it| it.name()));
+            let &index = find_columns(&names, name).first()?;
+            found.field = &fields[index];
+            found.leaf += fields[..index]
+                .iter()
+                .map(|it| leaf_count(it))
+                .sum::<usize>();
+            found.defined += u8::from(repetition(found.field) != Repetition::REQUIRED);
+        }
+        Some(found)
     }
 
     /// What the id is the CRC of: a file with these columns, and no rows or notes.

@@ -8,82 +8,127 @@ use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::{ColumnType, is_same_name};
 
-use super::datum::ID_BYTES;
+use super::cast::{is_utc, wider};
 use super::fault::{Fault, Result};
 use super::field_ids::{FieldIds, field_id};
+use super::hints::Hints;
 use super::layouts::Layouts;
 use super::meaning::{Meaning, describe, logical};
 use super::notes::{Notes, are_alike};
-use super::schema::{Schema, physical, repetition, stored_bytes};
+use super::schema::{Schema, physical, repetition};
 use crate::listing::job_of;
 use crate::types::DECIMAL_DIGITS;
 
-/// What some files add up to. Each costs time once, and little room.
-#[derive(Default)]
+/// One file's share in a union.
+#[derive(Clone)]
+pub(super) struct Member<'a> {
+    pub file: &'a str,
+    pub schema: Schema,
+    pub hints: &'a Hints,
+}
+
+/// What some files add up to.
 pub(super) struct Union {
-    first: Option<Schema>,
+    /// Every column of the files, in the order in which they first appear.
+    pub schema: Schema,
+    /// Its root, with the null type for each field that has no values in any file.
+    pub needed: TypePtr,
     /// Whether any file differs from the first, if only in its notes.
-    is_mixed: bool,
-    root: Option<TypePtr>,
+    pub is_mixed: bool,
     pub layouts: Layouts,
-    /// The first file with each layout.
-    files: Vec<(String, [u8; ID_BYTES])>,
-    ids: FieldIds,
-    notes: Notes,
 }
 
 impl Union {
-    /// Adds `file`, which has this `schema`. If it disagrees with an earlier one, the error names
-    /// both.
-    pub fn add(&mut self, file: &str, schema: &Schema) -> Result<()> {
-        if self.layouts.add(schema)? {
-            let own = schema.descriptor.root_schema_ptr();
-            let root = unite(self.root.as_ref().unwrap_or(&own), &own, Place::ROOT);
-            self.root = Some(root.map_err(|fault| self.blame(file, &own, fault))?);
-            self.files.push((file.to_owned(), schema.id));
-            self.ids.add(&own);
+    /// That of the `members`, of which there must be one. It goes through them more than once, and so
+    /// holds few of them. If two disagree, the error names both.
+    pub fn of<'a>(members: impl Iterator<Item = Result<Member<'a>>> + Clone) -> Result<Self> {
+        let first = members.clone().next().expect("there is a file")?.schema;
+        let (mut layouts, mut is_mixed) = (Layouts::default(), false);
+        let (mut uniter, mut needed) = (Uniter::default(), None);
+        for (index, member) in members.clone().enumerate() {
+            let Member {
+                file,
+                schema,
+                hints,
+            } = member?;
+            layouts.add(&schema)?;
+            let is_alike = first.notes == schema.notes || are_alike(&first.notes, &schema.notes);
+            is_mixed |= first.id != schema.id || !is_alike;
+            uniter.far.extend(hints.far_paths(&schema));
+            let own = hints.hollow(&schema)?;
+            let united = uniter.unite(needed.as_ref().unwrap_or(&own), &own, Place::ROOT);
+            needed = Some(
+                united.map_err(|fault| blame(members.clone().take(index), file, &own, fault))?,
+            );
         }
-        match &self.first {
-            Some(first) if (first.id, &first.notes) == (schema.id, &schema.notes) => return Ok(()),
-            Some(first) if first.id == schema.id && are_alike(&first.notes, &schema.notes) => {}
-            Some(_) => self.is_mixed = true,
-            None => self.first = Some(schema.clone()),
-        }
-        self.notes.add(file, schema)
-    }
-
-    /// The `fault` of `file`, whose schema has this `root`, with the earlier file that it is about.
-    fn blame(&self, file: &str, root: &Type, fault: Fault) -> Fault {
-        let named = self.files.iter().find_map(|(earlier, id)| {
-            let theirs = self.layouts.schema(id).ok()?.descriptor.root_schema_ptr();
-            let fault = unite(&theirs, root, Place::ROOT).err()?;
-            let has_result = job_of(earlier).or(job_of(file)).is_some();
-            let fault = match way_on(&theirs, root).filter(|_| has_result) {
-                Some(advice) => Fault::Refused(format!("{fault}. {advice}")),
-                None => fault,
-            };
-            Some(fault.between(earlier, file))
-        });
-        named.unwrap_or_else(|| fault.between("earlier files", file))
-    }
-
-    pub fn is_mixed(&self) -> bool {
-        self.is_mixed
-    }
-
-    /// The schema with every column of the files, in the order in which they first appear.
-    pub fn schema(&self) -> Result<Schema> {
-        let (first, root) = (self.first.as_ref().zip(self.root.as_ref())).expect("there is a file");
-        let columns = match self.files.len() {
-            _ if !self.is_mixed => return Ok(first.clone()),
-            1 => root.get_fields().to_vec(),
-            _ => self.ids.keep_true(root.get_fields())?,
+        let needed = needed.expect("there is a file");
+        let schema = match is_mixed {
+            true => complete(uniter, &needed, members, &layouts)?,
+            false => first,
         };
-        let bare = Schema::new(columns, Vec::new())?;
-        self.layouts.has(&bare)?;
-        let notes = self.notes.of(&bare)?;
-        Ok(Schema { notes, ..bare })
+        Ok(Self {
+            schema,
+            needed,
+            is_mixed,
+            layouts,
+        })
     }
+}
+
+/// The schema of `members`, whose values have `needed` this root. A field that has no values in any of
+/// them gets the type that the first declares.
+fn complete<'a>(
+    uniter: Uniter,
+    needed: &TypePtr,
+    members: impl Iterator<Item = Result<Member<'a>>>,
+    layouts: &Layouts,
+) -> Result<Schema> {
+    let uniter = Uniter {
+        keeps_types: true,
+        ..uniter
+    };
+    let (mut root, mut ids, mut notes) =
+        (needed.clone(), FieldIds::default(), Notes::within(needed)?);
+    for member in members {
+        let Member {
+            file,
+            schema,
+            hints,
+        } = member?;
+        let own = schema.descriptor.root_schema_ptr();
+        notes.add(file, &schema, &hints.hollow(&schema)?)?;
+        root = match layouts.schemas.len() {
+            1 => own,
+            _ => {
+                ids.add(&own);
+                uniter.unite(&root, &own, Place::ROOT)?
+            }
+        };
+    }
+    let bare = Schema::new(ids.keep_true(root.get_fields())?, Vec::new())?;
+    layouts.has(&bare)?;
+    let notes = notes.of(&bare)?;
+    Ok(Schema { notes, ..bare })
+}
+
+/// The `fault` of `file`, whose values need this `root`, with the one of the `earlier` that it is about.
+fn blame<'a>(
+    earlier: impl Iterator<Item = Result<Member<'a>>>,
+    file: &str,
+    root: &TypePtr,
+    fault: Fault,
+) -> Fault {
+    let named = earlier.flatten().find_map(|earlier| {
+        let theirs = earlier.hints.hollow(&earlier.schema).ok()?;
+        let fault = Uniter::default().unite(&theirs, root, Place::ROOT).err()?;
+        let has_result = job_of(earlier.file).or(job_of(file)).is_some();
+        let fault = match way_on(&theirs, root).filter(|_| has_result) {
+            Some(advice) => Fault::Refused(format!("{fault}. {advice}")),
+            None => fault,
+        };
+        Some(fault.between(earlier.file, file))
+    });
+    named.unwrap_or_else(|| fault.between("earlier files", file))
 }
 
 /// The columns of a result whose manifest lists its input's `schemas`, and not its own. Releases up
@@ -93,7 +138,7 @@ pub(super) fn of_listed(schemas: &[Schema]) -> Result<Schema> {
         (schemas.split_first()).ok_or_else(|| Fault::damaged("it has no schema"))?;
     let mut root = first.descriptor.root_schema_ptr();
     for schema in rest {
-        root = unite(&root, schema.descriptor.root_schema(), Place::ROOT)?;
+        root = Uniter::default().unite(&root, &schema.descriptor.root_schema_ptr(), Place::ROOT)?;
     }
     Schema::new(root.get_fields().to_vec(), Vec::new())
 }
@@ -114,7 +159,8 @@ fn way_on(a: &Type, b: &Type) -> Option<String> {
             path: ours.name(),
             parents: [Some(a), Some(b)],
         };
-        (unite(ours, theirs, place).is_err()).then(|| [ours.clone(), theirs.clone()])
+        (Uniter::default().unite(ours, theirs, place).is_err())
+            .then(|| [ours.clone(), theirs.clone()])
     };
     let [ours, theirs] = a.get_fields().iter().find_map(both)?;
     let name = ours.name().replace('\'', r"'\''");
@@ -186,14 +232,28 @@ impl Pairing {
         }
     }
 
-    /// Which of the `others` goes with `field`, whose own position is `index`.
-    pub fn partner(self, index: usize, field: &Type, others: &[TypePtr]) -> Option<usize> {
-        let has_name = |other: &TypePtr| other.name() == field.name();
+    /// Which of the `others` goes with the one of `own` at `index`. A name may differ in case, unless
+    /// either side has it in two spellings.
+    pub fn partner(self, index: usize, own: &[TypePtr], others: &[TypePtr]) -> Option<usize> {
+        let name = own[index].name();
+        let has_name = |other: &TypePtr| other.name() == name;
+        let only_like = |fields: &[TypePtr]| {
+            let mut like = (0..fields.len()).filter(|&at| is_same_name(fields[at].name(), name));
+            like.next().filter(|_| like.next().is_none())
+        };
+        let respelt = || only_like(others).filter(|_| only_like(own).is_some());
         match (self, others.get(index)) {
             (Self::ByPosition, other) => other.map(|_| index),
             (Self::ByName, Some(other)) if has_name(other) => Some(index),
-            (Self::ByName, _) => others.iter().position(has_name),
+            (Self::ByName, _) => others.iter().position(has_name).or_else(respelt),
         }
+    }
+
+    /// That of the groups `a` and `b`, which are in these `parents`, if they are of one kind.
+    pub fn shared(a: &Type, b: &Type, parents: [Option<&Type>; 2]) -> Option<Self> {
+        let are_alike = a.is_group() && b.is_group() && logical(a) == logical(b);
+        let pairing = are_alike.then(|| Self::of(a, parents[0]))?;
+        (pairing == Self::of(b, parents[1])).then_some(pairing)
     }
 }
 
@@ -211,98 +271,93 @@ impl Place<'_> {
     };
 }
 
-fn unite(a: &TypePtr, b: &Type, place: Place<'_>) -> Result<TypePtr> {
-    if **a == *b {
-        return Ok(a.clone());
-    }
-    let disagree = || disagreement(place.path, describe(a), describe(b));
-    let united = match (repetition(a), repetition(b)) {
-        (a, b) if a == b => a,
-        (Repetition::REPEATED, _) | (_, Repetition::REPEATED) => return Err(disagree()),
-        _ => Repetition::OPTIONAL,
-    };
-    if a.is_primitive() || b.is_primitive() {
-        return rebuild(wider(a, b).ok_or_else(disagree)?, united, None);
-    }
-    let pairing = Pairing::of(a, place.parents[0]);
-    if logical(a) != logical(b) || pairing != Pairing::of(b, place.parents[1]) {
-        return Err(disagree());
-    }
-    rebuild(a, united, Some(unite_fields(a, b, pairing, place.path)?))
+/// Makes one field of two.
+#[derive(Default)]
+struct Uniter {
+    /// See [`Hints::far_paths`].
+    far: HashSet<String>,
+    /// Whether the first field holds the second's values already, so that only its null types give way.
+    keeps_types: bool,
 }
 
-fn unite_fields(a: &Type, b: &Type, pairing: Pairing, path: &str) -> Result<Vec<TypePtr>> {
-    let (ours, theirs) = (a.get_fields(), b.get_fields());
-    let path_of = |field: &Type| [path, field.name()].join(if path.is_empty() { "" } else { "." });
-    if let Some(twin) = named_twice(ours).or(named_twice(theirs)) {
-        return Err(Fault::Refused(format!(
-            "a file has two columns called `{}`, so they cannot be paired with those of the files \
-             that differ from it. Rename one",
-            path_of(twin)
-        )));
-    }
-    let nullable = |field: &TypePtr| match repetition(field) {
-        Repetition::REQUIRED => rebuild(field, Repetition::OPTIONAL, None),
-        _ => Ok(field.clone()),
-    };
-    let mut fields = Vec::new();
-    for (index, field) in ours.iter().enumerate() {
-        let place = Place {
-            path: &path_of(field),
-            parents: [Some(a), Some(b)],
-        };
-        fields.push(match pairing.partner(index, field, theirs) {
-            Some(partner) => unite(field, &theirs[partner], place)?,
-            None => nullable(field)?,
-        });
-    }
-    for (index, field) in theirs.iter().enumerate() {
-        if pairing.partner(index, field, ours).is_some() {
-            continue;
+impl Uniter {
+    fn unite(&self, a: &TypePtr, b: &TypePtr, place: Place<'_>) -> Result<TypePtr> {
+        use Meaning::{Int96, Timestamp};
+        if a == b {
+            return Ok(a.clone());
         }
-        let is_respelt = |other: &&TypePtr| {
-            is_same_name(other.name(), field.name())
-                && theirs.iter().all(|own| own.name() != other.name())
+        let disagree = || disagreement(place.path, describe(a), describe(b));
+        let united = match (repetition(a), repetition(b)) {
+            (a, b) if a == b => a,
+            (Repetition::REPEATED, _) | (_, Repetition::REPEATED) => return Err(disagree()),
+            _ => Repetition::OPTIONAL,
         };
-        if let Some(other) = ours.iter().find(is_respelt) {
+        if let Some(pairing) = Pairing::shared(a, b, place.parents) {
+            return rebuild(
+                a,
+                united,
+                Some(self.unite_fields(a, b, pairing, place.path)?),
+            );
+        }
+        let wider = || wider(a, b, self.far.contains(&place.path.to_lowercase()));
+        let wide = match (Meaning::of(a), Meaning::of(b)) {
+            (_, Meaning::Null) => a.clone(),
+            (Meaning::Null, _) => b.clone(),
+            (Timestamp { .. } | Int96, Timestamp { .. } | Int96) if let Some(finer) = wider() => {
+                finer
+            }
+            _ if self.keeps_types => a.clone(),
+            _ if a.is_group() || b.is_group() => return Err(disagree()),
+            _ => wider().ok_or_else(disagree)?,
+        };
+        rebuild_as(a.name(), &wide, united, None, field_id(&wide))
+    }
+
+    fn unite_fields(
+        &self,
+        a: &Type,
+        b: &Type,
+        pairing: Pairing,
+        path: &str,
+    ) -> Result<Vec<TypePtr>> {
+        let (ours, theirs) = (a.get_fields(), b.get_fields());
+        let path_of =
+            |field: &Type| [path, field.name()].join(if path.is_empty() { "" } else { "." });
+        let line_up = (ours.iter().map(|it| it.name())).eq(theirs.iter().map(|it| it.name()));
+        if !line_up && let Some(twin) = named_twice(ours).or(named_twice(theirs)) {
             return Err(Fault::Refused(format!(
-                "column `{}` of one file is `{}` in another, and most engines cannot tell such \
-                 names apart. Rename it in one, or sort the two kinds of file separately",
-                path_of(other),
-                path_of(field)
+                "a file has two columns called `{}`, so they cannot be paired with those of the files \
+                 that differ from it. Rename one",
+                path_of(twin)
             )));
         }
-        fields.push(nullable(field)?);
+        let nullable = |field: &TypePtr| match repetition(field) {
+            Repetition::REQUIRED => rebuild(field, Repetition::OPTIONAL, None),
+            _ => Ok(field.clone()),
+        };
+        let mut fields = Vec::new();
+        for (index, field) in ours.iter().enumerate() {
+            let place = Place {
+                path: &path_of(field),
+                parents: [Some(a), Some(b)],
+            };
+            fields.push(match pairing.partner(index, ours, theirs) {
+                Some(partner) => self.unite(field, &theirs[partner], place)?,
+                None => nullable(field)?,
+            });
+        }
+        for (index, field) in theirs.iter().enumerate() {
+            if pairing.partner(index, theirs, ours).is_none() {
+                fields.push(nullable(field)?);
+            }
+        }
+        Ok(fields)
     }
-    Ok(fields)
 }
 
 fn named_twice(fields: &[TypePtr]) -> Option<&TypePtr> {
     let mut names = HashSet::new();
     fields.iter().find(|field| !names.insert(field.name()))
-}
-
-fn is_utc(field: &Type) -> bool {
-    matches!(logical(field), Some(LogicalType::Timestamp(t)) if t.is_adjusted_to_u_t_c)
-}
-
-/// Whichever of two fields can hold the other's values too. At least one is a leaf.
-fn wider<'a>(a: &'a Type, b: &'a Type) -> Option<&'a Type> {
-    match (Meaning::of(a), Meaning::of(b)) {
-        (_, Meaning::Null) | (Meaning::Int96, Meaning::Timestamp { .. }) => Some(a),
-        (Meaning::Null, _) | (Meaning::Timestamp { .. }, Meaning::Int96) => Some(b),
-        (Meaning::Timestamp { nanos: of_a }, Meaning::Timestamp { nanos: of_b }) => {
-            (is_utc(a) == is_utc(b)).then_some(if of_a <= of_b { a } else { b })
-        }
-        _ if matches!(logical(a), Some(LogicalType::Decimal(_))) && logical(a) == logical(b) => {
-            let room = |field| stored_bytes(field).unwrap_or(usize::MAX);
-            Some(if room(a) >= room(b) { a } else { b })
-        }
-        (of_a, of_b) => {
-            let stored = |field| (physical(field), stored_bytes(field), logical(field));
-            (of_a == of_b && stored(a) == stored(b)).then_some(a)
-        }
-    }
 }
 
 /// `field` with another `repetition`, and for a group, other `fields` if they are given.
@@ -311,11 +366,12 @@ pub(super) fn rebuild(
     repetition: Repetition,
     fields: Option<Vec<TypePtr>>,
 ) -> Result<TypePtr> {
-    rebuild_with_id(field, repetition, fields, field_id(field))
+    rebuild_as(field.name(), field, repetition, fields, field_id(field))
 }
 
-/// The same, with another `id`.
-pub(super) fn rebuild_with_id(
+/// The same, with another `name` and `id`.
+pub(super) fn rebuild_as(
+    name: &str,
     field: &Type,
     repetition: Repetition,
     fields: Option<Vec<TypePtr>>,
@@ -325,7 +381,7 @@ pub(super) fn rebuild_with_id(
     let logical = info.logical_type_ref().cloned();
     let converted = info.converted_type();
     let built = match field {
-        Type::GroupType { fields: own, .. } => Type::group_type_builder(info.name())
+        Type::GroupType { fields: own, .. } => Type::group_type_builder(name)
             .with_repetition(repetition)
             .with_converted_type(converted)
             .with_logical_type(logical)
@@ -338,7 +394,7 @@ pub(super) fn rebuild_with_id(
             scale,
             precision,
             ..
-        } => Type::primitive_type_builder(info.name(), *physical_type)
+        } => Type::primitive_type_builder(name, *physical_type)
             .with_repetition(repetition)
             .with_converted_type(converted)
             .with_logical_type(logical)

@@ -4,15 +4,17 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use parquet::basic::Repetition;
+use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use skysort_core::records::Row;
 
-use super::datum::{Entry, ID_BYTES, Leaf, number};
+use super::cast::Cast;
+use super::datum::{Entry, ID_BYTES, Leaf};
 use super::fault::{Fault, Result};
+use super::hints::EMPTY_OBJECT;
 use super::layouts::Layouts;
-use super::meaning::{Meaning, int96};
-use super::schema::{Schema, leaf_count, repetition, stored_bytes};
+use super::meaning::{Meaning, describe, logical};
+use super::schema::{Schema, leaf_count, repetition};
 use super::union::Pairing;
 
 /// Turns rows of narrower schemas into rows of a wider one.
@@ -38,6 +40,7 @@ struct Column {
     leaves: Vec<Leaf>,
     /// One for each leaf of the wider column.
     targets: Vec<Target>,
+    vacant: Vec<Vacant>,
 }
 
 /// How to make one datum of the wider row.
@@ -56,20 +59,19 @@ struct Target {
 /// What becomes of a value.
 enum Value {
     Dropped,
-    Kept,
-    /// A timestamp in units of `nanos` gets a finer type.
-    Refined {
-        nanos: i64,
-        to: Meaning,
-        column: String,
-    },
-    /// A decimal is stored in another way, which has no less room. Without a size, in as many
-    /// bytes as it had.
-    Restored {
-        from: Meaning,
-        to: Meaning,
-        size: Option<usize>,
-    },
+    /// It gets the type of this field.
+    Cast(Cast, TypePtr),
+}
+
+/// A leaf of a field whose type has given way to another, because it was said to have no values.
+struct Vacant {
+    source: usize,
+    /// The definition level at which the field is there. A lower one is a null.
+    present: u8,
+    /// Whether it may have JSON's `{}`, which becomes a struct of nulls.
+    takes_empty_objects: bool,
+    /// The field of the wider schema.
+    wide: TypePtr,
 }
 
 /// How far a walk down both schemas has come.
@@ -96,8 +98,10 @@ impl Widener {
                 &from.columns[number as usize],
             );
             if column.leaves.is_empty() {
-                let place = places.get(own.name());
-                let &place = place.ok_or_else(|| Fault::damaged("the result lacks a column"))?;
+                let respelt =
+                    || Pairing::ByName.partner(0, std::slice::from_ref(own), to.columns());
+                let place = places.get(own.name()).copied().or_else(respelt);
+                let place = place.ok_or_else(|| Fault::damaged("the result lacks a column"))?;
                 *column = Column::new(own, &to.columns()[place], place)?;
             }
         }
@@ -115,6 +119,12 @@ impl Widener {
             found: vec![None; to.columns().len()],
             datums: Vec::new(),
         })
+    }
+
+    /// Whether `row` has the wider form already.
+    #[inline]
+    pub fn is_wide(&self, row: &[u8]) -> bool {
+        row.starts_with(&self.id)
     }
 
     /// Appends the wider form of `row`, or if that is too large, enough of it to show so. It gives
@@ -143,6 +153,10 @@ impl Widener {
                 continue;
             };
             let column = &self.columns[number as usize];
+            for vacant in &column.vacant {
+                let datum = &row[self.datums[first + vacant.source].clone()];
+                vacant.check(column.leaves[vacant.source], datum)?;
+            }
             for target in &column.targets {
                 let datum = &row[self.datums[first + target.source].clone()];
                 target.make(column.leaves[target.source], datum, out)?;
@@ -170,9 +184,15 @@ impl Column {
         let mut column = Self {
             place,
             leaves,
-            targets: Vec::new(),
+            ..Self::default()
         };
-        column.plan_fields(&root, &wide_root, None, &Walk::default(), &wide_leaves);
+        column.plan_fields(
+            &root,
+            &wide_root,
+            Pairing::ByName,
+            &Walk::default(),
+            &wide_leaves,
+        );
         Ok(column)
     }
 
@@ -180,17 +200,17 @@ impl Column {
         &mut self,
         from: &Type,
         to: &Type,
-        parent: Option<&Type>,
+        pairing: Pairing,
         walk: &Walk,
         leaves: &[Leaf],
     ) {
-        let (pairing, fields) = (Pairing::of(to, parent), from.get_fields());
+        let fields = from.get_fields();
         let firsts = fields.iter().scan(walk.source, |next, field| {
             Some(std::mem::replace(next, *next + leaf_count(field)))
         });
         let firsts: Vec<usize> = firsts.collect();
         for (index, wide) in to.get_fields().iter().enumerate() {
-            let partner = pairing.partner(index, wide, fields);
+            let partner = pairing.partner(index, to.get_fields(), fields);
             let Some(partner) = partner.filter(|&p| Meaning::of(&fields[p]) != Meaning::Null)
             else {
                 (0..leaf_count(wide)).for_each(|_| self.add(walk, Value::Dropped, leaves));
@@ -203,19 +223,21 @@ impl Column {
             }
             inner.defined += u8::from(repetition(wide) != Repetition::REQUIRED);
             inner.depth += u8::from(repetition(wide) == Repetition::REPEATED);
-            match (Meaning::of(field), Meaning::of(wide)) {
-                _ if wide.is_group() => self.plan_fields(field, wide, Some(to), &inner, leaves),
-                (from @ Meaning::Timestamp { nanos }, to) if from != to => {
-                    let column = wide.name().to_owned();
-                    self.add(&inner, Value::Refined { nanos, to, column }, leaves);
-                }
-                (from, to @ (Meaning::Signed { .. } | Meaning::Decimal { .. }))
-                    if from != to || stored_bytes(field) != stored_bytes(wide) =>
-                {
-                    let size = stored_bytes(wide);
-                    self.add(&inner, Value::Restored { from, to, size }, leaves);
-                }
-                _ => self.add(&inner, Value::Kept, leaves),
+            let are_leaves = field.is_primitive() && wide.is_primitive();
+            if let Some(pairing) = Pairing::shared(field, wide, [Some(from), Some(to)]) {
+                self.plan_fields(field, wide, pairing, &inner, leaves);
+            } else if are_leaves && let Some(cast) = Cast::new(field, wide) {
+                self.add(&inner, Value::Cast(cast, wide.clone()), leaves);
+            } else {
+                self.vacant
+                    .extend((0..leaf_count(field)).map(|leaf| Vacant {
+                        source: inner.source + leaf,
+                        present: inner.levels.len() as u8,
+                        takes_empty_objects: logical(field) == Some(LogicalType::Json)
+                            && can_be_empty_struct(wide),
+                        wide: wide.clone(),
+                    }));
+                (0..leaf_count(wide)).for_each(|_| self.add(&inner, Value::Dropped, leaves));
             }
         }
     }
@@ -252,53 +274,46 @@ impl Target {
         match (entry, &self.value) {
             (Entry::Null(level), _) => out.push(self.levels[last.min(level.into())]),
             (Entry::Value(_), Value::Dropped) => out.push(self.levels[last]),
-            (Entry::Value(value), Value::Kept) => self.leaf.put_bytes(value, out),
-            (Entry::Value(value), &Value::Restored { from, to, size }) => {
-                let mut digits = match from {
-                    Meaning::Signed { bytes, .. } => {
-                        number(value).to_be_bytes()[8 - bytes..].to_vec()
-                    }
-                    _ => value.to_vec(),
-                };
-                let sign = if digits.first() >= Some(&0x80) {
-                    0xff
-                } else {
-                    0
-                };
-                let padding = size.map_or(0, |size| size - digits.len());
-                digits.splice(..0, std::iter::repeat_n(sign, padding));
-                if let Meaning::Signed { .. } = to {
-                    digits.reverse();
-                    self.leaf.put_number(number(&digits), out);
-                } else {
-                    self.leaf.put_bytes(&digits, out);
-                }
-            }
-            (Entry::Value(value), Value::Refined { nanos, to, column }) => {
-                let instant = i128::from(number(value) as i64) * i128::from(*nanos);
-                // Arrow's readers take INT96 as 64 bits of nanoseconds, and wrap around silently.
-                let unit = if let Meaning::Timestamp { nanos } = to {
-                    *nanos
-                } else {
-                    1
-                };
-                let units = i64::try_from(instant / i128::from(unit))
-                    .map_err(|_| out_of_range(column, instant))?;
-                match to {
-                    Meaning::Int96 => self.leaf.put_bytes(&int96(units), out),
-                    _ => self.leaf.put_number(units as u64, out),
-                }
+            (Entry::Value(value), Value::Cast(cast, wide)) => {
+                (cast.put(value, self.leaf, out)).map_err(|shown| unfit(wide, &shown))?;
             }
         }
         Ok(())
     }
 }
 
-fn out_of_range(column: &str, instant: i128) -> Fault {
+impl Vacant {
+    fn check(&self, leaf: Leaf, mut datum: &[u8]) -> Result<()> {
+        loop {
+            match leaf.take_entry(&mut datum) {
+                Entry::Null(level) if level < self.present => {}
+                Entry::Value(EMPTY_OBJECT) if self.takes_empty_objects => {}
+                Entry::Null(_) | Entry::Value(EMPTY_OBJECT) => {
+                    return Err(unfit(&self.wide, "an empty list or object"));
+                }
+                Entry::Value(_) => {
+                    return Err(unfit(&self.wide, "a value that its file's statistics deny"));
+                }
+            }
+            if leaf.take_repetition(&mut datum).is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Whether `field` is a struct whose fields can all be null.
+fn can_be_empty_struct(field: &Type) -> bool {
+    let is_struct = field.is_group() && logical(field).is_none();
+    is_struct && (field.get_fields().iter()).all(|it| repetition(it) != Repetition::REQUIRED)
+}
+
+#[cold]
+fn unfit(wide: &Type, shown: &str) -> Fault {
     Fault::Refused(format!(
-        "the files store `{column}` in different units, and the finest of them cannot hold one of \
-         its timestamps, {} seconds from 1970. Sort the two kinds of file separately, or rewrite \
-         one to match the other",
-        instant / 1_000_000_000
+        "the files store `{}` in different types, and the widest, `{}`, cannot hold {shown}. Sort the \
+         two kinds of file separately, or rewrite one to match the other",
+        wide.name(),
+        describe(wide)
     ))
 }

@@ -2,7 +2,8 @@
 //!
 //! In a well-formed file the answer is proved. In a malformed one it may be wrong, which does no
 //! harm: the first range starts at a true boundary, and so does each that follows a range that was
-//! decoded to its end. So one of them meets the fault, or ends inside a record, and fails.
+//! decoded to its end. So one of them meets the fault, or ends inside a record, and fails. If bad rows are
+//! set aside, the answer is one that no fault can make wrong.
 
 use std::borrow::Cow;
 use std::io;
@@ -13,7 +14,7 @@ use skysort_core::table::{Compression, Format, Table};
 use super::csv::{self, Syntax};
 use super::decoder::Decoder;
 use super::folders::{needs_start, own_table, top};
-use super::{json, source};
+use super::{json, lines, source};
 use crate::{Error, File, MAX_RECORD_BYTES};
 
 /// The size of the first read, which nearly always has the end of a record.
@@ -59,18 +60,16 @@ fn read_top<'a>(table: &'a Table, mut head: Lookahead<'_>) -> Result<(Cow<'a, Ta
 }
 
 fn prove(table: &Table, mut ahead: Lookahead<'_>) -> io::Result<Option<u64>> {
-    if table.format == Format::Jsonl {
-        return json::boundary::prove(ahead);
-    }
+    let (syntax, names) = match Syntax::of(table).zip(table.dialect.as_ref()) {
+        Some((syntax, dialect)) => (syntax, &dialect.names[..]),
+        None if table.format == Format::Lines => (lines::SYNTAX, &[][..]),
+        None if table.edits.sets_aside => return json::boundary::next_seam(ahead).map(Some),
+        None => return json::boundary::prove(ahead),
+    };
     if !ahead.skip_to(|byte| byte == b'\n')? {
         return Ok(ahead.is_last().then(|| ahead.file.bytes()));
     }
-    match Syntax::of(table).zip(table.dialect.as_ref()) {
-        Some((syntax, dialect)) if syntax.has_quotes() => {
-            csv::boundary::prove(ahead, syntax, &dialect.names)
-        }
-        _ => Ok(Some(ahead.offset + 1)),
-    }
+    csv::boundary::prove(ahead, syntax, names).map(Some)
 }
 
 /// A stretch of a file, which moves towards its end.

@@ -8,22 +8,27 @@ use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
 use super::align::own_table_of;
-use super::csv::{Syntax, first_line, header, title};
-use super::fault::Stop;
+use super::csv::{Syntax, header, title};
+use super::fault::{Stop, count_lines};
 use super::folders::top;
 use super::keys::RowMaker;
 use super::lines;
-use super::scanner::{Record, Scanner};
+use super::scanner::{Bad, Record, Scanner};
 use super::source::{self, BOM, StoredText};
 use super::window::Window;
 use crate::census::Counter;
 use crate::listing::job_of;
 use crate::parquet::Profiler;
+use crate::transform::{Account, BadRow};
 use crate::{Error, File, MAX_RECORD_BYTES, Rows};
 
 /// How far into a file a fault can be and still get the number of its line. Reading that much
 /// again takes a function about half a minute.
 const MAX_DIAGNOSED_BYTES: u64 = 2 << 30;
+
+/// A stretch that starts further into a file than this gives its bad rows no number of a line, since each
+/// must read all that precedes it again to count those.
+const MAX_COUNTED_BYTES: u64 = 256 << 20;
 
 /// How much of the end of a record is searched for backslashes.
 const LOOKBACK_BYTES: u64 = 4 << 10;
@@ -57,7 +62,7 @@ impl Decoder {
         file: &Arc<dyn File>,
         range: Range<u64>,
         body: &mut dyn BufRead,
-        counter: &mut Counter,
+        notes: (&mut Counter, &mut Account),
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
         let (source, own) = match range.start {
@@ -67,11 +72,13 @@ impl Decoder {
                 (StoredText::plain(&mut *body), Some(own))
             }
         };
-        match self.read(source, file.as_ref(), &range, own, counter, |row| {
+        match self.read(source, file.as_ref(), &range, own, notes, |row| {
             rows.push(row)
         }) {
             Ok(()) => Ok(()),
-            Err(Stop::Fault { at, what }) if range != (0..file.bytes()) => {
+            Err(Stop::Fault { at, what } | Stop::Row { at, what, .. })
+                if range != (0..file.bytes()) =>
+            {
                 // If the bytes were damaged on the way, their end says so.
                 io::copy(body, &mut io::sink())?;
                 let offset = range.start + self.window.bytes_before + at as u64;
@@ -97,7 +104,7 @@ impl Decoder {
         file: &dyn File,
         range: &Range<u64>,
         own: Option<Table>,
-        counter: &mut Counter,
+        (counter, account): (&mut Counter, &mut Account),
         mut take: impl FnMut(Row<'_>) -> io::Result<()>,
     ) -> Result<(), Stop> {
         let Self {
@@ -114,14 +121,24 @@ impl Decoder {
             && table.format != Format::Jsonl
             && !table.is_result
             && job_of(path).is_none();
-        let mut may_be_header = own.is_none() && job_of(path).is_none();
+        let allows_cut = table.edits.allows_cut_files;
+        let mut aside = Aside {
+            file,
+            offset,
+            lines_before: None,
+        };
+        let mut open = |own: &Table| {
+            let names = own.dialect.iter().flat_map(|it| &it.names);
+            account.look_for_unseen(table, |path| names.clone().any(|name| *name == path[0]));
+            Scanner::of_file(table, own, path)
+        };
         maker.start_file(path);
         window.clear();
         notes.clear();
         let (mut scanner, mut start) = loop {
-            window.advance(0, &mut source)?;
+            window.advance(0, &mut source, allows_cut)?;
             if let Some(own) = &own {
-                let mut scanner = Scanner::of_file(table, own, path)?;
+                let mut scanner = open(own)?;
                 // Only a blank line can belong to the record before it.
                 if own.dialect.is_some() && matches!(window.text(), [b'\r' | b'\n', ..]) {
                     scanner.follow(&file.read(offset.saturating_sub(LOOKBACK_BYTES)..offset)?);
@@ -131,7 +148,14 @@ impl Decoder {
             if let Some((own, start)) = top(table, path, window.text(), window.is_last)? {
                 *notes = title::notes(&own, window.text(), window.is_last);
                 notes.retain(|note| !table.guesses.notes.contains(note));
-                break (Scanner::of_file(table, &own, path)?, start);
+                let mut scanner = open(&own)?;
+                if job_of(path).is_none() {
+                    scanner.doubt_start(table);
+                }
+                break (scanner, start);
+            }
+            if window.is_cut {
+                return aside.note(window, &[], Some(0), account);
             }
         };
         loop {
@@ -143,10 +167,6 @@ impl Decoder {
                 return Err(Stop::lone_return(0));
             }
             let visit = |record: Record<'_>| {
-                if std::mem::take(&mut may_be_header) {
-                    first_line::check_start(table, record.bytes())
-                        .map_err(|what| Stop::fault(record.start(), what))?;
-                }
                 let mut row = maker.row(&record, counter)?;
                 counter.locate(|| format!("{path}, {}", window.place(offset, record.start())));
                 if let Some(profiler) = profiler {
@@ -156,11 +176,13 @@ impl Decoder {
                 }
                 Ok(take(row)?)
             };
-            let rest = scanner.scan(window.text(), start, window.is_last, visit)?;
-            if window.is_last {
+            let rest =
+                scanner.scan_counting(window.text(), start, window.is_last, account, visit)?;
+            aside.note(window, &scanner.bad, window.is_cut.then_some(rest), account)?;
+            if window.is_last || window.is_cut {
                 return Ok(());
             }
-            window.advance(rest, &mut source)?;
+            window.advance(rest, &mut source, allows_cut)?;
             start = 0;
         }
     }
@@ -192,11 +214,11 @@ impl Decoder {
                 file,
                 &(0..end),
                 None,
-                &mut Counter::default(),
+                (&mut Counter::default(), &mut Account::default()),
                 |_| Ok(()),
             ) {
                 // A record that was cut at `end` is no fault of the file's.
-                Err(Stop::Fault { at, .. })
+                Err(Stop::Fault { at, .. } | Stop::Row { at, .. })
                     if end < file.bytes()
                         && self.window.bytes_before + (at + MAX_RECORD_BYTES) as u64 >= end => {}
                 Err(stop) => return self.locate(stop, file),
@@ -204,6 +226,58 @@ impl Decoder {
             }
         }
         Error::Input(format!("{}, after byte {offset}: {what}", file.name()))
+    }
+}
+
+/// Sets aside the bad rows of a stretch of a file.
+struct Aside<'a> {
+    file: &'a dyn File,
+    /// Where the stretch starts.
+    offset: u64,
+    /// How many lines precede that, once they have been counted.
+    lines_before: Option<u64>,
+}
+
+impl Aside<'_> {
+    /// Gives `account` the `bad` records of `window`, and what is left of one if that is `cut` there.
+    fn note(
+        &mut self,
+        window: &Window,
+        bad: &[Bad],
+        cut: Option<usize>,
+        account: &mut Account,
+    ) -> Result<(), Stop> {
+        if bad.is_empty() && cut.is_none() {
+            return Ok(());
+        }
+        if self.lines_before.is_none() && self.offset <= MAX_COUNTED_BYTES {
+            let mut starts = (0..self.offset).step_by(MAX_RECORD_BYTES);
+            self.lines_before = Some(starts.try_fold(0, |lines, start| {
+                let end = self.offset.min(start + MAX_RECORD_BYTES as u64);
+                io::Result::Ok(lines + count_lines(&self.file.read(start..end)?))
+            })?);
+        }
+        let text = window.text();
+        let (mut counted, mut lines) = (0, window.lines_before);
+        let mut row = |range: Range<usize>, reason| {
+            lines += count_lines(&text[std::mem::replace(&mut counted, range.start)..range.start]);
+            BadRow {
+                file: self.file.name(),
+                line: self.lines_before.map(|before| before + lines + 1),
+                offset: Some(self.offset + window.bytes_before + range.start as u64),
+                reason,
+                bytes: Some(&text[range]),
+            }
+        };
+        let mut noted = bad
+            .iter()
+            .try_for_each(|bad| account.reject(&row(bad.range.clone(), &bad.what)));
+        if let Some(rest) = cut {
+            let reason =
+                "the file is cut short, and an unknown number of rows are lost from here on";
+            noted = noted.and_then(|()| account.note_cut(&row(rest..text.len(), reason)));
+        }
+        noted.map_err(|error| Stop::Failed(Box::new(error)))
     }
 }
 

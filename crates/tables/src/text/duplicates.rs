@@ -10,6 +10,7 @@ use super::keys::{Value, by_with};
 use super::lines;
 use super::scanner::{Record, Scanner};
 use crate::Error;
+use crate::parquet::AMONG_TEXT;
 use crate::typed::Typer;
 
 /// Watches rows in their sorted order, of which only the first of each key is kept.
@@ -44,12 +45,16 @@ impl Duplicates {
                     KeyType::Timestamp => false,
                 }
         };
-        let watched: Vec<usize> = (0..table.keys.len()).filter(is_watched).collect();
+        let watched: Vec<usize> = (0..table.identifying_keys().len())
+            .filter(is_watched)
+            .collect();
         let is_folder = |&index: &usize| {
             table.quote() != Quote::None
                 && (table.folders.iter()).any(|it| it.name == table.keys[index].name)
         };
-        let folders: Vec<usize> = (0..table.keys.len()).filter(is_folder).collect();
+        let folders: Vec<usize> = (0..table.identifying_keys().len())
+            .filter(is_folder)
+            .collect();
         (!watched.is_empty() || !folders.is_empty() || table.guesses.assume_quotes()).then(|| {
             Self {
                 table: table.clone(),
@@ -72,7 +77,10 @@ impl Duplicates {
 
     /// Refuses to drop the row with this `payload` unless its key is written as the kept one's is.
     pub fn check(&mut self, payload: &[u8]) -> Result<(), Error> {
-        if payload == self.kept {
+        // A row of Parquet has its types, and no spelling.
+        let is_parquet =
+            |payload: &[u8]| self.table.has_parquet && payload.first() == Some(&AMONG_TEXT);
+        if payload == self.kept || is_parquet(payload) || is_parquet(&self.kept) {
             return Ok(());
         }
         let text = |payload| match &self.typer {
@@ -106,6 +114,7 @@ impl Duplicates {
                      leave it out"
                 )));
             } else if self.table.guesses.assume_quotes()
+                && index < self.table.identifying_keys().len()
                 && let Some(quoted) = only_quoted(written, kept)
             {
                 clash.get_or_insert_with(|| Error::Input(quoting::either(&excerpt(quoted))));
@@ -147,6 +156,7 @@ fn visit(table: &Table, scanner: &mut Scanner, payload: &[u8], mut take: impl Fn
 fn spelling<'a>(written: &'a [u8], table: &Table) -> Option<(bool, Cow<'a, [u8]>)> {
     match Value::new(written, table, KeyType::Number) {
         Value::Null | Value::Nested => None,
+        word if word.is_null_word() => None,
         Value::Untyped(text) => Some((false, text)),
         Value::String(text) => Some((true, text)),
     }

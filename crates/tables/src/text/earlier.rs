@@ -135,6 +135,7 @@ fn widest<'a>(results: &[&'a Earlier]) -> Result<Option<&'a Earlier>, Error> {
     };
     let form = |it: &Table| (it.dialect.as_ref()).map(|it| (it.separator, it.header.is_some()));
     let all = names(&widest.table);
+    let is_matched_by_name = matches!(form(&widest.table), Some((_, true)));
     for other in results {
         let own = names(&other.table);
         let is_start = own
@@ -143,7 +144,7 @@ fn widest<'a>(results: &[&'a Earlier]) -> Result<Option<&'a Earlier>, Error> {
             .all(|(own, name)| is_same_name(own, name));
         let what = if form(&other.table) != form(&widest.table) {
             "their separators differ, or only one has a header".to_owned()
-        } else if !is_start {
+        } else if !is_start && !is_matched_by_name {
             format!("one has {}, and the other {}", list(&all), list(&own))
         } else {
             continue;

@@ -2,6 +2,9 @@
 
 use std::io;
 
+use skysort_core::table::Compression;
+
+use crate::transform::SET_ASIDE;
 use crate::{Error, MAX_RECORD_BYTES};
 
 /// Why reading stopped early.
@@ -14,8 +17,20 @@ pub enum Stop {
         /// What is wrong, and what to do.
         what: String,
     },
+    /// One record is at fault, and the others can be read without it.
+    Row {
+        /// As of a [`Fault`](Self::Fault).
+        at: usize,
+        what: String,
+        /// The same of the later records in that text that are at fault too.
+        later: Vec<(usize, String)>,
+    },
+    /// The compressed stream ends too soon, after so many bytes of the text that was being filled.
+    Cut { at: usize, codec: Compression },
     /// The text is compressed with a window of this many bytes, which does not fit.
     Window(u64),
+    /// Something failed that has no one place in the text.
+    Failed(Box<Error>),
     /// The caller's reader or writer failed.
     Io(io::Error),
 }
@@ -33,6 +48,15 @@ impl Stop {
         Self::Fault { at, what }
     }
 
+    #[cold]
+    pub fn row(at: usize, what: impl Into<String>) -> Self {
+        Self::Row {
+            at,
+            what: what.into(),
+            later: Vec::new(),
+        }
+    }
+
     /// The fault of the record that starts at `at` in `text`, and is too long.
     #[cold]
     pub fn too_long(text: &[u8], at: usize) -> Self {
@@ -41,7 +65,7 @@ impl Stop {
             "a record is longer than the limit of {limit} MiB, or lacks a closing quote or a line \
              ending. It starts {start}"
         );
-        Self::fault(at, what)
+        Self::row(at, what)
     }
 
     /// The fault of text from `at` whose lines end as they did on old Macs.
@@ -52,8 +76,12 @@ impl Stop {
 
     /// The error, if `text` was being scanned, and `lines_before` lines of `file` precede that.
     pub fn in_file(self, file: &str, lines_before: u64, text: &[u8]) -> Error {
+        const LISTED: usize = 4;
+        let line = |at| lines_before + count_lines(&text[..at]) + 1;
+        let error = |at, what| Error::Input(format!("{file}, line {}: {what}", line(at)));
         match self {
             Self::Io(error) => Error::Io(error),
+            Self::Failed(error) => *error,
             Self::Window(bytes) => Error::Memory {
                 error: format!(
                     "{file}: its zstd window of {} MiB, from --long or --ultra, is too large for a \
@@ -62,9 +90,31 @@ impl Stop {
                 ),
                 bytes: 2 * bytes,
             },
-            Self::Fault { at, what } => {
-                let line = lines_before + count_lines(&text[..at]) + 1;
-                Error::Input(format!("{file}, line {line}: {what}"))
+            Self::Fault { at, what } => error(at, what),
+            Self::Cut { at, codec } => error(
+                at,
+                format!(
+                    "the {codec} stream is cut short. Replace the file, or leave it out. To take the rows \
+                 before the cut, and lose an unknown number after it, pass --allow-cut-files"
+                ),
+            ),
+            Self::Row {
+                at,
+                mut what,
+                later,
+            } => {
+                for (at, next) in later.iter().take(LISTED) {
+                    let first_sentence = next.rsplit_once(". ").map_or(&next[..], |it| it.0);
+                    what += &format!("\n  line {}: {first_sentence}", line(*at));
+                }
+                if let Some((last, _)) = later.last().filter(|_| later.len() > LISTED) {
+                    what += &format!(
+                        "\n  and {} more up to line {}",
+                        later.len() - LISTED,
+                        line(*last)
+                    );
+                }
+                error(at, format!("{what}\n{SET_ASIDE}"))
             }
         }
     }

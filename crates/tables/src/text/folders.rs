@@ -15,13 +15,15 @@ use skysort_core::table::{
 use super::csv::Syntax;
 use super::csv::header::repeats_header;
 use super::decoder::rows_start;
-use super::fault::Stop;
+use super::drift::{add_columns, with_own_header};
+use super::fault::{Stop, list};
 use super::head::Head;
 use super::scanner::Record;
 use super::{json, lines, source};
 use crate::folders::{ADVICE, Folders, Values};
 use crate::listing::job_of;
 use crate::parquet::folders::{Typed, column};
+use crate::transform::Projection;
 use crate::types::given;
 use crate::{Error, Listing, MAX_RECORD_BYTES};
 
@@ -32,6 +34,8 @@ pub fn with_columns(
     listing: &Listing,
     heads: &[Head<'_>],
 ) -> Result<Table, Error> {
+    table.edits.sets_aside = listing.request.edits.sets_aside;
+    add_columns(&mut table, listing, heads)?;
     let bare = table.clone();
     let syntax = Syntax::of(&table);
     for folder in &folders.all {
@@ -49,6 +53,7 @@ pub fn with_columns(
         let known = own_type.filter(|&it| folder.may_be(it));
         let mut column = column(&name, &folder.values, known)?;
         column.has_null_word = folder.has_null_word;
+        column.constant = folder.constant();
         let typed = Typed::new(&column)?;
         let wants_literals = match own_type {
             Some(own_type) => own_type != ColumnType::Text,
@@ -77,7 +82,7 @@ fn are_literals(values: &BTreeSet<String>) -> bool {
         || values.iter().all(|value| value.parse::<bool>().is_ok())
 }
 
-fn add_to_header(dialect: &mut Dialect, syntax: Syntax, name: &str) -> Result<(), String> {
+pub fn add_to_header(dialect: &mut Dialect, syntax: Syntax, name: &str) -> Result<(), String> {
     if let Some(header) = &mut dialect.header {
         header.push(dialect.separator);
         header.push_str(&field(syntax, Some(name))?);
@@ -136,15 +141,17 @@ fn earlier_member(
 pub fn is_own_column(table: &Table, name: &str, heads: &[Head<'_>]) -> Result<bool, Error> {
     let mut heads = (heads.iter()).filter(|head| job_of(head.path).is_none() && !head.is_blank());
     if table.dialect.is_none() {
-        return Ok(find_member(&Table::new(table.format), name, heads)?.is_some());
+        let mut bare = Table::new(table.format);
+        bare.edits.sets_aside = table.edits.sets_aside;
+        return Ok(find_member(&bare, name, heads)?.is_some());
     }
-    let has_name = |dialect: &Dialect| dialect.names.iter().any(|own| own == name);
+    let has_name = |dialect: &Dialect| dialect.names.iter().any(|own| is_same_name(own, name));
     Ok(heads.any(|head| head.own_table(table).dialect.as_ref().is_some_and(has_name)))
 }
 
 /// Whether the files of `table` may differ in their headers, so that [`own_table`] needs their start.
 pub fn needs_start(table: &Table) -> bool {
-    (table.dialect.as_ref()).is_some_and(|it| it.header.is_some()) && widths(table).count() > 1
+    (table.dialect.as_ref()).is_some_and(|it| it.header.is_some())
 }
 
 /// How many fields a file of `table`, which is not JSON, may have.
@@ -181,7 +188,12 @@ pub fn own_table<'a>(table: &'a Table, path: &str, text: &[u8], is_last: bool) -
         };
         return Cow::Owned(own_table(&table, path, text, is_last).into_owned());
     }
-    if table.folders.is_empty() {
+    if table.input_dialect.is_some() {
+        return Cow::Owned(own_table(&table.as_read(), path, text, is_last).into_owned());
+    }
+    let fits = |own: &Table| matches!(rows_start(own, text, is_last), Ok(Some(_)));
+    let has_same_header = || !needs_start(table) || fits(table);
+    if table.folders.is_empty() && has_same_header() {
         return Cow::Borrowed(table);
     }
     let mut own = table.clone();
@@ -192,10 +204,10 @@ pub fn own_table<'a>(table: &'a Table, path: &str, text: &[u8], is_last: bool) -
         Some(syntax) => {
             let mut tables = widths(table).map(|width| narrowed(table, syntax, width));
             let fewest = tables.next().expect("a file may have all the fields");
-            let fits = |own: &Table| matches!(rows_start(own, text, is_last), Ok(Some(_)));
+            let drifted = || with_own_header(table, text, is_last).filter(|_| !table.is_result);
             own = match fits(&fewest) {
                 true => fewest,
-                false => tables.find(fits).unwrap_or(fewest),
+                false => tables.find(fits).or_else(drifted).unwrap_or(fewest),
             };
         }
         // Looking for these members as keys shows which records have them already.
@@ -266,6 +278,9 @@ enum Form {
     Fields {
         own: Box<Table>,
         header: String,
+        /// Where each field of the table is among the file's own and then the added ones, unless they are in
+        /// that order.
+        order: Option<(Syntax, Vec<usize>)>,
     },
     Json,
     /// The values follow the line after tabs. A result's part may have the first ones already.
@@ -278,10 +293,18 @@ impl Completer {
     /// For the file of `table` at `path`, which has this `own` table, if it lacks anything.
     pub fn new(table: &Table, own: &Table, path: &str) -> Result<Option<Self>, String> {
         let names: Vec<&String> = match table.dialect.as_ref().zip(own.dialect.as_ref()) {
-            Some((all, own)) => all.names[own.names.len()..].iter().collect(),
+            Some((all, own)) if all.names.starts_with(&own.names) => {
+                all.names[own.names.len()..].iter().collect()
+            }
+            Some((all, own)) => all
+                .names
+                .iter()
+                .filter(|it| !own.names.contains(it))
+                .collect(),
             None => table.folders.iter().map(|folder| &folder.name).collect(),
         };
-        if names.is_empty() {
+        let order = field_order(table, own, &names)?;
+        if names.is_empty() && order.is_none() {
             return Ok(None);
         }
         let in_folders = if table.no_folder_columns { "" } else { path };
@@ -293,7 +316,11 @@ impl Completer {
                 let header = table.dialect.as_ref().and_then(|it| it.header.clone());
                 let (own, header) = (Box::new(own.clone()), header.unwrap_or_default());
                 (
-                    Form::Fields { own, header },
+                    Form::Fields {
+                        own,
+                        header,
+                        order: order.map(|it| (syntax, it)),
+                    },
                     fields(syntax, &names, &values),
                 )
             }
@@ -329,9 +356,17 @@ impl Completer {
         };
         let end;
         match &self.form {
-            Form::Fields { own, header } => {
+            Form::Fields { own, header, order } => {
                 if repeats_header(own, bytes) {
                     text.extend_from_slice(header.as_bytes());
+                } else if let Some((syntax, order)) = order {
+                    let added = added.iter().map(|it| it.value.as_bytes());
+                    rearrange(
+                        *syntax,
+                        syntax.written_fields(bytes).chain(added),
+                        order,
+                        text,
+                    );
                 } else {
                     text.extend_from_slice(bytes);
                     append_all(text);
@@ -387,6 +422,50 @@ impl Completer {
             return Err(Stop::fault(record.start(), what));
         }
         Ok(Record::new(text, 0..end, &self.values).starting_at(record.start()))
+    }
+}
+
+/// Where each field of `table` is among those of a file's `own` table and then the `added` ones, unless
+/// they are in that order.
+fn field_order(
+    table: &Table,
+    own: &Table,
+    added: &[&String],
+) -> Result<Option<Vec<usize>>, String> {
+    let both = table.dialect.as_ref().zip(own.dialect.as_ref());
+    let Some((all, own)) = both.filter(|(all, own)| !all.names.starts_with(&own.names)) else {
+        return Ok(None);
+    };
+    let kept = Projection::of(table);
+    let is_new =
+        |name: &&String| !all.names.contains(name) && kept.member(name.as_bytes()).is_some();
+    let new = Vec::from_iter(own.names.iter().filter(is_new).cloned());
+    if !new.is_empty() {
+        return Err(format!(
+            "the header has {}, and those that were read before the job began have only {}. Name every \
+             column to keep in --select, or the others in --drop",
+            list(&new),
+            list(&all.names)
+        ));
+    }
+    let place = |name| (own.names.iter().chain(added.iter().copied())).position(|it| it == name);
+    Ok(all.names.iter().map(place).collect())
+}
+
+/// Appends the record in `syntax` that has these `fields` in this `order`.
+#[inline]
+pub fn rearrange<'a>(
+    syntax: Syntax,
+    fields: impl Iterator<Item = &'a [u8]>,
+    order: &[usize],
+    text: &mut Vec<u8>,
+) {
+    let needed = order.iter().max().map_or(0, |last| last + 1);
+    let mut all = Vec::with_capacity(needed);
+    all.extend(fields.take(needed));
+    for (place, &index) in order.iter().enumerate() {
+        text.extend((place > 0).then_some(syntax.separator));
+        text.extend_from_slice(all[index]);
     }
 }
 

@@ -1,10 +1,9 @@
 //! The text that a sampled file starts with.
 
 use std::borrow::Cow;
-use std::num::NonZeroU32;
 
 use bytes::Bytes;
-use skysort_core::table::{Compression, Format, Table};
+use skysort_core::table::{Compression, Format, Request, Table};
 
 use super::csv::title;
 use super::decoder::{after_bom, rows_start};
@@ -36,11 +35,7 @@ pub struct Head<'a> {
 }
 
 impl<'a> Head<'a> {
-    pub fn new(
-        sample: &'a Sample,
-        path: &'a str,
-        skip_lines: Option<NonZeroU32>,
-    ) -> Result<Self, Error> {
+    pub fn new(sample: &'a Sample, path: &'a str, request: &Request) -> Result<Self, Error> {
         let is_whole = sample.head.len() as u64 == sample.file_bytes;
         let (text, is_last, ratio) = if source::compression(&sample.head) == Compression::None {
             let text = sample.head.slice(..sample.head.len().min(TEXT_BYTES));
@@ -53,6 +48,7 @@ impl<'a> Head<'a> {
             let has_ended = match has_ended {
                 Ok(has_ended) => has_ended && is_whole,
                 Err(_) if !is_whole && stored.is_empty() => false,
+                Err(Stop::Cut { .. }) if request.edits.allows_cut_files => false,
                 Err(stop) => return Err(stop.in_file(&sample.name, 0, &text)),
             };
             text.truncate(filled);
@@ -62,7 +58,7 @@ impl<'a> Head<'a> {
         if let Some(what) = source::refusal(&text).or_else(|| source::foreign(path, &text)) {
             return Err(Error::Input(format!("{}: {what}", sample.name)));
         }
-        let skip_lines = skip_lines.filter(|_| job_of(path).is_none());
+        let skip_lines = request.skip_lines.filter(|_| job_of(path).is_none());
         let skipped = lines::skipped_end(skip_lines, &text, is_last)
             .map_err(|stop| stop.in_file(&sample.name, 0, &text))?
             .unwrap_or(text.len());

@@ -3,25 +3,26 @@
 use std::cmp::Reverse;
 
 use skysort_core::table::{
-    Compression, Format, Key, KeyRequest, KeyType, Quote, Request, Separator, Table, is_same_name,
+    Compression, Dialect, Format, Key, KeyRequest, KeyType, Quote, Request, Separator, Table,
+    is_same_name,
 };
 
 use super::csv::dialect::{Detector, is_made_to_separate};
 use super::csv::{Syntax, escapes, first_line, header, quoting};
 use super::earlier;
 use super::fault::excerpt;
-use super::folders::with_columns;
+use super::folders::{is_own_column, with_columns};
 use super::guess::{guess_types, judge_sample};
 use super::head::Head;
 use super::keys::RowMaker;
 use super::names::{
-    check_spellings, column_names, key_type, name_column, name_types, nested_types,
+    check_spellings, key_type, known_columns, name_edits, name_types, nested_types, unnumbered,
 };
 use super::scanner::Record;
 use super::stored::guess_stored_keys;
 use crate::census::Counter;
 use crate::typed::{Learner, Typer};
-use crate::{Error, Inferred, Listing};
+use crate::{Error, Inferred, Listing, Pruner};
 
 /// How many bytes of rows are returned, from all the files together.
 const SAMPLED_ROW_BYTES: usize = 256 << 10;
@@ -92,16 +93,17 @@ pub fn infer(
         table.output = Format::Parquet;
     }
     table.compression = request.compression.or(usual).unwrap_or(Compression::None);
-    let names = column_names(&table, request, heads)?;
+    let known = known_columns(&table, request, listing, heads)?;
     let file = heads.first().map_or("the input", Head::name);
     let in_file = |what| Error::Input(format!("{file}: {what}"));
     if request.to_parquet {
         header::check_trimmed_names(&table).map_err(in_file)?;
     }
-    table.types = name_types(&table, &request.types, &names).map_err(in_file)?;
-    table.guesses.nested_types = nested_types(&table, &names);
+    table.types = name_types(&table, &request.types, &known).map_err(in_file)?;
+    table.guesses.nested_types = nested_types(&table, &known);
     for key in &mut asked {
-        key.name = name_column(&table, &key.name, &names).map_err(in_file)?;
+        key.name = unnumbered(&table, &key.name).map_err(in_file)?;
+        key.name = known.name_key(&mut table, key).map_err(in_file)?;
         key.key_type = key_type(key, table.given_type(&key.name)).map_err(Error::Input)?;
         table.keys.push(Key {
             name: key.name.clone(),
@@ -111,6 +113,17 @@ pub fn infer(
         });
     }
     check_spellings(&table).map_err(in_file)?;
+    for name in Pruner::before_sampling(listing).into_folders() {
+        if !is_own_column(&table, &name, heads)? {
+            table.guesses.pruning.push(name);
+        }
+    }
+    name_edits(&mut table, request, &known, heads)?;
+    // The first rows of a file may all fail a condition. They still show the types and sizes of the others.
+    let has_kept_rows = has_rows(&table, heads)?;
+    if !has_kept_rows && table.edits.condition.take().is_some() {
+        table.edits.sets_aside = true;
+    }
     guess_types(&mut table, &asked, listing, heads)?;
     guess_stored_keys(&mut table, listing, heads)?;
     if (table.format, table.output) == (Format::Jsonl, Format::Parquet) {
@@ -118,7 +131,10 @@ pub fn infer(
     }
     let mut counter = Counter::new(&table);
     let (rows, expansion) = sample_rows(&table, heads, &mut counter)?;
-    judge_sample(&mut table, &counter.take(), listing, heads)?;
+    if has_kept_rows {
+        judge_sample(&mut table, &counter.take(), listing, heads)?;
+    }
+    table.edits.clone_from(&request.edits);
     let is_compressed = compressed.is_some();
     Ok(Inferred {
         table,
@@ -126,6 +142,18 @@ pub fn infer(
         expansion,
         is_compressed,
     })
+}
+
+/// Whether `table` keeps any record of `heads`.
+fn has_rows(table: &Table, heads: &[Head<'_>]) -> Result<bool, Error> {
+    let mut has_any = table.edits.condition.is_none();
+    for head in heads.iter().filter(|_| table.edits.condition.is_some()) {
+        head.scan(table, |_: Record<'_>| {
+            has_any = true;
+            Ok(())
+        })?;
+    }
+    Ok(has_any)
 }
 
 /// The table, without its keys, of files that are CSV or TSV, unless the user means their lines.
@@ -143,21 +171,36 @@ fn delimited_table(
         text: head.text(),
         is_last: head.is_last,
         syntaxes: &syntaxes(request, named, head.text()),
-        header: request.header,
+        header: request
+            .header
+            .or((!request.names.is_empty()).then_some(false)),
     };
     let means_lines = |key: &KeyRequest| is_same_name(&key.name, Request::LINE);
     let mut own_keys = request.keys.clone();
     own_keys.retain(|key| !listing.folders.has(&key.name));
     let is_told =
-        request.separator.is_some() || request.quote.is_some() || request.header.is_some();
+        request.separator.is_some() || request.quote.is_some() || detector.header.is_some();
     let may_be_lines = named.is_none() && !is_told && own_keys.iter().all(means_lines);
-    let (syntax, dialect) = match detector.detect(&own_keys) {
+    // The first file may lack a key that later ones have.
+    let without_some = |stop| {
+        let has_others = listing.files > 1 && !may_be_lines;
+        let fewer = own_keys.chunks(1).chain([&[][..]]).filter(|_| has_others);
+        let mut found = fewer.filter_map(|keys| detector.detect(keys).ok());
+        found
+            .find(|(_, dialect)| dialect.header.is_some())
+            .ok_or(stop)
+    };
+    let (syntax, mut dialect) = match detector.detect(&own_keys).or_else(without_some) {
         Ok(found) => found,
         Err(_) if may_be_lines && !own_keys.is_empty() => {
             return earlier::lines_table(listing, heads);
         }
         Err(stop) => return Err(head.locate_in_text(stop)),
     };
+    if !request.names.is_empty() {
+        name_fields(&mut dialect, &request.names)
+            .map_err(|what| Error::Input(format!("{}: {what}", head.name())))?;
+    }
     let format = match (syntax.separator, named) {
         (b'\t', Some(named)) => named,
         (b'\t', None) if !syntax.has_quotes() || request.quote.is_some() => Format::Tsv,
@@ -184,6 +227,29 @@ fn delimited_table(
         quoting::guess(&mut table, heads);
     }
     Ok(table)
+}
+
+/// Gives the numbered columns of `dialect` these `names`.
+fn name_fields(dialect: &mut Dialect, names: &[String]) -> Result<(), String> {
+    if names.len() != dialect.names.len() {
+        return Err(format!(
+            "--names gives {} names, and the first row has {} fields. Give each a name, or if it is divided \
+             wrongly, pass --separator",
+            names.len(),
+            dialect.names.len()
+        ));
+    }
+    let is_unusable = |&(index, name): &(usize, &String)| {
+        name.is_empty() || names[..index].iter().any(|it| is_same_name(it, name))
+    };
+    if let Some((index, _)) = names.iter().enumerate().find(is_unusable) {
+        return Err(format!(
+            "name {} of --names is empty, or repeats an earlier one",
+            index + 1
+        ));
+    }
+    dialect.names = names.to_vec();
+    Ok(())
 }
 
 /// The syntaxes that `text` may have, the likeliest first, if it is `named` as of some format.

@@ -16,6 +16,10 @@ use crate::listing::job_of;
 use crate::types::value::boolean_as_text;
 use crate::types::{Type, Types, given, value};
 
+/// The fault of a record that has the header's names.
+pub const REPEATED_HEADER: &str = "the header is repeated. Remove it, or keep the files that were joined apart. If \
+                                   it is a row, give the columns other names";
+
 /// The value of a key in one record.
 pub enum Value<'a> {
     /// Null, missing, or an empty field.
@@ -32,14 +36,23 @@ impl<'a> Value<'a> {
     /// The value that is `written` so in a record of `table`, for a key of `key_type`.
     #[inline(always)]
     pub fn new(written: &'a [u8], table: &Table, key_type: KeyType) -> Self {
-        match (table.format, written) {
+        let value = match (table.format, written) {
             (Format::Lines, _) if key_type == KeyType::Text => Self::Untyped(written.into()),
             (_, []) | (Format::Jsonl, [b'n', ..]) => Self::Null,
             (Format::Jsonl, [b'"', ..]) => Self::String(unescape(written)),
             (Format::Jsonl, [b'{' | b'[', ..]) => Self::Nested,
             (_, b"\"\"") if table.quote() != Quote::None => Self::Null,
             _ => Self::Untyped(Field::new(written, table.quote()).text),
+        };
+        match &value {
+            Self::Untyped(text) | Self::String(text) if table.edits.is_null(text) => Self::Null,
+            _ => value,
         }
+    }
+
+    /// Whether it is a null among numbers or timestamps.
+    pub fn is_null_word(&self) -> bool {
+        matches!(self, Self::Untyped(text) | Self::String(text) if value::is_null_word(text))
     }
 
     /// Those of `types` that it fits.
@@ -157,9 +170,7 @@ impl RowMaker {
     ) -> Result<Row<'a>, Stop> {
         let payload = record.bytes();
         if !self.table.is_result && repeats_header(&self.table, payload) {
-            let what = "the header is repeated. Remove it, or keep the files that were joined apart. If it is a \
-                 row, give the columns other names";
-            return Err(Stop::fault(record.start(), what.to_owned()));
+            return Err(Stop::row(record.start(), REPEATED_HEADER));
         }
         let guesses = &self.table.guesses;
         if (guesses.no_quoting || guesses.assume_quotes() || self.own_quote.is_some())
@@ -190,7 +201,10 @@ impl RowMaker {
                 counter.add(index, text);
             }
             if !value.encode(key, self.rules[index], &mut self.key) {
-                return Err(Stop::fault(record.start(), self.misfit(index, written)));
+                if key.key_type == KeyType::Text || !value.is_null_word() {
+                    return Err(Stop::row(record.start(), self.misfit(index, written)));
+                }
+                key::null(&mut self.key);
             }
             if Row::HEADER_BYTES + self.key.len() + payload.len() > Row::MAX_BYTES {
                 let limit = Row::MAX_BYTES >> 20;

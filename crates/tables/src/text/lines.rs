@@ -79,6 +79,11 @@ pub fn without_ending(mut line: &[u8]) -> &[u8] {
     line
 }
 
+/// `line` without its ending, if it has one.
+pub fn without_line_feed(line: &[u8]) -> &[u8] {
+    without_ending(line.strip_suffix(b"\n").unwrap_or(line))
+}
+
 /// Whether the lines of `text` end with CR alone.
 pub fn end_with_returns(text: &[u8]) -> bool {
     let text = text.trim_ascii();

@@ -7,8 +7,10 @@
 mod align;
 pub(crate) mod csv;
 mod decoder;
+mod drift;
 mod duplicates;
 mod earlier;
+mod editor;
 mod encoder;
 pub(crate) mod fault;
 mod folders;
@@ -21,6 +23,7 @@ pub(crate) mod json;
 mod keys;
 pub(crate) mod lines;
 mod names;
+mod resume;
 mod scanner;
 mod source;
 mod stored;

@@ -1,92 +1,201 @@
-//! Finding the columns that `--by` and `--type` name.
+//! Finding the columns of text that options name.
 
 use std::collections::HashSet;
 
 use skysort_core::table::{
-    ColumnType, Format, GivenType, KeyRequest, KeyType, Request, Table, find_columns, is_same_name,
+    ColumnType, Format, GivenType, KeyRequest, KeyType, Request, Table, is_same_name,
 };
 
-use super::fault::list;
+use super::csv::Syntax;
+use super::drift::add_column;
+use super::editor::Place;
+use super::folders::rearrange;
 use super::head::Head;
+use super::keys::Value;
 use super::scanner::Record;
 use super::{json, lines};
-use crate::Error;
 use crate::folders::ADVICE;
+use crate::transform::names::{self, Known};
+use crate::transform::{Condition, Projection};
+use crate::types::Types;
 use crate::types::given::typed_twice;
+use crate::{Error, Listing};
 
-/// The names of the columns of `table`. Of JSON, they are those in its `heads`, as far as is needed
-/// to find all that the `request` names.
-pub fn column_names(
+/// The columns of `table`. Of JSON, they are those in its `heads`, as far as is needed to find all that
+/// the `request` names.
+pub fn known_columns(
     table: &Table,
     request: &Request,
+    listing: &Listing,
     heads: &[Head<'_>],
-) -> Result<Vec<String>, Error> {
-    match (&table.dialect, table.format) {
-        (Some(dialect), _) => Ok(dialect.names.clone()),
-        (None, Format::Jsonl) => member_names(table, request, heads),
-        (None, _) => Ok(lines::names(table)),
-    }
+) -> Result<Known, Error> {
+    let top_level = |names: Vec<String>| names.into_iter().map(|name| vec![name]).collect();
+    let paths: Vec<_> = match (&table.dialect, table.format) {
+        (Some(dialect), _) => top_level(dialect.names.clone()),
+        (None, Format::Jsonl) => {
+            member_paths(table, &names::all(request).map_err(Error::Input)?, heads)?
+        }
+        (None, _) => top_level(lines::names(table)),
+    };
+    let has_all_rows = listing.files <= heads.len() && heads.iter().all(|head| head.is_last);
+    let is_whole = match &table.dialect {
+        _ if listing.is_mixed => false,
+        Some(dialect) => {
+            dialect.header.is_none() || listing.files <= heads.len() + listing.starts.len()
+        }
+        None if table.format == Format::Jsonl => has_all_rows && !paths.is_empty(),
+        None => true,
+    };
+    Ok(Known {
+        is_whole,
+        trusts_keys: listing.is_mixed || paths.is_empty(),
+        paths,
+    })
 }
 
-fn member_names(
+fn member_paths(
     table: &Table,
-    request: &Request,
+    wanted: &[String],
     heads: &[Head<'_>],
-) -> Result<Vec<String>, Error> {
-    let keys = request.keys.iter().map(|key| &key.name);
-    let wanted: Vec<_> = keys
-        .chain(request.types.iter().map(|given| &given.name))
-        .collect();
-    let (mut names, mut seen) = (Vec::new(), HashSet::new());
+) -> Result<Vec<Vec<String>>, Error> {
+    let folded = Vec::from_iter(wanted.iter().map(|name| name.to_lowercase()));
+    let (mut paths, mut seen) = (Vec::new(), HashSet::<Vec<String>>::new());
     for head in heads {
         head.scan(table, |record: Record<'_>| {
-            if !wanted.iter().all(|name| seen.contains(name.as_bytes())) {
-                for (name, _) in json::members(record.bytes()) {
-                    if !seen.contains(name.as_ref()) {
-                        names.push(String::from_utf8_lossy(&name).into_owned());
-                        seen.insert(name.into_owned());
+            let has_all = (wanted.iter()).all(|name| seen.contains(std::slice::from_ref(name)));
+            let mut objects = Vec::from_iter((!has_all).then(|| (Vec::new(), record.bytes())));
+            while let Some((mut path, object)) = objects.pop() {
+                for (name, value) in json::members(object) {
+                    path.push(String::from_utf8_lossy(&name).into_owned());
+                    if !seen.contains(&path) {
+                        seen.insert(path.clone());
+                        paths.push(path.clone());
                     }
+                    if value.starts_with(b"{") {
+                        let prefix = path.join(".").to_lowercase() + ".";
+                        objects.extend(
+                            folded
+                                .iter()
+                                .any(|it| it.starts_with(&prefix))
+                                .then(|| (path.clone(), value)),
+                        );
+                    }
+                    path.pop();
                 }
             }
             Ok(())
         })?;
     }
-    Ok(names)
+    Ok(paths)
 }
 
-/// The one of the `names` of the columns of `table` that is `wanted`.
-pub fn name_column(table: &Table, wanted: &str, names: &[String]) -> Result<String, String> {
-    match find_columns(names, wanted)[..] {
-        [column] => Ok(names[column].clone()),
-        [] if let Some(name) = table.dialect.as_ref().and_then(|it| it.numbered(wanted)) => {
-            Ok(name.clone())
-        }
-        // Without a whole record to look at, the user's word stands.
-        [] if names.is_empty() => Ok(wanted.to_owned()),
-        [] if table.format == Format::Lines => Err(format!(
+/// The name of the column that is `wanted`, which may be its number in a `table` without a header.
+pub fn unnumbered(table: &Table, wanted: &str) -> Result<String, String> {
+    let is_line = |name: &String| is_same_name(name, wanted);
+    if table.format == Format::Lines && !lines::names(table).iter().any(is_line) {
+        return Err(format!(
             "lines have no column `{wanted}`. Their one column is named `line`"
-        )),
-        [] if table.format == Format::Jsonl => Err(format!(
-            "no column is named `{wanted}`. The records that were sampled have {}. A key must be \
-             at their top level",
-            list(names)
-        )),
-        [] => Err(format!(
-            "no column is named `{wanted}`. The columns are {}",
-            list(names)
-        )),
-        ref columns => {
-            let same: Vec<String> = columns.iter().map(|&i| names[i].clone()).collect();
-            let advice = match same.iter().all(|name| *name == same[0]) {
-                true => "Rename one: spaces around a name do not count",
-                false => "Spell it exactly, or rename one",
-            };
-            let same = list(&same);
-            Err(format!(
-                "`{wanted}` could be any of the columns {same}. {advice}"
-            ))
-        }
+        ));
     }
+    let dialect = table
+        .dialect
+        .as_ref()
+        .filter(|it| !it.names.iter().any(|name| name == wanted));
+    Ok(dialect
+        .and_then(|it| it.numbered(wanted))
+        .map_or(wanted, |it| it)
+        .to_owned())
+}
+
+/// Gives `table`, which has its keys and these `known` columns, the edits of `request`.
+pub fn name_edits(
+    table: &mut Table,
+    request: &Request,
+    known: &Known,
+    heads: &[Head<'_>],
+) -> Result<(), Error> {
+    let edits = &request.edits;
+    let is_numbered =
+        (table.dialect.as_ref()).is_some_and(|it| it.header.is_none() && request.names.is_empty());
+    if is_numbered && edits.projects() {
+        return Err(Error::Input(
+            "--select and --drop would change the numbers of the columns. Name them with --names"
+                .to_owned(),
+        ));
+    }
+    let edits_fields = edits.projects() || !edits.nulls.is_empty();
+    if table.format == Format::Lines && edits_fields {
+        return Err(Error::Input(
+            "--select, --drop and --null are for fields, and lines have none. Leave them out"
+                .to_owned(),
+        ));
+    }
+    let file = heads.first().map_or("the input", Head::name);
+    (known.name_edits(table, request)).map_err(|what| Error::Input(format!("{file}: {what}")))?;
+    for name in table.guesses.unseen.clone() {
+        add_column(table, &name)?;
+        table
+            .guesses
+            .sparse_columns
+            .extend(table.dialect.is_some().then_some(name));
+    }
+    table.guesses.compared_text = compared_text(table, heads)?;
+    let projection = Projection::of(table);
+    if let Some((syntax, dialect)) = Syntax::of(table)
+        .zip(table.dialect.as_mut())
+        .filter(|_| edits.projects())
+    {
+        let all = Box::new(dialect.clone());
+        let order = projection.arrange(all.names.iter().map(String::as_str));
+        let order = Vec::from_iter(order.into_iter().map(|(index, _)| index));
+        dialect.names = order
+            .iter()
+            .map(|&index| all.names[index].clone())
+            .collect();
+        dialect.header = all.header.as_ref().map(|header| {
+            let mut text = Vec::new();
+            rearrange(
+                syntax,
+                syntax.written_fields(header.as_bytes()),
+                &order,
+                &mut text,
+            );
+            String::from_utf8_lossy(&text).into_owned()
+        });
+        table.input_dialect = Some(all);
+    }
+    Ok(())
+}
+
+/// The columns in the condition of `table` that are text in its `heads`. Bad rows that are to be set aside
+/// must not make text of numbers, so then most values must be.
+fn compared_text(table: &Table, heads: &[Head<'_>]) -> Result<Vec<String>, Error> {
+    let mut condition = Condition::of(table).map_err(Error::Input)?;
+    let mut unedited = table.clone();
+    (
+        unedited.edits.select,
+        unedited.edits.drop,
+        unedited.edits.condition,
+    ) = Default::default();
+    let mut names = Vec::new();
+    for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
+        let (place, mut values, mut words) = (Place::new(table, name), 0, 0);
+        for head in heads {
+            head.scan(&unedited, |record: Record<'_>| {
+                let value = Value::new(place.find(table, record.bytes()), table, KeyType::Number);
+                values += usize::from(!matches!(value, Value::Null) && !value.is_null_word());
+                words += usize::from(value.fitting(Types::OF_COLUMN) == Types::TEXT);
+                Ok(())
+            })?;
+        }
+        let tolerated = if table.edits.sets_aside {
+            values / 2
+        } else {
+            0
+        };
+        names.extend((words > tolerated).then(|| name.clone()));
+    }
+    Ok(names)
 }
 
 /// Refuses a key of `table` that is a folder's column but for case. JSON records can have both.
@@ -105,18 +214,19 @@ pub fn check_spellings(table: &Table) -> Result<(), String> {
     Ok(())
 }
 
-/// The `asked` types, with their columns spelt as in `names`.
+/// The `asked` types, with their columns spelt as the `known` ones are.
 pub fn name_types(
     table: &Table,
     asked: &[GivenType],
-    names: &[String],
+    known: &Known,
 ) -> Result<Vec<GivenType>, String> {
     let mut types: Vec<GivenType> = Vec::new();
     for given in asked {
         // A member of JSON may be too rare for a sample, or missing from this input altogether.
-        let name = match table.format {
-            Format::Jsonl if find_columns(names, &given.name).is_empty() => given.name.clone(),
-            _ => name_column(table, &given.name, names)?,
+        let name = match known.find(&unnumbered(table, &given.name)?)? {
+            Some(path) => path.join("."),
+            None if table.format == Format::Jsonl => given.name.clone(),
+            None => return Err(known.missing(&given.name)),
         };
         if types.iter().any(|earlier| earlier.name == name) {
             return Err(typed_twice(&name));
@@ -126,11 +236,12 @@ pub fn name_types(
     Ok(types)
 }
 
-/// The names of the given types of `table` that are paths, such as `cart.price`. One of the `names`
-/// of its columns is no path.
-pub fn nested_types(table: &Table, names: &[String]) -> Vec<String> {
+/// The names of the given types of `table` that are paths, such as `cart.price`. The name of a
+/// `known` top-level column is no path.
+pub fn nested_types(table: &Table, known: &Known) -> Vec<String> {
     let given = table.types.iter().map(|given| &given.name);
-    let paths = given.filter(|name| name.contains('.') && !names.contains(name));
+    let paths =
+        given.filter(|name| name.contains('.') && !known.paths.contains(&vec![name.to_string()]));
     paths.cloned().collect()
 }
 

@@ -4,11 +4,15 @@ use std::ops::Range;
 
 use skysort_core::table::{Format, Table};
 
+use super::csv::first_line;
+use super::editor::Editor;
 use super::fault::{Stop, excerpt};
 use super::folders::Completer;
+use super::resume::end_of_malformed;
 use super::{csv, joined, json, lines};
 use crate::MAX_RECORD_BYTES;
 use crate::listing::job_of;
+use crate::transform::Account;
 
 /// The most that can be left after the last whole record: the longest one, and a CR.
 pub const MAX_REST_BYTES: usize = MAX_RECORD_BYTES + 1;
@@ -69,6 +73,21 @@ pub struct Scanner {
     /// Whether the text is a file that is no result's, whose rows were accepted when they were sorted.
     is_new: bool,
     completer: Option<Completer>,
+    editor: Option<Box<Editor>>,
+    /// The table, until the first record has been [checked](first_line::check_start) not to be a header.
+    doubts_start: Option<Box<Table>>,
+    format: Format,
+    sets_aside: bool,
+    /// The records that the last scan has set aside.
+    pub bad: Vec<Bad>,
+}
+
+/// A record that is at fault.
+pub struct Bad {
+    pub range: Range<usize>,
+    /// Where the fault is.
+    at: usize,
+    pub what: String,
 }
 
 enum Kind {
@@ -87,9 +106,13 @@ impl Scanner {
         let kind = match csv::Syntax::of(table).zip(table.dialect.as_ref()) {
             Some((syntax, dialect)) => {
                 let scanner = csv::Scanner::new(syntax, &dialect.names, &table.keys);
+                // Between tabs, a bare quote is rather a sign that there is no quoting.
+                let is_sure_of_quotes =
+                    table.is_quoted || table.is_result || !syntax.separator.is_ascii_control();
+                let scanner = scanner.taking_bare_quotes(is_sure_of_quotes);
                 Kind::Csv(scanner.doubting_escapes(is_new && !table.is_quoted))
             }
-            None if table.format == Format::Jsonl => Kind::Json(json::Scanner::new(&table.keys)),
+            None if table.format == Format::Jsonl => Kind::Json(json::Scanner::new(table)),
             None => Kind::Lines { keys },
         };
         let needs_utf8 = table.format == Format::Jsonl || table.output == Format::Parquet;
@@ -98,15 +121,28 @@ impl Scanner {
             needs_utf8,
             is_new,
             completer: None,
+            editor: None,
+            doubts_start: None,
+            format: table.format,
+            sets_aside: table.edits.sets_aside,
+            bad: Vec::new(),
         }
     }
 
     /// For the file of `table` at `path`, which has this [`own`](super::folders::own_table) table.
     pub fn of_file(table: &Table, own: &Table, path: &str) -> Result<Self, Stop> {
         Ok(Self {
-            completer: Completer::new(table, own, path).map_err(|what| Stop::fault(0, what))?,
+            completer: Completer::new(&table.as_read(), own, path)
+                .map_err(|what| Stop::fault(0, what))?,
+            editor: (Editor::new(table).map_err(|what| Stop::fault(0, what))?).map(Box::new),
             ..Self::of_text(own, !table.is_result && job_of(path).is_none())
         })
+    }
+
+    /// Has it refuse a first record that looks like a header of `table`.
+    pub fn doubt_start(&mut self, table: &Table) {
+        let has_no_header = (table.dialect.as_ref()).is_some_and(|it| it.header.is_none());
+        self.doubts_start = has_no_header.then(|| Box::new(table.as_read().into_owned()));
     }
 
     /// Has the first record follow a line that ends as `before` does.
@@ -123,8 +159,68 @@ impl Scanner {
         text: &[u8],
         start: usize,
         is_last: bool,
+        visit: impl Visit,
+    ) -> Result<usize, Stop> {
+        self.scan_counting(text, start, is_last, &mut Account::default(), visit)
+    }
+
+    /// The same, and tells `account` of the records that are filtered. It reads on after a bad one, to set
+    /// that aside or to name the others too.
+    pub fn scan_counting(
+        &mut self,
+        text: &[u8],
+        mut start: usize,
+        is_last: bool,
+        account: &mut Account,
         mut visit: impl Visit,
     ) -> Result<usize, Stop> {
+        self.bad.clear();
+        let rest = loop {
+            let (at, what) =
+                match self.scan_to_fault(text, &mut start, is_last, account, &mut visit) {
+                    Err(Stop::Row { at, what, .. }) => (at, what),
+                    rest => break rest,
+                };
+            start = self.first_record(text, start).min(at);
+            match end_of_malformed(self.format, &text[start..], is_last) {
+                Some(bytes) if bytes <= MAX_REST_BYTES + 1 => {
+                    let range =
+                        start..start + lines::without_line_feed(&text[start..start + bytes]).len();
+                    self.bad.push(Bad { range, at, what });
+                    start += bytes;
+                }
+                None if self.sets_aside && text.len() - start <= MAX_REST_BYTES => break Ok(start),
+                None if text.len() - start <= MAX_REST_BYTES => break Err(Stop::row(at, what)),
+                _ => break Err(Stop::fault(at, what)),
+            }
+        };
+        if self.sets_aside || self.bad.is_empty() {
+            return rest;
+        }
+        let mut later = Vec::from_iter(self.bad.drain(..).map(|bad| (bad.at, bad.what)));
+        let (at, what) = later.remove(0);
+        Err(Stop::Row { at, what, later })
+    }
+
+    /// Where the first record starts that follows the `end` of another in `text`.
+    fn first_record(&self, text: &[u8], end: usize) -> usize {
+        let blank = &text[end..text.len() - text[end..].trim_ascii_start().len()];
+        match self.format {
+            Format::Jsonl => end + blank.len(),
+            _ => end + memchr::memrchr(b'\n', blank).map_or(0, |at| at + 1),
+        }
+    }
+
+    /// Scans until a record is malformed, and moves `done` past those before it.
+    fn scan_to_fault(
+        &mut self,
+        text: &[u8],
+        done: &mut usize,
+        is_last: bool,
+        account: &mut Account,
+        visit: &mut impl Visit,
+    ) -> Result<usize, Stop> {
+        let start = *done;
         let not_utf8 = (self
             .needs_utf8
             .then(|| find_not_utf8(&text[start..], is_last)))
@@ -140,10 +236,27 @@ impl Scanner {
             if record.range.len() > MAX_RECORD_BYTES {
                 return Err(Stop::too_long(text, record.start()));
             }
-            match &mut self.completer {
-                Some(completer) => visit(completer.complete(&record)?),
-                None => visit(record),
+            let (at, range) = (record.start(), record.range.clone());
+            *done = range.end;
+            let record = match &mut self.completer {
+                Some(completer) => completer.complete(&record)?,
+                None => record,
+            };
+            if let Some(table) = self.doubts_start.take() {
+                first_line::check_start(&table, record.bytes())
+                    .map_err(|what| Stop::fault(at, what))?;
             }
+            let edited = match &mut self.editor {
+                Some(editor) => editor
+                    .edit(record, account)
+                    .map_err(|what| Stop::row(at, what)),
+                None => Ok(Some(record)),
+            };
+            match edited.and_then(|kept| kept.map_or(Ok(()), &mut *visit)) {
+                Err(Stop::Row { at, what, .. }) => self.bad.push(Bad { range, at, what }),
+                other => other?,
+            }
+            Ok(())
         };
         let rest = match &mut self.kind {
             Kind::Lines { keys } => lines::scan(valid, start, is_last, *keys, visit),
@@ -174,5 +287,5 @@ pub fn not_utf8_at(text: &[u8], start: usize, at: usize) -> Stop {
         "the byte {byte:#04x} after {before} is not UTF-8. Convert the file to that encoding, for \
          example with `iconv -f WINDOWS-1252 -t UTF-8`"
     );
-    Stop::fault(at, what)
+    Stop::row(at, what)
 }

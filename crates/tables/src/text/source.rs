@@ -189,7 +189,7 @@ impl<'a> StoredText<'a> {
                         {
                             Stop::Window(self.refused_window_bytes)
                         }
-                        Err(error) => Stop::fault(*filled, self.explain(&error)),
+                        Err(error) => self.explain(*filled, &error),
                     });
                 }
             }
@@ -197,14 +197,16 @@ impl<'a> StoredText<'a> {
         Ok(false)
     }
 
-    /// What the decompressor's `error` means.
-    fn explain(&self, error: &io::Error) -> String {
+    /// What the decompressor's `error` means, which came `at` this byte.
+    fn explain(&self, at: usize, error: &io::Error) -> Stop {
         let codec = self.compression;
         if error.kind() == io::ErrorKind::UnexpectedEof {
-            format!("the {codec} stream is cut short. Replace the file, or leave it out")
-        } else {
-            format!("the {codec} stream is damaged ({error}). Replace the file, or leave it out")
+            return Stop::Cut { at, codec };
         }
+        Stop::fault(
+            at,
+            format!("the {codec} stream is damaged ({error}). Replace the file, or leave it out"),
+        )
     }
 }
 

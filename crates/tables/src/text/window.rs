@@ -16,6 +16,8 @@ pub struct Window {
     filled: usize,
     /// Whether the text ends with it.
     pub is_last: bool,
+    /// Whether the text goes on after it, but is lost.
+    pub is_cut: bool,
     /// How many bytes of the text precede it.
     pub bytes_before: u64,
     /// How many lines end in those.
@@ -49,7 +51,12 @@ impl Window {
     }
 
     /// Lets go of the first `bytes`, which must leave at most [`MAX_REST_BYTES`], and reads on.
-    pub fn advance(&mut self, bytes: usize, source: &mut StoredText<'_>) -> Result<(), Stop> {
+    pub fn advance(
+        &mut self,
+        bytes: usize,
+        source: &mut StoredText<'_>,
+        allows_cut: bool,
+    ) -> Result<(), Stop> {
         self.bytes_before += bytes as u64;
         self.lines_before += count_lines(&self.buffer[..bytes]);
         self.buffer.copy_within(bytes..self.filled, 0);
@@ -60,7 +67,10 @@ impl Window {
             self.buffer.reserve_exact(size - self.buffer.len());
             self.buffer.resize(size, 0);
         }
-        self.is_last = source.fill(&mut self.buffer, &mut self.filled)?;
+        match source.fill(&mut self.buffer, &mut self.filled) {
+            Err(Stop::Cut { .. }) if allows_cut => self.is_cut = true,
+            has_ended => self.is_last = has_ended?,
+        }
         Ok(())
     }
 }

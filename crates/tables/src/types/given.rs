@@ -7,6 +7,7 @@ use skysort_core::table::key::Timestamp;
 
 use super::Type::{LocalMicros, LocalNanos, UtcMicros, UtcNanos};
 use super::{Type, Types, value};
+use crate::text::fault::excerpt;
 use crate::text::json;
 
 const NANOS_PER_MICRO: i128 = 1_000;
@@ -29,11 +30,13 @@ pub fn types(given: ColumnType) -> Types {
 /// Those of the [`types`] that hold the `written` value. A key must read back as it was sorted.
 pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
     let fits = match given {
+        ColumnType::Boolean => number(given, written).is_some(),
         ColumnType::Text => str::from_utf8(written).is_ok(),
         ColumnType::Json => {
             serde_json::from_slice::<serde::de::IgnoredAny>(written).is_ok()
                 && !json::has_half_pair(written)
         }
+        _ if value::is_null_word(written) => true,
         ColumnType::Timestamp | ColumnType::TimestampMicros => {
             return fitting_time(given, written).unwrap_or(Types::NONE);
         }
@@ -103,4 +106,13 @@ fn double(written: &[u8]) -> Option<f64> {
 /// The fault of a request that gives the column `name` two types.
 pub fn typed_twice(name: &str) -> String {
     format!("--type names `{name}` twice. Give it one type")
+}
+
+/// The fault of a row whose column `name` is `written` so, which its `given` type cannot hold.
+pub fn misfit(name: &str, given: ColumnType, written: &[u8]) -> String {
+    format!(
+        "`{name}` is {}, which does not fit --type {name}={given}. Correct it, or give the column \
+         another type",
+        excerpt(written)
+    )
 }

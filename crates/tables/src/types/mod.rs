@@ -164,10 +164,18 @@ impl Types {
 
     /// The type of a column whose values all fit these.
     pub fn best(self) -> Type {
+        if self.are_null_words() {
+            return Text;
+        }
         STORED
             .into_iter()
             .find(|&one| self.has(one))
             .unwrap_or(Json)
+    }
+
+    /// Whether the values that fit these are only words for null. Nothing else is a number and a date.
+    pub fn are_null_words(self) -> bool {
+        self.has(Signed) && self.has(Date) && !self.has(Boolean)
     }
 
     /// The type of a key whose values all fit these.
@@ -229,7 +237,11 @@ impl Types {
     pub fn fitting_string(self, text: &[u8]) -> Self {
         let may_be_time = self.meets(Self::TIMES) || self.has(Instant);
         let time = may_be_time.then(|| Timestamp::parse(text)).flatten();
-        self & (Self::TEXT | time.map_or(Self::NONE, Self::of_time))
+        match time {
+            Some(time) => self & (Self::TEXT | Self::of_time(time)),
+            None if value::is_null_word(text) => self & Self(!Self::of(&[Boolean]).0),
+            None => self & Self::TEXT,
+        }
     }
 
     /// Those of these that fit a JSON number, `true` or `false`. Its writer meant it as that, so

@@ -17,6 +17,12 @@ pub fn micros(time: Timestamp) -> Option<i64> {
     }
 }
 
+/// Whether `written` is what R, databases, spreadsheets or Hive put for a missing number or timestamp.
+#[inline]
+pub fn is_null_word(written: &[u8]) -> bool {
+    matches!(written.trim_ascii(), b"NA" | b"NULL" | b"N/A" | b"\\N")
+}
+
 pub fn boolean(written: &[u8]) -> Option<bool> {
     match written {
         b"true" | b"True" | b"TRUE" => Some(true),

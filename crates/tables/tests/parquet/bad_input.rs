@@ -37,7 +37,11 @@ fn a_key_that_cannot_be_used_says_what_to_pass() {
     let files = [example()];
     assert_has(
         &JOB.refusal("user", &files),
-        &["file-0", "no column `user`", "id, code, tags"],
+        &[
+            "file-0",
+            "no column is named `user`",
+            "`id`, `code`, `tags`",
+        ],
     );
     assert_has(
         &JOB.refusal("tags", &files),
@@ -59,7 +63,7 @@ fn files_outside_the_sample_are_checked_too() {
     let other = write(&batch([("code", Arc::new(Int64Array::from(vec![1])))]));
     assert_has(
         &job.refusal("id", &[example(), other.clone()]),
-        &["file-1", "no column `id`"],
+        &["file-1", "column `code`", "STRING", "INT64"],
     );
     assert_has(
         &job.refusal("code", &[example(), other]),

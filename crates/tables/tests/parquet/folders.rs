@@ -74,11 +74,26 @@ fn folder_values_take_the_type_of_the_files() {
 }
 
 #[test]
+fn a_folder_value_that_the_files_type_cannot_hold_widens_it() {
+    let single = || Some(write_column::<FloatType>("float x", &[1.5]));
+    for (own, value, column_type, values) in [
+        (int32(""), "2147483648", "Int64", "7 2147483648"),
+        (int32("(INT_8)"), "128", "Int64", "7 128"),
+        (int32("(UINT_8)"), "-1", "Int64", "7 -1"),
+        (single(), "16777217", "Float64", "1.5 16777217.0"),
+        (single(), "0.123456789", "Float64", "1.5 0.123456789"),
+    ] {
+        assert_eq!(
+            column(own, &[value]),
+            Ok((column_type.to_owned(), values.to_owned()))
+        );
+    }
+    assert_eq!(column(single(), &["inf"]).unwrap().0, "Float64");
+}
+
+#[test]
 fn a_folder_value_that_would_change_is_refused() {
     for (own, value) in [
-        (int32(""), "2147483648"),
-        (int32("(INT_8)"), "128"),
-        (int32("(UINT_8)"), "-1"),
         (int32(""), "007"),
         (int32("(DECIMAL(9,2))"), "007"),
         (int32("(DECIMAL(9,2))"), "12E3"),
@@ -103,14 +118,7 @@ fn a_folders_value_joins_floats_of_32_bits_if_it_reads_back() {
     let own = || Some(write_column::<FloatType>("float x", &[1.5]));
     let joined = column(own(), &["2.50", "0.1", "-3"]).unwrap();
     assert_eq!(joined, ("Float32".into(), "1.5 2.5 0.1 -3.0".into()));
-    for folders in [
-        &["16777217"][..],
-        &["0.123456789"],
-        &["1e3"],
-        &["inf"],
-        &["4.1", "4.10"],
-        &["0", "-0"],
-    ] {
+    for folders in [&["1e3"][..], &["4.1", "4.10"], &["0", "-0"]] {
         assert!(column(own(), folders).is_err(), "{folders:?}");
     }
 }

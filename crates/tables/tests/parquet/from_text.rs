@@ -194,10 +194,6 @@ fn json_that_parquet_cannot_hold_is_refused_with_its_line() {
     let wide: String = (0..10_001).map(|name| format!(",\"{name}\":1")).collect();
     let cases = [
         (r#"{"k":"b","v":1,"v":2}"#.to_owned(), "`v` twice"),
-        (r#"{"k":"\ud83d"}"#.to_owned(), "surrogate"),
-        (r#"{"k":"b","v":"\ud83d"}"#.to_owned(), "surrogate"),
-        (r#"{"k":"b","v":[1,"\ude00"]}"#.to_owned(), "surrogate"),
-        (r#"{"k":"b","\ud83d":1}"#.to_owned(), "surrogate"),
         (format!(r#"{{"k":"b"{wide}}}"#), "10000 different fields"),
     ];
     for (record, cause) in cases {

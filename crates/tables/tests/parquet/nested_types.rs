@@ -56,6 +56,12 @@ fn a_path_types_the_field_and_adds_no_column() {
 }
 
 #[test]
+fn a_path_may_differ_in_case_from_the_samples() {
+    let result = converted(&["a.b=double"], &[r#"{"k":1,"a":{"B":1}}"#]);
+    assert_eq!(result.unwrap(), "k a: {k:1,a:{B:1.0}}");
+}
+
+#[test]
 fn a_column_with_that_very_name_wins() {
     let both = converted(&["a.b=double"], &[r#"{"k":1,"a":{"b":2},"a.b":3}"#]);
     assert_eq!(both.unwrap(), "k a a.b: {k:1,a:{b:2},a.b:3.0}");
@@ -67,7 +73,6 @@ fn a_column_with_that_very_name_wins() {
 fn a_path_that_types_nothing_or_a_value_that_does_not_fit_is_refused() {
     for (records, cause) in [
         (r#"{"k":1,"a":{"c":1}}"#, "no record has that field"),
-        (r#"{"k":1,"a":{"B":1}}"#, "no record has that field"),
         (r#"{"k":1}"#, "no record has that field"),
         (r#"{"k":1,"a":{"b":1}}{"k":2,"a":5}"#, "kept as JSON"),
         (r#"{"k":1,"a":{"b":"free"}}"#, "line 1: `a.b` is `free`"),

@@ -80,14 +80,14 @@ fn timestamps_take_the_finest_unit_and_keep_their_zone() {
 }
 
 #[test]
-fn a_timestamp_that_the_finest_unit_cannot_hold_is_refused() {
+fn timestamps_that_no_one_unit_can_hold_are_refused() {
     let files = [
         file(TimestampMillisecondArray::from(vec![253_402_214_400_000])),
         file(TimestampNanosecondArray::from(vec![1])),
     ];
     let message = JOB.refusal("key", &files);
     assert!(
-        message.contains("`at`") && message.contains("253402214400 seconds"),
+        message.contains("`at`") && message.contains("1 nanoseconds from 1970"),
         "{message}"
     );
 }
@@ -155,9 +155,9 @@ fn other_disagreements_show_both_types() {
         (
             [
                 file(Int64Array::from(vec![1])),
-                file(UInt64Array::from(vec![1])),
+                file(BooleanArray::from(vec![true])),
             ],
-            ["`OPTIONAL INT64 at`", "INTEGER(64,false)"],
+            ["`OPTIONAL INT64 at`", "BOOLEAN"],
         ),
         (
             [
@@ -171,7 +171,7 @@ fn other_disagreements_show_both_types() {
                 file(DurationSecondArray::from(vec![1])),
                 file(Int64Array::from(vec![1])),
             ],
-            ["Duration(s)", "Int64"],
+            ["Duration(s)", "a plain number"],
         ),
         (
             [
@@ -208,13 +208,12 @@ fn an_earlier_result_combines_with_new_data() {
 }
 
 #[test]
-fn names_that_differ_only_in_case_are_refused() {
+fn a_name_that_changes_its_case_is_one_column() {
     let column = || Arc::new(Int64Array::from(vec![1])) as ArrayRef;
     let files = ["Name", "name"].map(|name| write(&batch([("key", column()), (name, column())])));
-    assert!(
-        JOB.refusal("key", &files)
-            .contains("`Name` of one file is `name` in another")
-    );
+    let result = read(&JOB.sort("key", &files).unwrap());
+    assert_eq!(result.num_columns(), 2);
+    assert_eq!(result["Name"].as_ref(), &Int64Array::from(vec![1, 1]));
 }
 
 #[test]

@@ -119,7 +119,7 @@ fn a_boundary_is_proved_from_as_much_as_it_takes() {
         (Format::Csv, "1,\"x, y\",3\n", 32),
         (Format::Csv, "1,2,3\n", 2080),
         (Format::Csv, like_rows.as_str(), 2080),
-        // Inside quotes and outside, this is well formed to its end.
+        // Inside quotes and outside, this is well formed to its end, so it is not divided.
         (Format::Csv, ",,\"\n,,\"\n", 10_256),
         (Format::Jsonl, "{\"a\":\"}{\"}", 32),
     ] {
@@ -128,11 +128,16 @@ fn a_boundary_is_proved_from_as_much_as_it_takes() {
         let counted = Arc::new(Counted(text.into(), AtomicU64::new(0)));
         let file: Arc<dyn File> = counted.clone();
         let boundary = header.len() + 10usize.next_multiple_of(record.len()) + record.len();
+        let proved = if record.starts_with(',') {
+            file.bytes()
+        } else {
+            boundary as u64
+        };
         for offset in [boundary - record.len() + 1, boundary - 1] {
             within_memory(|| {
                 assert_eq!(
                     align(&table(format, ""), &file, offset as u64).unwrap(),
-                    boundary as u64
+                    proved
                 );
             });
         }

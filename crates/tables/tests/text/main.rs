@@ -1,6 +1,7 @@
 //! Keys and the formats of text, checked against other parsers and plain models. Every run draws
 //! the same cases; set `PROPTEST_CASES` for more.
 
+mod bad_rows;
 mod census;
 mod corpus;
 mod dialects;

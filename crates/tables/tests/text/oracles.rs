@@ -30,7 +30,7 @@ pub fn decode_everywhere(table: &Table, bytes: &[u8]) -> Result<Vec<OwnedRow>, S
     whole
 }
 
-/// `body` is accepted exactly if it is RFC 4180 with three columns, and the `csv` crate finds the
+/// `body` is accepted exactly if it is RFC 4180 with three columns, but for bare quotes, and the `csv` crate finds the
 /// same values.
 pub fn csv(body: &[u8]) {
     let table = table(Format::Csv, "c:text,a:text:desc");
@@ -71,6 +71,13 @@ pub fn csv(body: &[u8]) {
     }
 }
 
+/// Whether the last field of `text` has more than spaces and a byte order mark, and ends with no backslash.
+fn may_precede_bare_quote(text: &[u8]) -> bool {
+    let field = text.rsplit(|byte| b",\n".contains(byte)).next().unwrap();
+    let field = field.strip_prefix("\u{feff}".as_bytes()).unwrap_or(field);
+    !field.iter().all(u8::is_ascii_whitespace) && field.last() != Some(&b'\\')
+}
+
 /// Whether each record of `text` is blank or has three well-formed fields. None may start with a
 /// byte order mark, and no empty line may follow an escaped line ending.
 fn is_csv(text: &[u8]) -> bool {
@@ -105,6 +112,7 @@ fn is_csv(text: &[u8]) -> bool {
                 fields += 1;
                 State::Start
             }
+            (State::Plain, b'"') if may_precede_bare_quote(&text[..at]) => State::Plain,
             (State::Closed | State::ClosedThenReturn, _) | (_, b'"' | b'\n') => return false,
             _ => State::Plain,
         };

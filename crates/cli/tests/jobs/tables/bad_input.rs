@@ -128,7 +128,7 @@ fn files_that_disagree() {
     let words = column(Arc::new(StringArray::from(vec!["one"])));
     let csv = b"id,name\n1,a\n";
     let cases: [(&[u8], &[u8], &[&str]); 5] = [
-        (csv, b"id,title\n1,a\n", &["id,name", "id,title"]),
+        (csv, b"no,title\n1,a\n", &["id,name", "no,title"]),
         (csv, b"{\"id\":1}\n", &["id,name", "{\"id\":1}"]),
         (csv, &numbers, &["Parquet"]),
         (&numbers, csv, &["Parquet"]),

@@ -24,7 +24,9 @@ const KEYS: [Key; 2] = [
 fn sort(world: &World, format: Format, options: &str) -> Vec<Row> {
     let rows = Shape::plain(10_000).draw();
     world.put("in/a", &files::file(format, Compression::None, &rows, 1));
-    let line = format!("sort @in/ @out/ --file-size 50KB {SMALL_CELLS}");
+    let is_parquet = format == Format::Parquet || options.contains("--to parquet");
+    let size = if is_parquet { "25KB" } else { "50KB" };
+    let line = format!("sort @in/ @out/ --file-size {size} {SMALL_CELLS}");
     // An amount has several spellings, which --unique takes for one value only if told to.
     let amount = if options.contains("--unique") {
         "amount:number"

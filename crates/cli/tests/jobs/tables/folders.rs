@@ -304,7 +304,7 @@ fn faults_are_still_found_on_their_lines() {
         ("id,x\n1,a\n2,b,c\n", "id", ["line 3", "has 3 fields"]),
         ("id,x\n1,a\nid,x\n", "id", ["line 3", "header is repeated"]),
         ("id,x\n1,a\nz,b\n", "id:number", ["line 3", "`z`"]),
-        ("id,y\n1,a\n", "id", ["line 1", "header differs"]),
+        ("no,y\n1,a\n", "id", ["line 1", "header differs"]),
     ] {
         let world = World::local();
         put(

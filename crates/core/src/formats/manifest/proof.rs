@@ -7,6 +7,7 @@ use super::{
     COMPRESSED_FORMAT, ENCODED_FORMAT, File, Hashed, Manifest, ManifestIndex, Overview,
     PLAIN_FORMAT, Section, check_files,
 };
+use crate::facts::Sifted;
 use crate::form::Form;
 use crate::formats::Damage;
 use crate::formats::job::Job;
@@ -38,6 +39,9 @@ pub struct Expected {
     /// What the workers read from it. Nothing if the comparison has been made already: by the one
     /// worker of a job of one pass, or by the driver that committed.
     pub read: Option<Totals>,
+    /// The rows that they left out.
+    #[serde(default, skip_serializing_if = "Sifted::is_empty")]
+    pub sifted: Sifted,
     /// Files beside the input that were not sorted.
     pub skipped: Vec<String>,
 }
@@ -104,6 +108,7 @@ impl Expected {
             parts,
             bytes: job.bytes(),
             read,
+            sifted: Sifted::default(),
             skipped: job.skipped.clone(),
         }
     }
@@ -217,6 +222,12 @@ impl Expected {
             ties: self.ties,
             dropped: self.ties.unique.then_some(dropped),
             dropped_nulls: (dropped_nulls > 0).then_some(dropped_nulls),
+            filtered: (self.form.table())
+                .and_then(|it| it.edits.condition.as_ref())
+                .map(|_| self.sifted.filtered),
+            rejected: (self.form.table())
+                .filter(|it| it.edits.may_reject())
+                .map(|_| self.sifted.rejected),
             skipped: self.skipped.clone(),
             job: (sums.files == 0).then_some(self.job),
             files: Vec::new(),

@@ -2,6 +2,10 @@
 //!
 //! A number's last zeros take no room, so whole seconds take seven bytes at most.
 
+use std::sync::LazyLock;
+
+use jiff::tz::{Offset, TimeZoneDatabase};
+
 use super::number::{self, split_digits};
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
@@ -36,7 +40,7 @@ pub fn timestamp(written: &[u8], descending: bool, out: &mut Vec<u8>) -> bool {
 }
 
 /// A date that starts with its year, then perhaps a time, then perhaps an offset: RFC 3339, and
-/// its common variants, such as `2026/1/5 9:30` and `2026-01-05 09:30:00.25 UTC`.
+/// its common variants, such as `2026/1/5 9:30` and `2026-01-05 09:30:00.25 Asia/Tokyo`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timestamp {
     /// Since 1970 began in UTC, which is also the zone of a time that has no offset.
@@ -57,7 +61,11 @@ impl Timestamp {
         let (seconds, fraction) = if has_time { reader.time()? } else { (0, 0) };
         let offset_seconds = match reader.0 {
             [] => None,
-            _ if has_time => Some(reader.offset()?),
+            zone if has_time => Some(
+                reader
+                    .offset()
+                    .or_else(|| named_offset(zone, days * SECONDS_PER_DAY + seconds))?,
+            ),
             _ => return None,
         };
         let seconds = days * SECONDS_PER_DAY + seconds - i64::from(offset_seconds.unwrap_or(0));
@@ -67,6 +75,29 @@ impl Timestamp {
             offset_seconds,
         })
     }
+}
+
+/// The seconds ahead of UTC of a `zone` such as ` Europe/Oslo` or `+01:00[Europe/Oslo]`, when its clocks show
+/// so many `seconds` since 1970. Of a time that they show twice or skip, the later instant is meant.
+#[cold]
+fn named_offset(zone: &[u8], seconds: i64) -> Option<i32> {
+    static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+    let zone = str::from_utf8(zone).ok()?;
+    let (offset, name) = match zone.strip_suffix(']') {
+        Some(rest) => rest.split_once('[')?,
+        // An abbreviation such as `CET` or `EST` may mean several offsets.
+        None => (
+            "",
+            zone.strip_prefix(' ').filter(|name| name.contains('/'))?,
+        ),
+    };
+    let rules = ZONES.get(name).ok().filter(|it| !it.is_unknown())?;
+    if !offset.is_empty() {
+        return Reader(offset.as_bytes()).offset();
+    }
+    let shown = Offset::UTC.to_datetime(jiff::Timestamp::from_second(seconds).ok()?);
+    let instant = rules.to_ambiguous_timestamp(shown).later().ok()?;
+    Some((seconds - instant.as_second()) as i32)
 }
 
 /// What is left of a timestamp's text.

@@ -47,9 +47,10 @@ async fn scan_table(
     let (_download, mut reader) = TableReader::open(invocation, &outbox, &task.splits).await?;
     let mut converter = Converter::new(table, task.profile.as_ref()).map_err(table_stop)?;
     let unique = task.is_unique();
+    let table = table.clone();
     let key_bytes = task.result.map_or(0, |_| ScanTask::KEY_BYTES);
     send_each(invocation, outbox, move || {
-        let mut summary = summarize_rows(unique, &mut reader, &mut converter)?;
+        let mut summary = summarize_rows(&table, unique, &mut reader, &mut converter)?;
         summary.clip(key_bytes);
         Ok(summary)
     })
@@ -110,17 +111,18 @@ fn summarize_records(
 }
 
 fn summarize_rows(
+    table: &Table,
     unique: bool,
     reader: &mut TableReader,
     converter: &mut Converter,
 ) -> Result<Summary, Stop> {
     let mut summary = Summary::default();
     reader.begin_crc();
-    reader.split(|chunk| {
+    let reading = reader.split(|chunk| {
         for Row { key, payload } in Row::all(chunk) {
             let converted = converter.convert(payload).map_err(table_stop)?;
             if unique {
-                note_repeat(&mut summary, key);
+                note_repeat(&mut summary, table.identity(key));
             }
             summary.push(key, Totals::of(converted.unwrap_or(payload)));
         }
@@ -128,14 +130,19 @@ fn summarize_rows(
     })?;
     summary.encoded = Some(Box::new(Encoded {
         crc32: reader.end_crc(),
+        dropped: Totals {
+            records: reading.sifted.0.records(),
+            ..Totals::default()
+        },
         ..Encoded::default()
     }));
     Ok(summary)
 }
 
-/// Marks the record after those of `summary` as out of order, if its `key` is the last one's.
-fn note_repeat(summary: &mut Summary, key: &[u8]) {
-    if summary.totals.records > 0 && summary.last_key == key {
+/// Marks the record after those of `summary` as out of order, if the last one's key starts with its `identity`.
+fn note_repeat(summary: &mut Summary, identity: &[u8]) {
+    if summary.totals.records > 0 && !identity.is_empty() && summary.last_key.starts_with(identity)
+    {
         summary.disorder.get_or_insert(summary.totals.records);
     }
 }

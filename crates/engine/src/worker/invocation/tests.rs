@@ -152,6 +152,7 @@ async fn retrieval_fees_count_against_the_allowance() {
 
 fn expected(task: &Task, parts: u32) -> Expected {
     Expected {
+        sifted: Default::default(),
         together_bytes: Default::default(),
         job: task.context.job,
         form: task.context.form.clone(),

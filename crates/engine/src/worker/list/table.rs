@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::{InputFile, Piece, Refusal, Results, Sample};
 use skysort_core::records::{Layout, Row, RowEstimate};
 use skysort_core::table::{Format, Request};
-use skysort_tables::{self as tables, Inferred, Listing};
+use skysort_tables::{self as tables, Inferred, Listing, Pruner};
 
 use super::SurveyError;
-use crate::store::StoreError;
+use crate::store::{READS_AT_ONCE, StoreError};
 use crate::worker::pieces::Origin;
 
 /// How many files are sampled, spread over the input.
@@ -21,6 +22,9 @@ const REMOTE_BYTES: u64 = 256 << 10;
 const LOCAL_BYTES: u64 = 1 << 20;
 /// How much of the first file and of the largest is read if that was too little, as it is for the largest records.
 const LONG_HEAD_BYTES: u64 = tables::MAX_RECORD_BYTES as u64 + REMOTE_BYTES;
+/// How many other files have their headers read, over a laptop's link and from its disk, and how much of each.
+const REMOTE_HEADERS: (usize, u64) = (32, 4 << 10);
+const LOCAL_HEADERS: (usize, u64) = (1000, 16 << 10);
 /// So much of a file tells its compression.
 const MAGIC_BYTES: u64 = 4;
 /// Clicks shrink this many times with Zstandard, and about its square root with LZ4.
@@ -40,9 +44,18 @@ pub(super) async fn examine(
     {
         return Ok(summarize(inferred));
     }
-    let listing = Listing::new(&origin.url(""), files, results, request).map_err(refuse)?;
-    let spread = (0..FILES).map(|number| number * files.len().saturating_sub(1) / (FILES - 1));
-    let chosen: BTreeSet<_> = spread.filter(|&at| at < files.len()).collect();
+    let mut listing = Listing::new(&origin.url(""), files, results, request).map_err(refuse)?;
+    let mut pruner = Pruner::before_sampling(&listing);
+    let wanted = Vec::from_iter(files.iter().copied().filter(|it| !pruner.skips(&it.path)));
+    let files = if wanted.is_empty() { files } else { &wanted };
+    let mut chosen = spread(FILES, files.len());
+    // Parquet and text may be mixed, and the sample must show that.
+    for is_parquet in [true, false] {
+        let is_such = |at: &usize| files[*at].path.ends_with(".parquet") == is_parquet;
+        if !chosen.iter().any(is_such) {
+            chosen.extend((0..files.len()).find(is_such));
+        }
+    }
     let all_bytes = if origin.is_local() {
         LOCAL_BYTES
     } else {
@@ -51,6 +64,23 @@ pub(super) async fn examine(
     let head_bytes = all_bytes / chosen.len().max(1) as u64;
     let samples = (chosen.iter()).map(|&at| sample(origin, files[at], head_bytes));
     let mut samples = try_join_all(samples).await?;
+    if samples.iter().any(|it| it.may_have_header(request)) {
+        let (count, bytes) = if origin.is_local() {
+            LOCAL_HEADERS
+        } else {
+            REMOTE_HEADERS
+        };
+        let others = &spread(count, files.len()) - &chosen;
+        let starts = Vec::from_iter(
+            others
+                .into_iter()
+                .map(|at| sample(origin, files[at], bytes)),
+        );
+        listing.starts = stream::iter(starts)
+            .buffered(READS_AT_ONCE / 2)
+            .try_collect()
+            .await?;
+    }
     let mut inferred = tables::infer_in(request, &listing, &samples);
     let largest = files.iter().max_by_key(|file| file.bytes);
     // Parquet's footer says all that is needed, but text needs a whole record.
@@ -74,6 +104,12 @@ pub(super) async fn examine(
         };
     }
     Ok(summarize(inferred))
+}
+
+/// Up to `count` places among so many `files`, with the first and the last.
+fn spread(count: usize, files: usize) -> BTreeSet<usize> {
+    let places = (0..count).map(|number| number * files.saturating_sub(1) / (count - 1));
+    places.filter(|&at| at < files).collect()
 }
 
 async fn sample(

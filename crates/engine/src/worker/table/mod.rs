@@ -7,3 +7,4 @@ pub(super) mod read;
 mod sort;
 
 pub(super) use sort::sort;
+mod specimen;

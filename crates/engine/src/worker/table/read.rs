@@ -9,10 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use skysort_core::facts::Census;
+use skysort_core::facts::{Census, Sifted};
 use skysort_core::input::{Evidence, Selection};
 use skysort_core::report::MAX_NOTICES;
-use skysort_core::table::{FileProfile, Format, Table};
+use skysort_core::table::{FileProfile, Format, Profile, Table};
 use skysort_core::task::Stop;
 use skysort_tables::{Decoder, Error, File, Rows};
 use tokio::sync::mpsc;
@@ -42,10 +42,14 @@ pub(in crate::worker) struct Reading {
     pub evidence: Evidence,
     /// If the result is Parquet, the files whose columns make up those of all the rows.
     pub profiles: Vec<FileProfile>,
+    /// What those add up to.
+    pub profile: Option<Profile>,
     /// The first notes on lines that were left out.
     pub notes: Vec<String>,
     /// That of each key, if one is only guessed to be text.
     pub census: Vec<Census>,
+    /// The rows that were left out, and the file of those that were set aside.
+    pub sifted: (Sifted, Vec<u8>),
 }
 
 impl TableReader {
@@ -102,6 +106,10 @@ impl TableReader {
                 .decoder
                 .decode(&file, range.clone(), &mut body, &mut rows)
             {
+                // The bad rows of earlier files may have taken the memory, so one file alone shows nothing.
+                Err(error @ Error::Memory { .. }) if self.table.edits.sets_aside => {
+                    return Err(table_stop(error));
+                }
                 Err(Error::Input(_) | Error::Memory { .. }) => return Err(self.blame(&file, range)),
                 other => other.map_err(table_stop)?,
             }
@@ -124,6 +132,8 @@ impl TableReader {
             evidence,
             notes,
             census: self.decoder.take_census(),
+            sifted: self.decoder.take_sifted(),
+            profile: columns.as_ref().map(|it| it.profile.clone()),
             profiles: columns.map_or(Vec::new(), |columns| columns.profiles),
         })
     }

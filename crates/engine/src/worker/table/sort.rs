@@ -11,6 +11,7 @@ use skysort_core::table::Format;
 use skysort_core::task::Stop;
 
 use super::read::TableReader;
+use super::specimen::{self, SPLITS_PER_SPECIMEN};
 use crate::worker::invocation::{Invocation, compute};
 use crate::worker::outbox::Outbox;
 use crate::worker::pool::{Page, Pool};
@@ -48,6 +49,7 @@ pub(in crate::worker) async fn sort(
     let mut writer = SplitWriter::new(target, pool);
     let table = invocation.task.context.form.table();
     let makes_parquet = table.is_some_and(|table| table.output == Format::Parquet);
+    let sized = table.and_then(|table| Some((table.clone(), table.guesses.file_bytes?)));
     let cells = invocation.task.cells.clone();
     compute(move || {
         for cell in cells {
@@ -66,6 +68,21 @@ pub(in crate::worker) async fn sort(
             if !reading.notes.is_empty() {
                 writer.write_notes(cell, &reading.notes)?;
             }
+            if let Some(((table, file_bytes), profile)) =
+                sized.as_ref().zip(reading.profile.as_ref())
+                && cell.is_multiple_of(SPLITS_PER_SPECIMEN)
+            {
+                let rows = (
+                    merge(run.layout, run.memory.room(), &run.chunks)?,
+                    run.facts.bytes,
+                );
+                // The decoder is idle, and lends its memory. What keeps these rows from being encoded may not
+                // hold of the whole input, and if it does, the last pass says so.
+                let made =
+                    specimen::make(rows, (table, profile), *file_bytes, budget.decoder_bytes());
+                writer.set_specimen(made.ok().flatten());
+            }
+            writer.write_sifted(cell, reading.sifted)?;
             writer.set_census(reading.census);
             run.write(&mut writer, cell, Some(reading.evidence))?;
         }
@@ -117,16 +134,31 @@ impl Run {
         cell: u32,
         evidence: Option<Evidence>,
     ) -> Result<(), Stop> {
-        let memory = &*self.memory.room();
-        let source = |chunk: Range<usize>| {
-            std::iter::once(Ok::<_, Stop>(Block {
-                place: Place::default(),
-                records: &memory[chunk],
-            }))
-        };
-        let merger = Merger::new(self.layout, self.chunks.drain(..).map(source))?;
+        let merger = merge(
+            self.layout,
+            self.memory.room(),
+            &std::mem::take(&mut self.chunks),
+        )?;
         let facts = std::mem::take(&mut self.facts);
         self.key_weight = 0;
         writer.write(cell, facts, evidence, merger)
     }
+}
+
+/// One sorted chunk, as a merge takes it.
+type Chunk<'a> = std::iter::Once<Result<Block<&'a [u8]>, Stop>>;
+
+/// The rows of the sorted `chunks` of `memory`, in order.
+fn merge<'a>(
+    layout: Layout,
+    memory: &'a [u8],
+    chunks: &[Range<usize>],
+) -> Result<Merger<Chunk<'a>, &'a [u8]>, Stop> {
+    let source = |chunk: &Range<usize>| {
+        std::iter::once(Ok(Block {
+            place: Place::default(),
+            records: &memory[chunk.clone()],
+        }))
+    };
+    Merger::new(layout, chunks.iter().map(source))
 }

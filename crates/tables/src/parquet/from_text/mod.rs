@@ -5,6 +5,7 @@
 //! was left.
 
 mod causes;
+mod mixing;
 mod names;
 mod profiler;
 mod scalar;
@@ -58,11 +59,13 @@ fn add_named(table: &Table, fields: &mut Fields) {
         }
     }
     for key in &table.keys {
-        let index = fields.find_or_add(&key.name, 0);
+        let Some(shape) = fields.reach(table.path(&key.name)) else {
+            continue;
+        };
         let has_type =
             table.given_type(&key.name).is_some() || table.guesses.booleans.contains(&key.name);
         if key.key_type == KeyType::Text && !has_type {
-            fields.0[index].1 = Shape::Scalar(Types::TEXT);
+            *shape = Shape::Scalar(Types::TEXT);
         }
     }
 }
@@ -80,11 +83,22 @@ pub(super) fn schema(fields: &Fields) -> Result<Schema> {
     Ok(schema)
 }
 
-/// Refuses `fields` if a key of `table` that is sorted as doubles cannot be stored as those.
-pub(super) fn check_doubles(table: &Table, fields: &Fields) -> Result<()> {
-    for (name, shape) in &fields.0 {
-        if shape.is_wrongly_rounded() {
-            return Err(Fault::Refused(no_doubles(table, name, OTHER_NUMBERS)));
+/// Refuses `fields` if a key of `table` would not read back as it was sorted: it is sorted as doubles and
+/// cannot be stored as those, or lies in an object that stays JSON.
+pub(super) fn check_keys(table: &Table, fields: &mut Fields) -> Result<()> {
+    for name in table.keys.iter().map(|key| &key.name) {
+        match fields.reach(table.path(name)) {
+            Some(shape) if shape.is_wrongly_rounded() => {
+                return Err(Fault::Refused(no_doubles(table, name, OTHER_NUMBERS)));
+            }
+            Some(_) => {}
+            None => {
+                return Err(Fault::Refused(format!(
+                    "the key `{name}` lies in a column that Parquet would keep as JSON, since its values are \
+                     of mixed kinds or have too many names. Name the fields to keep in --select, or sort \
+                     without --to parquet"
+                )));
+            }
         }
     }
     Ok(())

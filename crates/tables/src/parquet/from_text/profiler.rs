@@ -13,6 +13,7 @@ use crate::parquet::profile::Seen;
 use crate::text::csv::Field;
 use crate::text::fault::excerpt;
 use crate::text::json;
+use crate::transform::SET_ASIDE;
 use crate::typed::{Item, Leads, Reader, Typer, kind};
 use crate::types::{Type, Types, given, value};
 
@@ -100,11 +101,6 @@ impl Profiler {
         };
         if self.table.format != Format::Jsonl {
             return walk.flat_record(&mut self.fields, reader);
-        }
-        if json::has_half_pair(record) {
-            return Err(unfit(
-                "the record has half of a surrogate pair, such as \\ud83d",
-            ));
         }
         let outcome = walk.object(&mut self.fields, &mut reader, MAX_LEAVES, Walk::column);
         walk.misfit?;
@@ -207,9 +203,8 @@ fn observe_given(
     *types = *types & fitting;
     match (fitting, *types) {
         (Types::NONE, _) => Err(format!(
-            "`{name}` is {}, which does not fit --type {name}={given}. Correct it, or give the \
-             column another type",
-            excerpt(written)
+            "{}\n{SET_ASIDE}",
+            given::misfit(name, given, written)
         )),
         (_, Types::NONE) => Err(no_common_unit(name)),
         _ => Ok(()),
@@ -363,19 +358,24 @@ impl<'a> Walk<'a> {
         }
         self.value(shape, item, reader, self.path(Some(""), name));
         if self.roles[index] != Role::Other {
-            if self.misfit.is_ok() {
-                let written = { start }.written(item, self.leads, self.room);
-                self.misfit = keep_order_of_key(table, name, shape, written);
-            }
-            // A key must read back as it was, so one that no narrower type holds is text, not JSON.
-            if let Shape::Scalar(types) = shape {
-                *types = *types | Types::TEXT;
-            }
+            self.keep_key(name, shape, item, start);
         }
         let is_text_key = |key: &Key| key.name == name && key.key_type == KeyType::Text;
         if shape.breadth() > was.max(Breadth::Narrow) && !table.keys.iter().any(is_text_key) {
             let written = { start }.written(item, self.leads, self.room);
             self.causes.note(name, written, was);
+        }
+    }
+
+    /// Has `shape`, which has taken `item` from `reader`, keep the key `name` as it was sorted.
+    fn keep_key(&mut self, name: &str, shape: &mut Shape, item: Item<'a>, mut reader: Reader<'a>) {
+        if self.misfit.is_ok() {
+            let written = reader.written(item, self.leads, self.room);
+            self.misfit = keep_order_of_key(self.table, name, shape, written);
+        }
+        // One that no narrower type holds is text, not JSON.
+        if let Shape::Scalar(types) = shape {
+            *types = *types | Types::TEXT;
         }
     }
 
@@ -449,7 +449,14 @@ impl<'a> Walk<'a> {
         let named = path.filter(|path| nested_types.iter().any(|it| it == path));
         let Some((path, given)) = named.and_then(|it| Some((it, self.table.given_type(it)?)))
         else {
-            return self.value(shape, item, reader, path);
+            let start = *reader;
+            self.value(shape, item, reader, path);
+            if let Some(path) =
+                path.filter(|path| self.table.keys.iter().any(|it| it.name == *path))
+            {
+                self.keep_key(path, shape, item, start);
+            }
+            return;
         };
         if *shape == Shape::Null {
             *shape = Shape::given(given);
@@ -465,18 +472,26 @@ impl<'a> Walk<'a> {
     }
 
     /// The path of the member `name` of the object at `outer`, which is empty for the record. Only
-    /// what a nested `--type` names, or lies in, has a path.
+    /// what a nested key or `--type` names, or lies in, has a path.
     #[inline]
     fn path(&self, outer: Option<&str>, name: &str) -> Path<'a> {
         let outer = outer?;
-        self.table.guesses.nested_types.iter().find_map(|whole| {
-            let inner = match outer {
-                "" => whole,
-                _ => whole.strip_prefix(outer)?.strip_prefix('.')?,
-            };
-            let rest = inner.strip_prefix(name)?;
-            (rest.is_empty() || rest.starts_with('.')).then(|| &whole[..whole.len() - rest.len()])
-        })
+        let keys = self.table.keys.iter().map(|key| &key.name);
+        let nested_keys = keys.filter(|name| self.table.paths.contains_key(*name));
+        self.table
+            .guesses
+            .nested_types
+            .iter()
+            .chain(nested_keys)
+            .find_map(|whole| {
+                let inner = match outer {
+                    "" => whole,
+                    _ => whole.strip_prefix(outer)?.strip_prefix('.')?,
+                };
+                let rest = inner.strip_prefix(name)?;
+                (rest.is_empty() || rest.starts_with('.'))
+                    .then(|| &whole[..whole.len() - rest.len()])
+            })
     }
 
     /// Narrows the `types` of the field `name`, which has a `given` type, by `item`.

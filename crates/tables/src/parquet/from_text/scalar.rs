@@ -103,6 +103,7 @@ impl Scalar {
     pub fn put(self, written: &[u8], leaf: Leaf, out: &mut Vec<u8>) -> Option<()> {
         match (self.stored_as, self.given) {
             (Text | Json, _) => leaf.put_bytes(written, out),
+            _ if value::is_null_word(written) => out.push(leaf.defined - 1),
             (Decimal, _) => {
                 Printed::parse(written.trim_ascii())?;
                 let (precision, scale) = (DECIMAL_DIGITS, self.scale);

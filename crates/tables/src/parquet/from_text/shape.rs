@@ -264,6 +264,24 @@ impl Fields {
         self.0.iter().any(is_inside)
     }
 
+    /// The shape at `path`, which is added if it is not there, unless the result keeps an object around it as
+    /// JSON.
+    pub(super) fn reach(&mut self, path: &[String]) -> Option<&mut Shape> {
+        let (name, rest) = path.split_first()?;
+        let index = self.find_or_add(name, 0);
+        let shape = &mut self.0[index].1;
+        if rest.is_empty() {
+            return Some(shape);
+        }
+        if *shape == Shape::Null {
+            *shape = Shape::Struct(Self::default());
+        }
+        match shape {
+            Shape::Struct(fields) if fields.leaf_count() <= MAX_COLUMN_LEAVES => fields.reach(rest),
+            _ => None,
+        }
+    }
+
     pub(super) fn find_or_add(&mut self, name: &str, guess: usize) -> usize {
         position(&self.0, name.as_bytes(), guess).unwrap_or_else(|| {
             self.0.push((name.to_owned(), Shape::Null));

@@ -12,7 +12,7 @@ use crate::parquet::schema::Schema;
 use crate::text::csv::Field;
 use crate::text::json;
 use crate::typed::{Item, Leads, Reader, Typer, kind};
-use crate::types::Type;
+use crate::types::{Type, value};
 
 /// Its methods give nothing for a record that the profile did not foresee.
 pub(in crate::parquet) struct Shredder {
@@ -87,11 +87,7 @@ impl Shredder {
                 depth: 0,
             };
             let mut root = Node::new_struct(fields, top, 0);
-            if let Kind::Struct(members) = &mut root.kind {
-                for (name, member) in members {
-                    member.is_key = table.keys.iter().any(|key| key.name == *name);
-                }
-            }
+            (table.keys.iter()).for_each(|key| root.mark_key(table.path(&key.name)));
             let waiting = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
             Records::Json(root, waiting.collect())
         } else {
@@ -218,6 +214,17 @@ impl Node {
         }
     }
 
+    fn mark_key(&mut self, path: &[String]) {
+        match (path, &mut self.kind) {
+            ([], _) => self.is_key = true,
+            ([name, rest @ ..], Kind::Struct(members)) => {
+                let named = members.iter_mut().filter(|(own, _)| own == name);
+                named.for_each(|(_, member)| member.mark_key(rest));
+            }
+            _ => {}
+        }
+    }
+
     fn new_struct(fields: &Fields, levels: Leaf, first_leaf: usize) -> Self {
         let mut end = first_leaf;
         let members = fields.0.iter().map(|(name, shape)| {
@@ -269,7 +276,8 @@ impl Node {
     ) -> Option<()> {
         let is_string = written.starts_with(b"\"");
         let takes_any = self.is_key && scalar.stored_as == Type::Text;
-        (takes_any || scalar.suits_json(is_string)).then_some(())?;
+        let is_null = || value::is_null_word(&json::unescape(written));
+        (takes_any || scalar.suits_json(is_string) || is_null()).then_some(())?;
         match is_string && scalar.stored_as != Type::Json {
             true => scalar.put(&json::unescape(written), leaf, out),
             false => scalar.put(written, leaf, out),

@@ -8,6 +8,8 @@ use parquet::arrow::{
     ARROW_SCHEMA_META_KEY, PARQUET_FIELD_ID_META_KEY, encode_arrow_schema, parquet_to_arrow_schema,
 };
 use parquet::file::metadata::KeyValue;
+use parquet::schema::types::{SchemaDescriptor, TypePtr};
+use skysort_core::table::is_same_name;
 
 use super::nodes::{element, value_type};
 use crate::parquet::datum::MAX_LEVEL;
@@ -25,6 +27,46 @@ pub(in crate::parquet) fn fields(schema: &Schema) -> Result<Fields> {
 /// The same, if there were no note.
 pub(super) fn plain_fields(schema: &Schema) -> Result<Fields> {
     guarded(|| Ok(parquet_to_arrow_schema(&schema.descriptor, None)?.fields))
+}
+
+/// The same, for a schema with this `root`.
+pub(in crate::parquet) fn fields_of_root(root: &TypePtr) -> Result<Fields> {
+    guarded(|| Ok(parquet_to_arrow_schema(&SchemaDescriptor::new(root.clone()), None)?.fields))
+}
+
+/// A file's `fields` as they bear on a union whose values have `needed` these. They are spelt as there,
+/// and one that is `hollow` only in this file has the null type.
+pub(super) fn adapted(fields: &Fields, hollow: &Fields, needed: &Fields) -> Fields {
+    fn like<'a>(all: &'a Fields, index: usize, name: &str) -> Option<&'a FieldRef> {
+        (all.get(index).filter(|it| it.name() == name))
+            .or_else(|| all.iter().find(|it| it.name() == name))
+            .or_else(|| all.iter().find(|it| is_same_name(it.name(), name)))
+    }
+    let fields = fields.iter().enumerate().map(|(index, field)| {
+        match like(hollow, index, field.name()).zip(like(needed, index, field.name())) {
+            Some((hollow, needed)) => adapted_field(field, hollow, needed).with_name(needed.name()),
+            None => Field::clone(field),
+        }
+    });
+    fields.collect()
+}
+
+fn adapted_field(field: &Field, hollow: &Field, needed: &Field) -> Field {
+    use DataType::{Map, Null, Struct};
+    let types = [field, hollow, needed].map(Field::data_type);
+    let data_type = match (types, types.map(element)) {
+        ([own, _, Null], _) => own.clone(),
+        ([_, Null, _], _) => Null,
+        ([Struct(own), Struct(hollow), Struct(needed)], _) => Struct(adapted(own, hollow, needed)),
+        ([Map(own, is_sorted), Map(hollow, _), Map(needed, _)], _) => {
+            Map(adapted_field(own, hollow, needed).into(), *is_sorted)
+        }
+        ([list, ..], [Some(own), Some(hollow), Some(needed)]) => {
+            list_of(list, adapted_field(own, hollow, needed).into())
+        }
+        ([own, ..], _) => own.clone(),
+    };
+    field.clone().with_data_type(data_type)
 }
 
 pub(super) fn is_noted(pairs: &[KeyValue]) -> bool {

@@ -138,14 +138,13 @@ fn extension(node: &Node<'_>) -> Option<String> {
     Some(format!("{name}({})", parsed.as_deref().unwrap_or(details)))
 }
 
-/// What a bare integer or an interval counts.
+/// What a number or an interval counts.
 fn unit(node: &Node<'_>) -> Option<String> {
-    let leaf = node.leaf.filter(|leaf| logical(leaf).is_none())?;
-    match (Meaning::of(leaf), value_type(node.field.data_type())) {
-        (Meaning::Int96, _) => None,
-        (_, noted) if noted.is_temporal() => Some(noted.to_string()),
-        (Meaning::Signed { bytes, .. }, _) => Some(format!("Int{}", 8 * bytes)),
-        _ => None,
+    let (leaf, noted) = (node.leaf?, value_type(node.field.data_type()));
+    let is_bare = logical(leaf).is_none() && Meaning::of(leaf) != Meaning::Int96;
+    match noted.is_numeric() {
+        true => Some("a plain number".to_owned()),
+        false => (is_bare && noted.is_temporal()).then(|| noted.to_string()),
     }
 }
 

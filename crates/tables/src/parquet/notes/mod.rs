@@ -15,11 +15,12 @@ mod spark;
 
 use arrow_schema::Fields;
 use parquet::file::metadata::KeyValue;
+use parquet::schema::types::TypePtr;
 
-pub(super) use self::arrow::fields as arrow_fields;
+pub(super) use self::arrow::{fields as arrow_fields, fields_of_root};
 use self::claims::Claims;
 use self::geo::Coordinates;
-use self::nodes::Path;
+pub(super) use self::nodes::{Path, inside};
 pub(super) use self::spark::has_legacy_calendar;
 use super::fault::Result;
 use super::schema::Schema;
@@ -61,14 +62,17 @@ pub(super) fn worth_keeping(bare: &Schema, pairs: &[KeyValue]) -> Result<Vec<Key
 
 /// The notes of `wider`, which has the rows of `schema` with more columns.
 pub(super) fn with_columns(schema: &Schema, wider: &Schema) -> Result<Vec<KeyValue>> {
-    let mut notes = Notes::default();
-    notes.add("", schema)?;
+    let root = schema.descriptor.root_schema_ptr();
+    let mut notes = Notes::within(&root)?;
+    notes.add("", schema, &root)?;
     notes.of(wider)
 }
 
 /// What the notes of some files say.
 #[derive(Default)]
 pub(super) struct Notes {
+    /// The fields of the union. Those that have no values in any file are of the null type.
+    needed: Fields,
     claims: Claims,
     arrow: arrow::Versions,
     pandas: pandas::Versions,
@@ -77,9 +81,22 @@ pub(super) struct Notes {
 }
 
 impl Notes {
-    /// Adds those of `file`, which has this `schema`, unless they contradict an earlier file's.
-    pub fn add(&mut self, file: &str, schema: &Schema) -> Result<()> {
-        let fields = arrow_fields(schema)?;
+    /// For files whose values have `needed` this root.
+    pub fn within(needed: &TypePtr) -> Result<Self> {
+        Ok(Self {
+            needed: arrow::fields_of_root(needed)?,
+            ..Self::default()
+        })
+    }
+
+    /// Adds those of `file`, which has this `schema` and this [`hollow`](super::hints::Hints::hollow)
+    /// root, unless they contradict an earlier file's.
+    pub fn add(&mut self, file: &str, schema: &Schema, hollow: &TypePtr) -> Result<()> {
+        let fields = arrow::adapted(
+            &arrow_fields(schema)?,
+            &arrow::fields_of_root(hollow)?,
+            &self.needed,
+        );
         let nodes = nodes::of(&fields, schema);
         let spark = spark::Note::find(&schema.notes);
         let names = value(&schema.notes, EITHER_CALENDAR).unwrap_or_default();

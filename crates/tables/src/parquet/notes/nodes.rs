@@ -10,7 +10,7 @@ use crate::parquet::schema::Schema;
 
 /// Where a field is. Each step starts with a character that names do not have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Path(String);
+pub(in crate::parquet) struct Path(String);
 
 impl Path {
     pub fn member(&self, name: &str) -> Self {
@@ -66,7 +66,10 @@ pub(super) fn of<'a>(fields: &'a Fields, schema: &'a Schema) -> Vec<Node<'a>> {
 }
 
 /// The fields that are right inside one of `data_type` at `path`.
-pub(super) fn inside<'a>(path: &Path, data_type: &'a DataType) -> Vec<(Path, &'a Field)> {
+pub(in crate::parquet) fn inside<'a>(
+    path: &Path,
+    data_type: &'a DataType,
+) -> Vec<(Path, &'a Field)> {
     match data_type {
         DataType::Struct(fields) => members(path, fields),
         DataType::Map(entry, _) => {

@@ -148,6 +148,8 @@ struct Votes {
     /// Nothing, for a file that has no note.
     entry: Vote<Option<Column>>,
     nullable: Option<Column>,
+    /// The type of its values.
+    data_type: Vote<DataType>,
 }
 
 impl Versions {
@@ -171,16 +173,18 @@ impl Versions {
                 let nullable = || entry.clone().filter(Column::is_nullable);
                 votes.nullable = votes.nullable.take().or_else(nullable);
                 votes.entry.add(entry);
+                votes.data_type.add(value_type(field.data_type()).clone());
             }
         }
     }
 
     /// The note that is true of the union, which has these `fields`, if any file has one.
     pub fn common(&self, fields: &Fields) -> Option<Note> {
-        let index_columns = match &self.index {
+        let mut index_columns = match &self.index {
             Vote::Open => return None,
             vote => vote.agreed().cloned().unwrap_or_default(),
         };
+        index_columns.retain(|name| name.as_str().is_some_and(|it| fields.find(it).is_some()));
         let mut labels = self
             .labels
             .agreed()
@@ -198,7 +202,9 @@ impl Versions {
             let made = Column::of(field, name.clone());
             let agreed = votes.entry.agreed().cloned().flatten();
             let agreed = agreed.filter(|_| votes.files == self.files || !made.is_nullable());
-            let entry = votes.nullable.clone().or(agreed).unwrap_or(made);
+            let is_widened = field.data_type().is_numeric() && votes.data_type.agreed().is_none();
+            let kept = votes.nullable.clone().or(agreed).filter(|_| !is_widened);
+            let entry = kept.unwrap_or(made);
             Column { name, ..entry }
         });
         let columns = columns.collect();

@@ -15,6 +15,7 @@ use super::thrift;
 use crate::File;
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::field_ids::field_id;
+use crate::parquet::hints::Hints;
 use crate::parquet::meaning::{DAY_NANOS, Meaning};
 use crate::parquet::schema::{CREATED_BY, MAGIC};
 
@@ -35,6 +36,7 @@ pub(in crate::parquet) struct Footer {
     /// If skysort wrote it, its top-level dates and timestamps that have no value on which Spark's
     /// calendars differ. No other writer's statistics are trusted.
     pub modern: Vec<String>,
+    pub hints: Hints,
 }
 
 pub(in crate::parquet) struct RowGroup {
@@ -108,16 +110,19 @@ impl Footer {
             .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll);
         let file = decode(&rest, &options)?.file_metadata().clone();
         let mut times = time_leaves(&file);
-        let leaves = Vec::from_iter(times.iter().map(|&(leaf, _)| leaf));
-        let options = options
-            .with_schema(file.schema_descr_ptr())
-            .with_column_stats_policy(ParquetStatisticsPolicy::skip_except(&leaves));
+        let without_statistics = options.with_schema(file.schema_descr_ptr());
+        let options =
+            (without_statistics.clone()).with_column_stats_policy(ParquetStatisticsPolicy::KeepAll);
+        let mut hints = Hints::of_no_rows(file.schema_descr().num_columns());
 
         let mut free = MAGIC.len() as u64..file_bytes.saturating_sub(bytes);
         let (mut groups, mut rows) = (Vec::new(), 0u64);
         for thrift in each_group {
-            let footer = decode(&thrift, &options)?;
+            // The rows do not depend on statistics, so malformed ones are no obstacle.
+            let footer =
+                decode(&thrift, &options).or_else(|_| decode(&thrift, &without_statistics))?;
             for group in footer.row_groups().iter().filter(|g| g.num_rows() != 0) {
+                hints.merge(&Hints::of_group(group));
                 times.retain(|&(leaf, nanos)| {
                     (group.columns().get(leaf)).is_some_and(|chunk| is_modern(chunk, nanos))
                 });
@@ -139,6 +144,7 @@ impl Footer {
             file,
             groups,
             modern,
+            hints,
         })
     }
 }

@@ -1,19 +1,22 @@
 //! Turning one row group into rows.
 
 use skysort_core::records::Row;
+use skysort_core::table::Table;
 
 use super::column::{Column, too_large};
 use super::footer::{Chunk, RowGroup};
+use super::layout::Layout;
 use super::page::{Allowance, Pages};
 use super::source::GroupBytes;
 use super::values::Pieces;
 use super::window::Window;
 use crate::Rows;
 use crate::census::Counter;
-use crate::parquet::datum::append;
+use crate::parquet::convert::AMONG_TEXT;
+use crate::parquet::datum::{NULL_DATUM, append};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
-use crate::parquet::schema::Schema;
+use crate::transform::{Account, BadRow, Condition, SET_ASIDE};
 
 /// What a column takes besides its pages: a batch of datums, and the part of a decompressor's
 /// state that is ever touched.
@@ -23,17 +26,51 @@ const COLUMN_BYTES: u64 = 48 << 10;
 /// the time that it takes to answer.
 const MAX_REQUEST_BYTES: u64 = 4 << 20;
 
+/// No column has more datums ready, but a row may need none of them.
+const MAX_BATCH_ROWS: u64 = 8 << 10;
+
 /// Reads the row groups of one file.
-pub(in crate::parquet) struct GroupReader<'a> {
-    pub schema: &'a Schema,
-    pub keys: &'a [KeyColumn],
-    /// The names of the columns whose strings no writer declared to be text.
-    pub guessed: &'a [String],
+pub(super) struct GroupReader<'a> {
+    pub table: &'a Table,
+    pub layout: &'a Layout,
+    /// What to call the file in a message.
+    pub name: &'a str,
     /// The file's path within the input.
     pub path: &'a str,
     /// The datums of the schema's last columns, which the file has from its folders.
     pub constants: &'a [Vec<u8>],
     pub memory_bytes: u64,
+}
+
+/// Where the rows of a file go, and what is noted of them on the way.
+pub(super) struct Outlet<'a, 'b> {
+    pub condition: Option<Condition>,
+    pub counter: &'a mut Counter,
+    pub account: &'a mut Account,
+    pub rows: &'a mut Rows<'b>,
+}
+
+/// The datums that one leaf has in a batch of rows.
+#[derive(Clone, Copy)]
+struct Batch<'a> {
+    bytes: &'a [u8],
+    /// Where each starts, and the last ends. Without any, every row has all the `bytes`.
+    bounds: &'a [u32],
+}
+
+impl<'a> Batch<'a> {
+    fn constant(bytes: &'a [u8]) -> Self {
+        Self { bytes, bounds: &[] }
+    }
+
+    /// The bytes that start with the datum of the row at `index`, and its size.
+    #[inline(always)]
+    fn datum(self, index: usize) -> (&'a [u8], usize) {
+        match self.bounds.get(index..index + 2) {
+            Some(&[start, end]) => (&self.bytes[start as usize..], (end - start) as usize),
+            _ => (self.bytes, self.bytes.len()),
+        }
+    }
 }
 
 impl GroupReader<'_> {
@@ -56,17 +93,17 @@ impl GroupReader<'_> {
         ((share * self.memory_bytes as f64 / 8.0) as u64).clamp(1, MAX_REQUEST_BYTES)
     }
 
-    /// Gives `rows` the first `count` rows of `group`, whose bytes are in `source`.
+    /// Gives `outlet` the first `count` rows of `group`, whose bytes are in `source`.
     pub(super) fn read(
         &self,
         group: &RowGroup,
         source: GroupBytes,
         count: u64,
-        counter: &mut Counter,
-        rows: &mut Rows<'_>,
+        outlet: &mut Outlet<'_, '_>,
     ) -> Result<()> {
-        let leaves = self.schema.descriptor.columns();
-        let width = leaves.len() as u64;
+        let (schema, needed) = (&self.layout.own, self.layout.needed());
+        let leaves = schema.descriptor.columns();
+        let width = needed.iter().filter(|&&is_needed| is_needed).count() as u64;
         let source_bytes = match source {
             GroupBytes::Held { .. } => group.range.end - group.range.start,
             GroupBytes::Reread(_) => (group.chunks.iter())
@@ -78,23 +115,28 @@ impl GroupReader<'_> {
                 .saturating_sub(source_bytes + COLUMN_BYTES * width),
         );
         let mut columns = Vec::new();
-        for ((chunk, column), leaf) in group.chunks.iter().zip(leaves).zip(self.schema.leaves()) {
+        for ((chunk, column), leaf) in group.chunks.iter().zip(leaves).zip(schema.leaves()) {
+            if !needed[columns.len()] {
+                columns.push(None);
+                continue;
+            }
             let window = Window::new(
                 source.clone(),
                 chunk.range.clone(),
                 self.request_bytes(group, chunk),
             );
-            columns.push(Column::new(
+            columns.push(Some(Column::new(
                 leaf,
                 Pages::new(column.clone(), chunk, window, &allowance)?,
-            ));
+            )));
         }
 
         let (mut done, mut buffers) = (0, Default::default());
         loop {
             let row = group.first_row + done + 1;
-            let mut ready = count - done;
+            let mut ready = (count - done).min(MAX_BATCH_ROWS);
             for (column, leaf) in columns.iter_mut().zip(leaves) {
+                let Some(column) = column else { continue };
                 let place = || format!("column `{}`, near row {row}", leaf.path().string());
                 let datums = column
                     .ready()
@@ -108,79 +150,129 @@ impl GroupReader<'_> {
             if ready == 0 {
                 return Ok(());
             }
-            self.assemble(
-                &mut columns,
-                ready as usize,
-                row,
-                &mut buffers,
-                counter,
-                rows,
-            )?;
+            self.assemble(&mut columns, ready as usize, row, &mut buffers, outlet)?;
             done += ready;
         }
     }
 
-    /// Gives `rows` the next `count` rows, of which the `columns` have the datums ready.
+    /// Gives `outlet` the next `count` rows, of which the `columns` have the datums ready.
     fn assemble(
         &self,
-        columns: &mut [Column<'_>],
+        columns: &mut [Option<Column<'_>>],
         count: usize,
         first_row: u64,
         [keys, payloads]: &mut [Pieces; 2],
-        counter: &mut Counter,
-        rows: &mut Rows<'_>,
+        Outlet {
+            condition,
+            counter,
+            account,
+            rows,
+        }: &mut Outlet<'_, '_>,
     ) -> Result<()> {
-        let datums: Vec<_> = columns
-            .iter_mut()
-            .map(|column| column.take(count))
-            .collect();
-        let place = |index, fault: Fault| fault.at(&format!("row {}", first_row + index as u64));
-        let datum_of = |column: &KeyColumn, index: usize| match datums.get(column.index) {
-            Some((bytes, bounds)) => &bytes[bounds[index] as usize..],
-            None => &self.constants[column.index - datums.len()][..],
+        let decoded = columns.iter_mut().map(|column| {
+            let (bytes, bounds) = column.as_mut().map(|it| it.take(count)).unwrap_or_default();
+            Batch { bytes, bounds }
+        });
+        let batches =
+            Vec::from_iter(decoded.chain(self.constants.iter().map(|it| Batch::constant(it))));
+        let datum_of = |column: &KeyColumn, index| {
+            column
+                .index
+                .map_or(NULL_DATUM, |leaf| batches[leaf].datum(index).0)
+        };
+        // Appends the key of a row, if that satisfies the condition.
+        let mut admit = |index, key: &mut Vec<u8>| {
+            if let Some(condition) = condition {
+                for (compared, (_, cell)) in self.layout.compared.iter().zip(condition.columns()) {
+                    compared.fill(datum_of(&compared.column, index), cell)?;
+                }
+                if !condition.holds().map_err(Fault::Refused)? {
+                    return Ok(false);
+                }
+            }
+            for column in &self.layout.keys {
+                column.encode(datum_of(column, index), key)?;
+            }
+            Ok(true)
         };
         // With a loop for each step, the processor works on several rows at once.
-        for (key, column) in self.keys.iter().enumerate() {
-            let is_folder = column.index >= datums.len();
-            let is_guess = is_folder || self.guessed.contains(&column.key.name);
+        let mut kept = Vec::with_capacity(count);
+        keys.drop_pieces();
+        for index in 0..count {
+            let start = keys.bytes.len();
+            match admit(index, &mut keys.bytes) {
+                Ok(true) => {
+                    keys.end_piece();
+                    kept.push(index);
+                }
+                Ok(false) => account.sifted.filtered += 1,
+                Err(fault) => {
+                    keys.bytes.truncate(start);
+                    self.reject(first_row + index as u64, fault, account)?;
+                }
+            }
+        }
+        for (key, column) in self.layout.keys.iter().enumerate() {
+            let is_folder = column.index >= Some(batches.len() - self.constants.len());
+            let is_guess = is_folder || self.table.guesses.strings.contains(&column.key.name);
             if !is_guess || !counter.counts(key) {
                 continue;
             }
-            for index in 0..count {
+            for &index in &kept {
                 if let Some(text) = column.string(datum_of(column, index)) {
                     counter.add(key, text);
                     counter.locate(|| format!("{}, row {}", self.path, first_row + index as u64));
                 }
             }
         }
-        keys.drop_pieces();
-        for index in 0..count {
-            for column in self.keys {
-                let datum = datum_of(column, index);
-                (column.encode(datum, &mut keys.bytes)).map_err(|fault| place(index, fault))?;
-            }
-            keys.end_piece();
-        }
+        let sources = Vec::from_iter(self.layout.sources.iter().map(|&leaf| batches[leaf]));
         payloads.drop_pieces();
-        for index in 0..count {
-            payloads.bytes.extend_from_slice(&self.schema.id);
-            for (bytes, bounds) in &datums {
-                let (start, end) = (bounds[index] as usize, bounds[index + 1] as usize);
-                append(&mut payloads.bytes, &bytes[start..], end - start);
+        for &index in &kept {
+            if self.table.has_parquet {
+                payloads.bytes.push(AMONG_TEXT);
             }
-            for datum in self.constants {
-                payloads.bytes.extend_from_slice(datum);
+            payloads.bytes.extend_from_slice(&self.layout.kept.id);
+            for source in &sources {
+                let (bytes, size) = source.datum(index);
+                append(&mut payloads.bytes, bytes, size);
             }
             payloads.end_piece();
         }
         for (index, (key, payload)) in keys.iter().zip(payloads.iter()).enumerate() {
             let row = Row { key, payload };
             if row.bytes() > Row::MAX_BYTES {
-                return Err(place(index, too_large()));
+                return Err(too_large().at(&format!("row {}", first_row + kept[index] as u64)));
             }
             rows.push(row)?;
         }
         Ok(())
+    }
+
+    /// Sets aside the row with this `number` for its `fault`, if that is its own and the user allows it.
+    #[cold]
+    fn reject(&self, number: u64, fault: Fault, account: &mut Account) -> Result<()> {
+        self.layout
+            .keys
+            .iter()
+            .try_for_each(|key| key.check_for(&fault))?;
+        match fault {
+            Fault::Refused(reason) if self.table.edits.sets_aside => {
+                let row = BadRow {
+                    file: self.name,
+                    line: Some(number),
+                    offset: None,
+                    reason: &reason,
+                    bytes: None,
+                };
+                account
+                    .reject(&row)
+                    .map_err(|_| Fault::Memory("its bad rows are", 4 * self.memory_bytes))
+            }
+            Fault::Refused(reason) => Err(Fault::Refused(format!(
+                "row {number}: {reason}. {SET_ASIDE}"
+            ))),
+            fault => Err(fault.at(&format!("row {number}"))),
+        }
     }
 
     /// Turns the size of the page that did not fit into the memory that would do for all of

@@ -1,25 +1,30 @@
 //! Completing a request from the footers of a few Parquet files.
 
+use std::collections::HashSet;
+
 use parquet::basic::Type as Physical;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
+use parquet::schema::types::TypePtr;
 use skysort_core::records::Row;
 use skysort_core::table::{
-    Compression, FolderColumn, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
+    ColumnType, Compression, FolderColumn, Format, Key, KeyType, Request, Table,
 };
 
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
-use super::group::GroupReader;
+use super::group::{GroupReader, Outlet};
+use super::layout::Layout;
 use super::source::GroupBytes;
 use crate::census::Counter;
 use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
-use crate::parquet::keys::{KeyColumn, missing, natural_type};
+use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::Meaning;
 use crate::parquet::profile::of_input;
-use crate::parquet::schema::Schema;
-use crate::parquet::union::Union;
-use crate::{Error, Folders, Inferred, Rows, Sample};
+use crate::parquet::schema::{Schema, members};
+use crate::parquet::union::{Member, Union};
+use crate::transform::{Account, Pruner, names};
+use crate::{Error, Inferred, Listing, Rows, Sample};
 
 /// About how many bytes of rows are taken from the start of each file.
 const SAMPLED_BYTES: f64 = 64e3;
@@ -72,9 +77,10 @@ struct Known<'a> {
 /// The table that `request` means, for Parquet files with these `samples`.
 pub(crate) fn infer(
     request: &Request,
-    folders: &Folders,
+    listing: &Listing,
     samples: &[Sample],
 ) -> std::result::Result<Inferred, Error> {
+    let folders = &listing.folders;
     let files = samples
         .iter()
         .map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
@@ -91,68 +97,127 @@ pub(crate) fn infer(
     }
     let schemas = files.iter().map(|file| &file.schema);
     let columns = folders::columns(folders, schemas, request)?;
+    let mut pruning = Pruner::before_sampling(listing).into_folders();
+    pruning.retain(|name| {
+        (files.iter()).all(|it| it.schema.find(std::slice::from_ref(name)).is_none())
+    });
     for file in &mut files {
         let added = file.add_columns(&columns, folders.path(file.sample));
         added.map_err(|fault| fault.of_file(&file.sample.name))?;
     }
-    let all = union_of(&files)?;
-    let keys = request.keys.iter().map(|wanted| key(wanted, &all));
-    let keys = keys
-        .collect::<Result<Vec<_>>>()
+    let mut table = Table {
+        folders: columns,
+        types: request.types.clone(),
+        compression: request.compression.unwrap_or(Compression::Zstd),
+        ..Table::new(Format::Parquet)
+    };
+    table.guesses.pruning = pruning;
+    let named = name_columns(&mut table, request, listing, &files);
+    named.map_err(|what| Fault::Refused(what).of_file(&samples[0].name))?;
+    let mut layouts = Vec::new();
+    for file in &files {
+        let layout = Layout::new(&table, file.schema.clone())
+            .map_err(|fault| fault.of_file(&file.sample.name))?;
+        layouts.push((
+            &file.sample.name,
+            layout.hints(&file.footer.hints),
+            layout.kept,
+        ));
+    }
+    let members = (layouts.iter()).map(|(file, hints, kept)| {
+        Ok(Member {
+            file,
+            schema: kept.clone(),
+            hints,
+        })
+    });
+    let all = Union::of(members).map_err(of_input)?;
+    type_keys(&mut table, request, &all, &files)
         .map_err(|fault| fault.of_file(&samples[0].name))?;
 
     let (mut rows, mut row_bytes) = (Vec::new(), 0.0);
     for file in &files {
         row_bytes += file
-            .measure(&keys, &mut rows)
+            .measure(&table, &mut rows)
             .map_err(|fault| fault.of_file(&file.sample.name))?;
     }
     let file_bytes: u64 = samples.iter().map(|sample| sample.file_bytes).sum();
     Ok(Inferred {
-        table: Table {
-            keys,
-            folders: columns,
-            types: request.types.clone(),
-            compression: request.compression.unwrap_or(Compression::Zstd),
-            ..Table::new(Format::Parquet)
-        },
+        table,
         rows,
         // Files that are mostly footer say little of the others.
-        expansion: (row_bytes / file_bytes as f64).max(1.0),
+        expansion: (row_bytes / file_bytes as f64).max(if request.edits.projects() {
+            0.01
+        } else {
+            1.0
+        }),
         is_compressed: false,
     })
 }
 
-/// The union of the schemas of `files`. If two disagree, the error names them.
-fn union_of(files: &[Known<'_>]) -> std::result::Result<Schema, Error> {
-    let mut union = Union::default();
+/// Gives `table` the keys and the edits of `request`, by the columns of these `files`.
+fn name_columns(
+    table: &mut Table,
+    request: &Request,
+    listing: &Listing,
+    files: &[Known<'_>],
+) -> std::result::Result<(), String> {
+    let mut paths: Vec<Vec<String>> = Vec::new();
     for file in files {
-        (union.add(&file.sample.name, &file.schema)).map_err(of_input)?;
+        let fold = |path: &Vec<String>| path.join("\0").to_lowercase();
+        let earlier = HashSet::<_>::from_iter(paths.iter().map(fold));
+        let own = paths_in(file.schema.columns()).into_iter();
+        paths.extend(own.filter(|path| !earlier.contains(&fold(path))));
     }
-    union.schema().map_err(of_input)
+    let known = names::Known {
+        paths,
+        is_whole: listing.files <= files.len(),
+        trusts_keys: listing.is_mixed,
+    };
+    for key in &request.keys {
+        let name = known.name_key(table, key)?;
+        // Until its column is known.
+        let key_type = key.key_type.unwrap_or(KeyType::Text);
+        table.keys.push(Key {
+            name,
+            key_type,
+            descending: key.descending,
+        });
+    }
+    known.name_edits(table, request)
 }
 
-fn key(wanted: &KeyRequest, schema: &Schema) -> Result<Key> {
-    let names: Vec<String> = schema
-        .columns()
-        .iter()
-        .map(|column| column.name().to_owned())
-        .collect();
-    match find_columns(&names, &wanted.name)[..] {
-        [] => Err(missing(&wanted.name, schema)),
-        [index] => {
-            let natural = natural_type(Meaning::of(&schema.columns()[index]));
-            Ok(Key {
-                name: names[index].clone(),
-                key_type: wanted.key_type.or(natural).unwrap_or(KeyType::Text),
-                descending: wanted.descending,
-            })
-        }
-        [a, b, ..] => Err(Fault::Refused(format!(
-            "`{}` could be column `{}` or column `{}`. Give --by a name that only one has",
-            wanted.name, names[a], names[b]
-        ))),
+/// The paths of `fields`, and of the fields of the structs among them.
+fn paths_in(fields: &[TypePtr]) -> Vec<Vec<String>> {
+    let paths = fields.iter().flat_map(|field| {
+        let inner = paths_in(members(field).unwrap_or_default());
+        let rests = [Vec::new()].into_iter().chain(inner);
+        rests.map(|rest| [vec![field.name().to_owned()], rest].concat())
+    });
+    paths.collect()
+}
+
+/// Gives the keys of `table` the types that they have in `all`, which is the union of `files`, unless
+/// `request` has others.
+fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'_>]) -> Result<()> {
+    for (index, asked) in request.keys.iter().enumerate() {
+        let found = all.schema.find(table.path(&table.keys[index].name));
+        let natural = found.and_then(|it| natural_type(Meaning::of(it.field)));
+        table.keys[index].key_type = asked.key_type.or(natural).unwrap_or(KeyType::Text);
     }
+    let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;
+    for wide in KeyColumn::all(table, &needed) {
+        wide.check()?;
+        let is_single = |file: &Known<'_>| {
+            KeyColumn::new(&wide.key, table.path(&wide.key.name), &file.schema).is_single()
+        };
+        let is_told = table.given_type(&wide.key.name) == Some(ColumnType::Double);
+        let becomes_double = is_told || !wide.is_single();
+        if becomes_double && files.iter().any(is_single) {
+            table.guesses.doubles.push(wide.key.name);
+        }
+    }
+    Ok(())
 }
 
 impl<'a> Known<'a> {
@@ -177,10 +242,10 @@ impl<'a> Known<'a> {
 
     /// About how many bytes of rows the whole file gives. If the sample has its first row group,
     /// the first few rows are added to `rows`.
-    fn measure(&self, keys: &[Key], rows: &mut Vec<u8>) -> Result<f64> {
-        let keys = KeyColumn::all(keys, &self.schema)?;
+    fn measure(&self, table: &Table, rows: &mut Vec<u8>) -> Result<f64> {
+        let layout = Layout::new(table, self.schema.clone())?;
         let (head, row_count) = (&self.sample.head, self.footer.file.num_rows() as f64);
-        let estimate = self.estimate(&keys);
+        let estimate = self.estimate(&layout);
         let Some(group) = self
             .footer
             .groups
@@ -191,9 +256,9 @@ impl<'a> Known<'a> {
         };
         let count = ((SAMPLED_BYTES * row_count / estimate) as u64).clamp(1, group.rows);
         let reader = GroupReader {
-            schema: &self.schema,
-            keys: &keys,
-            guessed: &[],
+            table,
+            layout: &layout,
+            name: "",
             path: "",
             constants: &self.constants,
             memory_bytes: SAMPLING_MEMORY_BYTES,
@@ -215,8 +280,13 @@ impl<'a> Known<'a> {
                 bytes: head.clone(),
             },
             count,
-            &mut Counter::default(),
-            &mut sink,
+            // The first rows of a file say little of how many satisfy a condition.
+            &mut Outlet {
+                condition: None,
+                counter: &mut Counter::default(),
+                account: &mut Account::default(),
+                rows: &mut sink,
+            },
         ) {
             Err(Fault::Memory(..)) => return Ok(estimate),
             outcome => outcome?,
@@ -227,7 +297,7 @@ impl<'a> Known<'a> {
 
     /// As [`measure`](Self::measure), from the footer alone. Only the plan depends on the answer,
     /// so the statistics need not be true.
-    fn estimate(&self, keys: &[KeyColumn]) -> f64 {
+    fn estimate(&self, layout: &Layout) -> f64 {
         let Some(footer) = metadata(self.sample) else {
             return self
                 .footer
@@ -237,13 +307,10 @@ impl<'a> Known<'a> {
                 .sum();
         };
         let groups = footer.row_groups().iter().map(|group| {
-            let key_chunks = keys.iter().filter_map(|key| group.columns().get(key.index));
-            let datums: f64 = group
-                .columns()
-                .iter()
-                .chain(key_chunks)
-                .map(datum_bytes)
-                .sum();
+            let of_keys = layout.keys.iter().filter_map(|key| key.index.as_ref());
+            let chunks = (layout.sources.iter().chain(of_keys))
+                .filter_map(|&leaf| group.columns().get(leaf));
+            let datums: f64 = chunks.map(datum_bytes).sum();
             datums + group.num_rows() as f64 * (Row::HEADER_BYTES + ID_BYTES) as f64
         });
         groups.sum()

@@ -6,6 +6,7 @@ mod footer;
 mod group;
 mod infer;
 mod inflate;
+mod layout;
 mod page;
 mod source;
 mod thrift;
@@ -17,18 +18,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parquet::file::metadata::FileMetaData;
-use skysort_core::table::{FolderColumn, Key, Profile, Table};
+use skysort_core::table::{Profile, Table};
 
 use self::footer::Footer;
-use self::group::GroupReader;
+use self::group::{GroupReader, Outlet};
 pub(crate) use self::infer::{infer, wanted_tail_bytes};
+use self::layout::Layout;
 use self::source::{GroupBytes, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;
-use super::keys::KeyColumn;
+use super::hints::Hints;
 use super::profile::{Seen, add_schema};
 use super::schema::Schema;
 use crate::census::Counter;
+use crate::transform::{Account, Condition};
 use crate::{Error, File, Rows};
 
 /// The most that is spent on a footer where no memory is given: what the largest worker's decoder
@@ -48,25 +51,22 @@ pub(crate) fn align(file: &Arc<dyn File>, offset: u64) -> std::result::Result<u6
 
 /// Reads the Parquet files of one table.
 pub(crate) struct Decoder {
-    keys: Vec<Key>,
-    /// See [`GroupReader::guessed`].
-    guessed: Vec<String>,
-    folders: Vec<FolderColumn>,
+    table: Table,
     memory_bytes: u64,
     /// The last file's. Files that follow each other mostly have the same.
-    layout: Option<Layout>,
+    last: Option<Opened>,
     /// The distinct schemas since the last profile.
-    schemas: Vec<String>,
+    schemas: Vec<(String, Hints)>,
 }
 
-/// What follows from a file's schema.
-struct Layout {
+/// What files with the same footer, but for their row groups, share.
+struct Opened {
     file: FileMetaData,
     /// See [`Footer::modern`].
     modern: Vec<String>,
-    schema: Schema,
+    layout: Layout,
+    /// The columns that are kept, as text.
     text: String,
-    keys: Vec<KeyColumn>,
     missing: Missing,
     /// The datums of the missing columns in the last file.
     constants: Vec<Vec<u8>>,
@@ -75,11 +75,9 @@ struct Layout {
 impl Decoder {
     pub fn new(table: &Table, memory_bytes: u64) -> Self {
         Self {
-            keys: table.keys.clone(),
-            guessed: table.guesses.strings.clone(),
-            folders: table.folders.clone(),
+            table: table.clone(),
             memory_bytes,
-            layout: None,
+            last: None,
             schemas: Vec::new(),
         }
     }
@@ -89,15 +87,26 @@ impl Decoder {
         file: &Arc<dyn File>,
         range: Range<u64>,
         body: &mut dyn BufRead,
-        counter: &mut Counter,
+        (counter, account): (&mut Counter, &mut Account),
         rows: &mut Rows<'_>,
     ) -> std::result::Result<(), Error> {
-        let outcome = self.read(file, range, body, counter, rows);
+        let condition = Condition::of(&self.table).map_err(Error::Input)?;
+        let outcome = self.read(
+            file,
+            range,
+            body,
+            &mut Outlet {
+                condition,
+                counter,
+                account,
+                rows,
+            },
+        );
         outcome.map_err(|fault| fault.of_file(file.name()))
     }
 
     pub fn take_profile(&mut self) -> Option<Profile> {
-        Some(Seen::Schemas(std::mem::take(&mut self.schemas)).into_profile())
+        Some(Seen::of_schemas(std::mem::take(&mut self.schemas)).into_profile())
     }
 
     fn read(
@@ -105,23 +114,27 @@ impl Decoder {
         file: &Arc<dyn File>,
         range: Range<u64>,
         body: &mut dyn BufRead,
-        counter: &mut Counter,
-        rows: &mut Rows<'_>,
+        outlet: &mut Outlet<'_, '_>,
     ) -> Result<()> {
         if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
             let bytes = take(body, range.end)?;
             let footer = Footer::read(&(String::new(), bytes.clone()), self.memory_bytes)?;
-            let reader = self.reader(file.path(), &footer, self.memory_bytes - range.end)?;
+            let reader = self.reader(
+                &**file,
+                &footer,
+                outlet.account,
+                self.memory_bytes - range.end,
+            )?;
             for group in &footer.groups {
                 let source = GroupBytes::Held {
                     start: 0,
                     bytes: bytes.clone(),
                 };
-                reader.read(group, source, group.rows, counter, rows)?;
+                reader.read(group, source, group.rows, outlet)?;
             }
         } else if !range.is_empty() {
             let footer = Footer::read(&**file, self.memory_bytes)?;
-            let reader = self.reader(file.path(), &footer, self.memory_bytes)?;
+            let reader = self.reader(&**file, &footer, outlet.account, self.memory_bytes)?;
             let mut position = range.start;
             for group in footer
                 .groups
@@ -139,7 +152,7 @@ impl Decoder {
                 } else {
                     GroupBytes::reread(file, start..end, body)?
                 };
-                reader.read(group, source, group.rows, counter, rows)?;
+                reader.read(group, source, group.rows, outlet)?;
                 position = end;
             }
         }
@@ -147,15 +160,16 @@ impl Decoder {
         Ok(())
     }
 
-    /// A reader for the file at `path` with this `footer`, whose schema it adds to the profile.
+    /// A reader for `source`, which has this `footer`, whose schema it adds to the profile.
     fn reader<'a>(
         &'a mut self,
-        path: &'a str,
+        source: &'a dyn File,
         footer: &Footer,
+        account: &mut Account,
         memory_bytes: u64,
     ) -> Result<GroupReader<'a>> {
         let file = &footer.file;
-        let layout = match self.layout.take() {
+        let opened = match self.last.take() {
             Some(last)
                 if last.file.schema() == file.schema()
                     && last.modern == footer.modern
@@ -165,27 +179,34 @@ impl Decoder {
             }
             _ => {
                 let (missing, schema) =
-                    Missing::new(&self.folders, Schema::of_file(file)?, &footer.modern)?;
-                Layout {
+                    Missing::new(&self.table.folders, Schema::of_file(file)?, &footer.modern)?;
+                let layout = Layout::new(&self.table, schema)?;
+                Opened {
                     file: file.clone(),
                     modern: footer.modern.clone(),
-                    text: schema.to_text()?,
-                    keys: KeyColumn::all(&self.keys, &schema)?,
-                    schema,
+                    text: layout.kept.to_text()?,
+                    layout,
                     missing,
                     constants: Vec::new(),
                 }
             }
         };
-        let layout = self.layout.insert(layout);
-        layout.constants = layout.missing.datums(path)?;
-        add_schema(&mut self.schemas, &layout.text);
+        let Opened {
+            layout,
+            text,
+            missing,
+            constants,
+            ..
+        } = self.last.insert(opened);
+        *constants = missing.datums(source.path())?;
+        add_schema(&mut self.schemas, text, layout.hints(&footer.hints));
+        account.look_for_unseen(&self.table, |path| layout.own.find(path).is_some());
         Ok(GroupReader {
-            schema: &layout.schema,
-            keys: &layout.keys,
-            guessed: &self.guessed,
-            path,
-            constants: &layout.constants,
+            table: &self.table,
+            layout,
+            name: source.name(),
+            path: source.path(),
+            constants,
             memory_bytes,
         })
     }

@@ -81,7 +81,7 @@ impl<W: Write + Send> Encoder<W> {
         let properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.to_owned())
             .set_key_value_metadata(Some(schema.notes.clone()).filter(|notes| !notes.is_empty()))
-            .set_sorting_columns(sorting_columns(&table.keys, &schema));
+            .set_sorting_columns(sorting_columns(table, &schema));
         let root = schema.descriptor.root_schema_ptr();
         let file = SerializedFileWriter::new(Sink::new(out), root, Arc::new(properties.build()))
             .map_err(failure)?;

@@ -165,10 +165,13 @@ pub fn top(
         };
         return Ok(end.map(without_header));
     };
+    let is_header = |record: &Candidate<'_>| {
+        record.bytes == header.as_bytes() || record.names().eq(dialect.names.iter().cloned())
+    };
     let mut other = None;
     for at in line_starts(text, start) {
         if let Some(record) = Candidate::at(text, at, is_last, syntax)
-            && record.names().eq(dialect.names.iter().cloned())
+            && is_header(&record)
         {
             title::check(text, start, &record)?;
             return Ok(Some(Top {

@@ -44,12 +44,19 @@ impl Syntax {
     /// The fields of a well-formed `record`.
     #[inline]
     pub fn fields(self, record: &[u8]) -> impl Iterator<Item = Field<'_>> {
+        self.written_fields(record)
+            .map(move |written| Field::new(written, self.quote))
+    }
+
+    /// The same, as they are written.
+    #[inline]
+    pub fn written_fields(self, record: &[u8]) -> impl Iterator<Item = &[u8]> {
         let mut rest = Some(record);
         std::iter::from_fn(move || {
             let text = rest?;
             let end = self.field_bytes(text);
             rest = text.get(end + 1..);
-            Some(Field::new(&text[..end], self.quote))
+            Some(&text[..end])
         })
     }
 
@@ -69,12 +76,14 @@ impl Syntax {
     /// The first place in `text` that has the byte `wanted`, outside quotes.
     #[inline(always)]
     fn find(self, wanted: u8, text: &[u8]) -> Option<usize> {
-        let (mut at, mut is_inside) = (0, false);
+        // A quote opens only at the start of a field, or right after one that has closed.
+        let (mut at, mut is_inside, mut reopens) = (0, false, 0);
         loop {
             at += find_either(wanted, b'"', &text[at..])?;
             if text[at] != wanted {
+                reopens = if is_inside { at + 1 } else { reopens };
                 is_inside ^= match self.quote {
-                    Quote::Standard => true,
+                    Quote::Standard => is_inside || at == reopens || text[at - 1] == self.separator,
                     Quote::Backslash => !is_escaped(text, at),
                     Quote::None => false,
                 };

@@ -28,6 +28,8 @@ pub struct Scanner {
     doubts_escapes: bool,
     /// Whether a backslash stood before the last line's ending.
     follows_escape: bool,
+    /// Whether a quote in the middle of a field that has none around it is a character like any other.
+    takes_bare_quotes: bool,
     /// The column of each key.
     columns: Vec<usize>,
     /// Where the fields of the current record start, up to the one after the last key.
@@ -47,6 +49,7 @@ impl Scanner {
             starts_in_record: false,
             doubts_escapes: false,
             follows_escape: false,
+            takes_bare_quotes: false,
             starts: vec![0; columns.iter().max().map_or(1, |last| last + 2)],
             values: vec![0..0; columns.len()],
             columns,
@@ -57,6 +60,7 @@ impl Scanner {
     pub fn starting_in_record(syntax: Syntax, names: &[String]) -> Self {
         Self {
             starts_in_record: true,
+            takes_bare_quotes: true,
             ..Self::new(syntax, names, &[])
         }
     }
@@ -69,6 +73,12 @@ impl Scanner {
     /// Has it refuse lines that may be one record, if a backslash `may_escape` a line break.
     pub fn doubting_escapes(mut self, may_escape: bool) -> Self {
         self.doubts_escapes = may_escape;
+        self
+    }
+
+    /// Has it take a bare quote, as in `27" screen`, for itself, if that `is_allowed`.
+    pub fn taking_bare_quotes(mut self, is_allowed: bool) -> Self {
+        self.takes_bare_quotes = is_allowed;
         self
     }
 
@@ -89,6 +99,7 @@ impl Scanner {
     ) -> Result<usize, Stop> {
         let mut quotes = Quotes {
             separator: self.syntax.separator,
+            takes_bare: self.syntax.quote == Quote::Standard && self.takes_bare_quotes,
             inside: 0,
             may_open: 1,
         };
@@ -100,7 +111,7 @@ impl Scanner {
                 Quote::Backslash => block.take_escaped(text, base),
                 _ => 0,
             };
-            let stray = quotes.apply(&mut block, escaped, &text[base..]);
+            let stray = quotes.apply(&mut block, escaped, text, base);
             let mut endings = block.endings & below_lowest(stray);
             while endings != 0 {
                 let before = below_lowest(endings);
@@ -123,8 +134,10 @@ impl Scanner {
         }
         if quotes.inside != 0 {
             let record = excerpt(&text[rest..]);
-            let what = format!("a quote is never closed, in the record that starts {record}");
-            return Err(Stop::fault(rest, what));
+            let what = format!(
+                "a quote is never closed, in the record that starts {record}. If no field is ever in quotes, pass --quote none"
+            );
+            return Err(Stop::row(rest, what));
         }
         self.end_record(text, text.len(), fields, visit)?;
         Ok(text.len())
@@ -196,7 +209,7 @@ impl Scanner {
         let (width, record) = (self.width, excerpt(record));
         let plural = if fields == 1 { "" } else { "s" };
         let what = format!("{record} has {fields} field{plural}, and a row has {width}. {advice}");
-        Stop::fault(self.starts[0], what)
+        Stop::row(self.starts[0], what)
     }
 }
 
@@ -267,6 +280,8 @@ impl Block {
 /// What one block tells the next about quotes.
 struct Quotes {
     separator: u8,
+    /// See [`Scanner::takes_bare_quotes`].
+    takes_bare: bool,
     /// All ones if it ended inside quotes, or else 0.
     inside: u64,
     /// 1 if an opening quote may follow its last byte, or else 0.
@@ -274,20 +289,30 @@ struct Quotes {
 }
 
 impl Quotes {
-    /// Removes from `block`, which `text` starts with, whatever is in quotes. Returns the quotes
+    /// Removes from `block`, which is at `base` in `text`, whatever is in quotes. Returns the quotes
     /// that neither start a field, nor end one, nor are doubled, and the `escaped` ones that are
     /// outside quotes.
     #[inline(always)]
-    fn apply(&mut self, block: &mut Block, escaped: u64, text: &[u8]) -> u64 {
-        let special = block.separators | block.endings | block.quotes;
-        let may_open = special << 1 | std::mem::replace(&mut self.may_open, special >> 63);
-        if block.quotes | self.inside == 0 {
-            return escaped;
-        }
-        let parity = [1, 2, 4, 8, 16, 32]
-            .iter()
-            .fold(block.quotes, |sum, by| sum ^ sum << by);
-        let inside = parity ^ self.inside;
+    fn apply(&mut self, block: &mut Block, escaped: u64, text: &[u8], base: usize) -> u64 {
+        let carried = self.may_open;
+        let (special, may_open, inside) = loop {
+            let special = block.separators | block.endings | block.quotes;
+            let may_open = special << 1 | carried;
+            self.may_open = special >> 63;
+            if block.quotes | self.inside == 0 {
+                return escaped;
+            }
+            let parity = [1, 2, 4, 8, 16, 32]
+                .iter()
+                .fold(block.quotes, |sum, by| sum ^ sum << by);
+            let inside = parity ^ self.inside;
+            let first_bare = (block.quotes & inside & !may_open).trailing_zeros();
+            if first_bare == u64::BITS || !self.is_character(text, base + first_bare as usize) {
+                break (special, may_open, inside);
+            }
+            block.quotes &= !(1 << first_bare);
+        };
+        let text = &text[base..];
         self.inside = (inside as i64 >> 63) as u64;
         block.separators &= !inside;
         block.endings &= !inside;
@@ -301,6 +326,20 @@ impl Quotes {
             doubtful &= doubtful - 1;
         }
         stray
+    }
+
+    /// Whether the quote `at` in `text`, which is in the middle of a field, stands for itself. After a
+    /// backslash, or nothing but spaces or a byte order mark, it may be meant otherwise.
+    #[cold]
+    fn is_character(&self, text: &[u8], at: usize) -> bool {
+        let start = memchr::memrchr2(self.separator, b'\n', &text[..at]).map_or(0, |it| it + 1);
+        let before = &text[start..at];
+        let may_open = before
+            .strip_prefix(BOM)
+            .unwrap_or(before)
+            .trim_ascii()
+            .is_empty();
+        self.takes_bare && !may_open && !before.ends_with(b"\\")
     }
 
     fn may_follow_quote(&self, after: &[u8]) -> bool {
@@ -333,5 +372,5 @@ fn stray_quote(text: &[u8], start: usize, at: usize, quote: Quote) -> Stop {
              the middle of a field. {rule}"
         ),
     };
-    Stop::fault(start, what)
+    Stop::row(start, what)
 }

@@ -46,7 +46,7 @@ impl Hypothesis {
         self.record_bytes += 1;
         let allowed: &[u8] = match std::mem::replace(&mut self.is_after_string, byte == b'"') {
             true => b":,}]",
-            false => b"{}[]:,\"0123456789+-.Etruefalsenull",
+            false => b"{}[]:,\"0123456789+-.EtruefalsenullNaNInfinity",
         };
         allowed.contains(&byte) && self.record_bytes <= MAX_RECORD_BYTES
     }
@@ -83,6 +83,35 @@ pub fn prove(mut ahead: Lookahead<'_>) -> io::Result<Option<u64>> {
         if is_last {
             let survivor = alive.iter().find(|hypothesis| !hypothesis.is_in_string);
             return Ok(survivor.map(|survivor| survivor.boundary.unwrap_or(ahead.offset)));
+        }
+    }
+}
+
+/// How far after a `}` a [seam](find_seam) shows.
+const SEAM_BYTES: usize = 256;
+
+/// Where the first `}` before `end` in `text` ends that no well-formed record can pass: `{"` follows it,
+/// and then what cannot follow a string. That needs no well-formed text around it.
+pub fn find_seam(text: &[u8], end: usize) -> Option<usize> {
+    let mut ends = memchr::memchr_iter(b'}', &text[..end]).map(|at| at + 1);
+    ends.find(|&at| {
+        let mut marks = text[at..]
+            .iter()
+            .take(SEAM_BYTES)
+            .filter(|&&byte| !is_space(byte));
+        marks.by_ref().take(2).eq(b"{\"")
+            && marks.next().is_some_and(|byte| !b":,}]".contains(byte))
+    })
+}
+
+/// The first [seam](find_seam) in `ahead` or after it, or else the end of the file.
+pub fn next_seam(mut ahead: Lookahead<'_>) -> io::Result<u64> {
+    loop {
+        let undecided = if ahead.is_last() { 0 } else { SEAM_BYTES };
+        let end = ahead.text.len().saturating_sub(undecided);
+        match find_seam(&ahead.text, end).or(ahead.is_last().then_some(end)) {
+            Some(at) => return Ok(ahead.offset + at as u64),
+            None => ahead.advance(end)?,
         }
     }
 }

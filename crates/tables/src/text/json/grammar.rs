@@ -45,6 +45,10 @@ fn skip_scalar(text: &[u8], at: usize) -> Skipped {
     match text.get(at) {
         Some(b'"') => skip_string(text, at + 1),
         Some(b'0'..=b'9') => skip_number(text, at),
+        // Python writes these three for the floats that JSON does not have.
+        Some(b'N') => skip_word(text, at, b"NaN"),
+        Some(b'I') => skip_word(text, at, b"Infinity"),
+        Some(b'-') if text.get(at + 1) == Some(&b'I') => skip_word(text, at, b"-Infinity"),
         Some(b'-') => skip_number(text, at + 1),
         Some(b't') => skip_word(text, at, b"true"),
         Some(b'f') => skip_word(text, at, b"false"),

@@ -6,11 +6,11 @@
 use std::ops::Range;
 
 use serde::de::IgnoredAny;
-use skysort_core::table::{Key, is_same_name};
+use skysort_core::table::{Table, is_same_name};
 use wide::u8x32;
 
 use super::grammar::{Skipped, is_space, padded, skip_byte, skip_name, skip_space, skip_value};
-use super::unescape;
+use super::{find, unescape};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::scanner::{Record, Visit};
 
@@ -56,7 +56,10 @@ impl Lead {
 
 /// Finds the records of JSON Lines.
 pub struct Scanner {
+    /// The member that each key is, or lies in.
     names: Vec<String>,
+    /// The place of each key that lies in one, and its path from there.
+    nested: Vec<(usize, Vec<String>)>,
     /// For each key, the first that has the same name.
     firsts: Vec<usize>,
     /// What led to each member, the last time that there was one in its place.
@@ -67,10 +70,13 @@ pub struct Scanner {
 }
 
 impl Scanner {
-    pub fn new(keys: &[Key]) -> Self {
-        let first = |key: &Key| keys.iter().position(|other| other.name == key.name);
+    pub fn new(table: &Table) -> Self {
+        let keys = Vec::from_iter(table.keys.iter().map(|key| table.path(&key.name)));
+        let first = |path: &&[String]| keys.iter().position(|other| other[0] == path[0]);
+        let nested = keys.iter().map(|path| path[1..].to_vec()).enumerate();
         Self {
-            names: keys.iter().map(|key| key.name.clone()).collect(),
+            names: keys.iter().map(|path| path[0].clone()).collect(),
+            nested: nested.filter(|(_, rest)| !rest.is_empty()).collect(),
             firsts: keys.iter().filter_map(first).collect(),
             leads: Vec::new(),
             values: vec![0..0; keys.len()],
@@ -95,10 +101,24 @@ impl Scanner {
             };
             if !self.doubts.is_empty() {
                 self.settle_doubts(&text[start..end])
-                    .map_err(|what| Stop::fault(start, what))?;
+                    .map_err(|what| Stop::row(start, what))?;
             }
             for (key, &first) in self.firsts.iter().enumerate().filter(|(k, f)| k != *f) {
                 self.values[key] = self.values[first].clone();
+            }
+            for (key, rest) in &self.nested {
+                let outer = self.values[*key].clone();
+                self.values[*key] = match find(&text[outer], rest) {
+                    None => 0..0,
+                    Some((value, true)) => {
+                        let at = value.as_ptr().addr() - text.as_ptr().addr();
+                        at..at + value.len()
+                    }
+                    Some((_, false)) => {
+                        let name = format!("{}.{}", self.names[*key], rest.join("."));
+                        return Err(Stop::row(start, respelt(&text[start..end], &name)));
+                    }
+                };
             }
             visit(Record::new(text, start..end, &self.values))?;
             start = end;
@@ -174,20 +194,26 @@ impl Scanner {
     /// Refuses a `record` that leaves open what a key's value is.
     #[cold]
     fn settle_doubts(&self, record: &[u8]) -> Result<(), String> {
-        self.doubts.iter().try_for_each(|&doubt| {
-            let (key, fault, advice) = match doubt {
-                Role::Key(key) => (key, "twice", "Keep one of them"),
-                Role::Misspelt(key) if self.values[key].is_empty() => (
-                    key,
-                    "in a different case from other records",
-                    "Spell it one way",
-                ),
-                _ => return Ok(()),
-            };
-            let (record, name) = (excerpt(record), &self.names[key]);
-            Err(format!("{record} has the key `{name}` {fault}. {advice}"))
+        self.doubts.iter().try_for_each(|&doubt| match doubt {
+            Role::Key(key) => Err(format!(
+                "{} has the key `{}` twice. Keep one of them",
+                excerpt(record),
+                self.names[key]
+            )),
+            Role::Misspelt(key) if self.values[key].is_empty() => {
+                Err(respelt(record, &self.names[key]))
+            }
+            _ => Ok(()),
         })
     }
+}
+
+#[cold]
+fn respelt(record: &[u8], name: &str) -> String {
+    format!(
+        "{} has the key `{name}` in a different case from other records. Spell it one way",
+        excerpt(record)
+    )
 }
 
 /// The fault of the record that begins at `start` in `text`, and cannot go on `at`.
@@ -199,7 +225,7 @@ fn malformed(text: &[u8], start: usize, at: usize) -> Stop {
             _ => "Only white space may stand between the objects",
         };
         let found = excerpt(&text[start..]);
-        return Stop::fault(at, format!("{found} is not a JSON object. {advice}"));
+        return Stop::row(at, format!("{found} is not a JSON object. {advice}"));
     }
     // What is missing is at the end of a line, rather than at the start of the next.
     let last = (start..at)
@@ -210,7 +236,7 @@ fn malformed(text: &[u8], start: usize, at: usize) -> Stop {
     let cause = serde_json::from_slice::<IgnoredAny>(&text[start..]).err();
     let cause = cause.map(|error| error.to_string()).unwrap_or_default();
     let cause = cause.split(" at line ").next().unwrap_or_default();
-    Stop::fault(
+    Stop::row(
         last,
         format!("the JSON is malformed ({cause}) in {shown}. Correct it, or remove the record"),
     )

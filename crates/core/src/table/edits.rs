@@ -1,0 +1,103 @@
+//! What the user asks to have done to each row between reading and sorting.
+
+use std::fmt::{self, Display};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// Which rows and columns are kept, and which values are null. A job pins it, and `verify` repeats it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Edits {
+    /// The columns that are kept, in order, unless all are.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub select: Vec<String>,
+    /// The columns that are left out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// What a row must satisfy to be kept, in SQL.
+    #[serde(rename = "where", skip_serializing_if = "Option::is_none")]
+    pub condition: Option<String>,
+    /// The words that are null in every column of text.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub nulls: Vec<String>,
+    /// Whether bad rows are set aside. How many may be is for each command to say.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub sets_aside: bool,
+    /// Whether a compressed file that is cut short gives the rows before the cut.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allows_cut_files: bool,
+}
+
+impl Edits {
+    /// Whether every row is kept as it is.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Whether anything may be set aside.
+    pub fn may_reject(&self) -> bool {
+        self.sets_aside || self.allows_cut_files
+    }
+
+    /// Whether some columns may be left out.
+    pub fn projects(&self) -> bool {
+        !self.select.is_empty() || !self.drop.is_empty()
+    }
+
+    /// Whether the user has said that `text` is a null.
+    #[inline]
+    pub fn is_null(&self, text: &[u8]) -> bool {
+        self.nulls.iter().any(|word| word.as_bytes() == text)
+    }
+}
+
+/// How many rows may be set aside, written as `100`, `0.5%` or `0.005`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum BadRowLimit {
+    /// So many.
+    Count(u64),
+    /// So many in a hundred of all the rows that are read.
+    Percent(f64),
+}
+
+impl BadRowLimit {
+    /// Whether it allows so many `bad` rows among `all`.
+    pub fn allows(self, bad: u64, all: u64) -> bool {
+        match self {
+            Self::Count(most) => bad <= most,
+            // The margin covers the rounding of a share such as 0.29.
+            Self::Percent(most) => {
+                bad as f64 * 100.0 <= most * all as f64 * (1.0 + 4.0 * f64::EPSILON)
+            }
+        }
+    }
+}
+
+impl FromStr for BadRowLimit {
+    type Err = String;
+
+    fn from_str(written: &str) -> Result<Self, String> {
+        if let Ok(count) = written.parse() {
+            return Ok(Self::Count(count));
+        }
+        let percent = match written.strip_suffix('%') {
+            Some(percent) => percent.trim().parse(),
+            None => format!("{written}e2").parse(),
+        };
+        let percent = percent.ok().filter(|it| (0.0..=100.0).contains(it));
+        (percent.map(Self::Percent)).ok_or_else(|| {
+            "give a number of rows, such as 100, or a share up to 100%, such as 0.1%".to_owned()
+        })
+    }
+}
+
+impl Display for BadRowLimit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Count(count) => count.fmt(f),
+            Self::Percent(percent) => write!(f, "{percent}%"),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Holding a job to account for the rows that its first pass has left out.
+
+use std::collections::BTreeMap;
+
+use skysort_core::facts::{REJECTED, Rejected, Sifted};
+use skysort_core::names::JobId;
+use skysort_core::stage::Stage;
+use skysort_core::table::{BadRowLimit, Table};
+use skysort_core::task::Stop;
+
+use crate::columns::Unread;
+use crate::error::{Error, ErrorKind};
+use crate::store::{END, Store};
+
+/// `verify` reads the files of bad rows if they take no more, and otherwise compares only their sizes.
+const MAX_READ_BYTES: u64 = 64 << 20;
+
+/// Makes sure that `output` has the file of bad rows of each split of `stage`, and none of an attempt that
+/// misread one.
+pub(crate) async fn settle_files(
+    output: &Store,
+    job: JobId,
+    table: &Table,
+    stage: &Stage,
+) -> Result<(), Unread> {
+    if !table.edits.may_reject() || stage.splits.is_empty() {
+        return Ok(());
+    }
+    let listed = output
+        .list(&Rejected::batch_prefix(job, stage.id.batch))
+        .await;
+    let mut sizes = BTreeMap::from_iter(
+        listed
+            .map_err(Unread::Store)?
+            .into_iter()
+            .map(|it| (it.path, it.bytes)),
+    );
+    let splits = (0..).zip(stage.splits.iter().map(|it| it.sifted.rejected));
+    for (cell, rejected) in splits.filter(|(_, it)| it.files > 0) {
+        let name = rejected.name(job, stage.id.batch, cell);
+        if sizes.remove(&name) != Some(rejected.bytes) {
+            output.delete(&[name]).await.map_err(Unread::Store)?;
+            return Err(Unread::Lost { cell });
+        }
+    }
+    output
+        .delete(&Vec::from_iter(sizes.into_keys()))
+        .await
+        .map_err(Unread::Store)
+}
+
+/// Stops the job if its input, of which so many rows were `kept` and the others `sifted`, has more bad rows
+/// than the `limit`, or lacks a column that `table` names.
+pub(crate) fn judge(
+    output: &Store,
+    table: &Table,
+    (kept, sifted): (u64, Sifted),
+    limit: Option<BadRowLimit>,
+) -> Result<(), Stop> {
+    let (bad, all) = (sifted.rejected.records, kept + sifted.records());
+    let limit = limit.unwrap_or(BadRowLimit::Count(0));
+    if !limit.allows(bad, all) {
+        return Err(Stop::BadRows(format!(
+            "{bad} of {all} rows are bad, and --max-bad-rows is {limit}. They are in {}, each with its reason",
+            output.url(REJECTED)
+        )));
+    }
+    let mut unseen = table.guesses.unseen.iter().enumerate();
+    match unseen.find(|(bit, _)| sifted.found & 1 << bit == 0) {
+        Some((_, name)) => Err(Stop::Abort(format!(
+            "no column is named `{name}` in any row that was read"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Fails unless `output` has the files of the rows that its manifest says were `rejected`.
+pub(crate) async fn verify_files(output: &Store, rejected: Rejected) -> Result<(), Error> {
+    let mut files = output.list(REJECTED).await?;
+    files.retain(|file| Rejected::is_name(&file.path));
+    let mut found = Rejected {
+        files: files.len() as u64,
+        bytes: files.iter().map(|it| it.bytes).sum(),
+        ..rejected
+    };
+    if found == rejected && found.bytes <= MAX_READ_BYTES {
+        found.crc32_sum = 0;
+        for file in &files {
+            let crc32 = output.fetch(&file.path, 0..END, |bytes: &[u8]| {
+                Ok(crc32fast::hash(bytes))
+            });
+            found.crc32_sum += u64::from(crc32.await?);
+        }
+    }
+    if found == rejected {
+        return Ok(());
+    }
+    Err(ErrorKind::Damaged.error(format!(
+        "the result is sound, but {} does not hold the {} rows that were set aside as they were written",
+        output.url(REJECTED),
+        rejected.records
+    )))
+}

@@ -1,0 +1,175 @@
+//! How the leaves of a file become a row: those that are its keys, are compared, or are kept.
+
+use parquet::basic::{LogicalType, Repetition, Type as Physical};
+use parquet::schema::types::TypePtr;
+use skysort_core::table::{Key, KeyType, Table};
+
+use crate::parquet::datum::{Entry, Leaf};
+use crate::parquet::fault::{Fault, Result};
+use crate::parquet::hints::Hints;
+use crate::parquet::keys::{KeyColumn, natural_type};
+use crate::parquet::meaning::{Meaning, logical};
+use crate::parquet::notes;
+use crate::parquet::schema::{Schema, leaf_count, members, physical, repetition};
+use crate::parquet::union::rebuild;
+use crate::transform::{Cell, Condition, Kind, Projection};
+
+/// What follows from a file's schema.
+pub(super) struct Layout {
+    /// The file's columns, and then those of its folders.
+    pub own: Schema,
+    /// Those that are kept.
+    pub kept: Schema,
+    /// The leaf of `own` that each leaf of `kept` is.
+    pub sources: Vec<usize>,
+    pub keys: Vec<KeyColumn>,
+    /// One for each of the condition's columns.
+    pub compared: Vec<Compared>,
+}
+
+/// A column of the condition, and where one file has it.
+pub(super) struct Compared {
+    pub column: KeyColumn,
+    leaf: Leaf,
+    /// The least definition level at which it is not null.
+    defined: u8,
+    kind: Kind,
+    is_uuid: bool,
+}
+
+impl Layout {
+    pub fn new(table: &Table, own: Schema) -> Result<Self> {
+        let (projection, mut sources) = (Projection::of(table), Vec::new());
+        let columns = project(own.columns(), 0, &projection, &mut sources)?;
+        let kept = if projection.is_whole() {
+            own.clone()
+        } else if columns.is_empty() {
+            return Err(Fault::Refused(
+                "it has none of the columns that are kept. Leave it out of the input".to_owned(),
+            ));
+        } else {
+            let bare = Schema::new(columns, Vec::new())?;
+            Schema {
+                notes: notes::with_columns(&own, &bare)?,
+                ..bare
+            }
+        };
+        let mut condition = Condition::of(table).map_err(Fault::Refused)?;
+        let names = condition.iter_mut().flat_map(Condition::columns);
+        Ok(Self {
+            keys: KeyColumn::all(table, &own),
+            compared: names
+                .map(|(name, _)| Compared::new(name, table.path(name), &own))
+                .collect(),
+            own,
+            kept,
+            sources,
+        })
+    }
+
+    /// Whether each leaf of the file must be decoded.
+    pub fn needed(&self) -> Vec<bool> {
+        let mut needed = vec![false; self.own.descriptor.num_columns()];
+        let named = self
+            .keys
+            .iter()
+            .chain(self.compared.iter().map(|it| &it.column));
+        for leaf in named
+            .filter_map(|it| it.index)
+            .chain(self.sources.iter().copied())
+        {
+            needed[leaf] = true;
+        }
+        needed
+    }
+
+    /// The hints of the leaves that are kept, given those of the file's `own`.
+    pub fn hints(&self, own: &Hints) -> Hints {
+        let sources = self.sources.iter().enumerate();
+        Hints(
+            sources
+                .filter_map(|(leaf, source)| Some((leaf, *own.0.get(source)?)))
+                .collect(),
+        )
+    }
+}
+
+/// What `projection` keeps of `fields`, whose leaves are numbered from `first`. Those that it keeps are
+/// added to `sources`.
+fn project(
+    fields: &[TypePtr],
+    first: usize,
+    projection: &Projection,
+    sources: &mut Vec<usize>,
+) -> Result<Vec<TypePtr>> {
+    let starts = fields.iter().scan(first, |next, it| {
+        Some(std::mem::replace(next, *next + leaf_count(it)))
+    });
+    let (starts, mut kept) = (Vec::from_iter(starts), Vec::new());
+    for (index, inner) in projection.arrange(fields.iter().map(|it| it.name())) {
+        let (field, start) = (&fields[index], starts[index]);
+        if let Some(members) = members(field).filter(|_| !inner.is_whole()) {
+            let members = project(members, start, inner, sources)?;
+            // Parquet has no struct without fields.
+            if !members.is_empty() {
+                kept.push(rebuild(field, repetition(field), Some(members))?);
+            }
+        } else if inner.keeps_single_values() {
+            sources.extend(start..start + leaf_count(field));
+            kept.push(field.clone());
+        }
+    }
+    Ok(kept)
+}
+
+impl Compared {
+    fn new(name: &str, path: &[String], schema: &Schema) -> Self {
+        let found = schema.find(path);
+        let field = found.as_ref().map(|it| it.field);
+        let single = field.filter(|it| repetition(it) != Repetition::REPEATED);
+        let key_type = single.and_then(|it| natural_type(Meaning::of(it)));
+        let key = Key {
+            name: name.to_owned(),
+            key_type: key_type.unwrap_or(KeyType::Text),
+            descending: false,
+        };
+        Self {
+            column: KeyColumn::new(&key, path, schema),
+            leaf: (found.as_ref()).map_or(Leaf::TOP_LEVEL, |it| {
+                Leaf::of(&schema.descriptor.column(it.leaf))
+            }),
+            defined: found.map_or(1, |it| it.defined),
+            kind: match key_type {
+                None => Kind::Unordered,
+                _ if single.and_then(physical) == Some(Physical::BOOLEAN) => Kind::Boolean,
+                Some(KeyType::Text) => Kind::Text,
+                Some(KeyType::Number) => Kind::Number,
+                Some(KeyType::Timestamp) => Kind::Instant,
+            },
+            is_uuid: single.and_then(logical) == Some(LogicalType::Uuid),
+        }
+    }
+
+    /// Gives `cell` the value of the `datum` that these bytes start with.
+    #[inline]
+    pub fn fill(&self, datum: &[u8], cell: &mut Cell) -> Result<()> {
+        match (self.leaf.take_entry(&mut { datum }), self.kind) {
+            (Entry::Null(level), _) if level < self.defined => cell.set(Kind::Null, &[]),
+            (Entry::Null(_), _) | (_, Kind::Unordered) => cell.set(Kind::Unordered, &[]),
+            (Entry::Value([]), Kind::Boolean) => cell.set(Kind::Boolean, b"false"),
+            (Entry::Value(_), Kind::Boolean) => cell.set(Kind::Boolean, b"true"),
+            (Entry::Value(bytes), Kind::Text) if self.is_uuid => {
+                cell.set(Kind::Text, uuid(bytes).as_bytes())
+            }
+            (Entry::Value(text), Kind::Text) => cell.set(Kind::Text, text),
+            (Entry::Value(_), kind) => self.column.encode(datum, cell.set_key(kind))?,
+        }
+        Ok(())
+    }
+}
+
+/// The UUID with these `bytes`, as it is usually written.
+fn uuid(bytes: &[u8]) -> String {
+    let group = |range| hex::encode(bytes.get(range).unwrap_or_default());
+    [0..4, 4..6, 6..8, 8..10, 10..16].map(group).join("-")
+}

@@ -1,0 +1,103 @@
+//! Files of delimited text whose headers differ. Their columns are matched by name.
+
+use std::collections::HashSet;
+
+use skysort_core::table::{Dialect, Table, find_columns, is_same_name};
+
+use super::csv::Syntax;
+use super::csv::first_line::has_type;
+use super::csv::header::{Candidate, line_starts};
+use super::decoder::after_bom;
+use super::folders::add_to_header;
+use super::head::Head;
+use super::lines;
+use crate::listing::job_of;
+use crate::{Error, Listing};
+
+/// `table` with the header of the file that starts with `text`, if it has one that is like the table's.
+/// That is the first line that has the most of the table's names.
+pub fn with_own_header(table: &Table, text: &[u8], is_last: bool) -> Option<Table> {
+    let (syntax, dialect) = Syntax::of(table).zip(table.dialect.as_ref())?;
+    let text = &text[lines::skipped_end(table.skip_lines, text, is_last).ok()??..];
+    let known = HashSet::<_>::from_iter(dialect.names.iter().map(|it| it.to_lowercase()));
+    let records = line_starts(text, after_bom(text))
+        .filter_map(|at| Candidate::at(text, at, is_last, syntax));
+    let shared = |record: &Candidate<'_>| {
+        record
+            .names()
+            .filter(|it| known.contains(&it.to_lowercase()))
+            .count()
+    };
+    let header = records.min_by_key(|record| std::cmp::Reverse(shared(record)))?;
+    let mut names = Vec::from_iter(header.names());
+    let are_names = (names.iter())
+        .all(|it| known.contains(&it.to_lowercase()) || !has_type(it) && !it.contains('\r'));
+    let is_like = 2 * shared(&header) >= names.len().min(known.len());
+    let are_distinct = |names: &[String]| HashSet::<_>::from_iter(names).len() == names.len();
+    let written = names.clone();
+    for name in &mut names {
+        if let [column] = find_columns(&dialect.names, name)[..]
+            && !written.contains(&dialect.names[column])
+        {
+            name.clone_from(&dialect.names[column]);
+        }
+    }
+    (are_names && is_like && are_distinct(&names) && are_distinct(&dialect.names)).then_some(())?;
+    let mut own = table.clone();
+    own.keys.retain(|key| names.contains(&key.name));
+    let header = Some(str::from_utf8(header.bytes).ok()?.to_owned());
+    own.dialect = Some(Dialect {
+        header,
+        names,
+        ..dialect.clone()
+    });
+    Some(own)
+}
+
+/// Adds to the header of `table` the columns that only some of the files have: those with these `heads`,
+/// and those whose starts are in `listing`.
+pub fn add_columns(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) -> Result<(), Error> {
+    let has_header = (table.dialect.as_ref()).is_some_and(|it| it.header.is_some());
+    let starts = listing
+        .starts
+        .iter()
+        .filter_map(|it| Head::new(it, listing.folders.path(it), &listing.request).ok());
+    let starts = Vec::from_iter(starts);
+    let mut all = Vec::from_iter(
+        heads
+            .iter()
+            .chain(&starts)
+            .filter(|it| has_header && !it.is_blank()),
+    );
+    // An earlier result keeps the order of its columns.
+    all.sort_by_key(|head| (job_of(head.path).is_none(), head.name()));
+    let mut each = Vec::new();
+    for head in all {
+        let names = head
+            .own_table(table)
+            .dialect
+            .clone()
+            .map(|it| it.names)
+            .unwrap_or_default();
+        for name in names.iter().filter(|name| !listing.folders.has(name)) {
+            add_column(table, name)?;
+        }
+        each.push(names);
+    }
+    each.dedup();
+    let names = table.dialect.iter().flat_map(|it| &it.names);
+    let is_sparse =
+        |name: &&String| !listing.folders.has(name) && each.iter().any(|own| !own.contains(name));
+    table.guesses.sparse_columns = names.filter(is_sparse).cloned().collect();
+    Ok(())
+}
+
+/// Adds the column `name` to the dialect of `table`, if it has a dialect without that.
+pub fn add_column(table: &mut Table, name: &str) -> Result<(), Error> {
+    match Syntax::of(table).zip(table.dialect.as_mut()) {
+        Some((syntax, dialect)) if !dialect.names.iter().any(|it| is_same_name(it, name)) => {
+            add_to_header(dialect, syntax, name).map_err(Error::Input)
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,298 @@
+//! The [transform](crate::transform) of a record of text, which gives another record or none.
+
+use std::ops::Range;
+
+use skysort_core::table::{ColumnType, Format, KeyType, Table};
+
+use super::csv::Syntax;
+use super::csv::header::repeats_header;
+use super::folders::rearrange;
+use super::keys::{REPEATED_HEADER, Value};
+use super::scanner::Record;
+use super::{json, lines};
+use crate::MAX_RECORD_BYTES;
+use crate::transform::{Account, Condition, Kind, Projection};
+use crate::types::{Types, given, value};
+
+/// No object or array below so many others is looked into. A conversion keeps far shallower ones whole.
+const MAX_DEPTH: usize = 64;
+
+/// Edits the records of one table.
+pub struct Editor {
+    /// As it is [read](Table::as_read).
+    table: Table,
+    condition: Option<Condition>,
+    /// Where each of its columns is, and whether the sample showed that to be text.
+    compared: Vec<(Place, bool)>,
+    /// Where each column with a given type is, if a row that does not fit is set aside. It must then leave
+    /// no trace in the types of the others.
+    typed: Vec<Place>,
+    projection: Projection,
+    /// The fields of delimited text that are kept, in order.
+    order: Vec<usize>,
+    /// Whether the user's words for null become nulls of the format. A result of text keeps them.
+    replaces_nulls: bool,
+    /// The edited record, and after it the values of its keys.
+    text: Vec<u8>,
+    values: Vec<Range<usize>>,
+}
+
+/// Where records have a column.
+pub struct Place {
+    path: Vec<String>,
+    /// Its number among their fields, unless they are JSON.
+    index: usize,
+}
+
+impl Place {
+    /// That of the column `name` in the records of `table`, as they are read.
+    pub fn new(table: &Table, name: &String) -> Self {
+        let path =
+            match table.guesses.nested_types.contains(name) && !table.paths.contains_key(name) {
+                true => name.split('.').map(str::to_owned).collect(),
+                false => table.path(name).to_vec(),
+            };
+        let names =
+            (table.dialect.as_ref()).map_or_else(|| lines::names(table), |it| it.names.clone());
+        let index = names
+            .iter()
+            .position(|it| *it == path[0])
+            .unwrap_or(usize::MAX);
+        Self { path, index }
+    }
+
+    /// Its value in `record` as it is written, which is empty if it is missing.
+    #[inline]
+    pub fn find<'a>(&self, table: &Table, record: &'a [u8]) -> &'a [u8] {
+        let found = match (table.format, Syntax::of(table)) {
+            (Format::Jsonl, _) => json::find(record, &self.path).map(|(value, _)| value),
+            (_, Some(syntax)) => syntax.written_fields(record).nth(self.index),
+            (_, None) => lines::fields(record, table.folders.len()).nth(self.index),
+        };
+        found.unwrap_or_default()
+    }
+}
+
+impl Editor {
+    /// For the records of `table`, unless all are kept as they are.
+    pub fn new(table: &Table) -> Result<Option<Self>, String> {
+        let converts = table.output == Format::Parquet;
+        let is_asked = !table.edits.is_empty() || !table.guesses.unseen.is_empty();
+        let may_have_half_pairs = converts && table.format == Format::Jsonl;
+        if !is_asked && !may_have_half_pairs {
+            return Ok(None);
+        }
+        let table = table.as_read().into_owned();
+        let (mut condition, projection) = (Condition::of(&table)?, Projection::of(&table));
+        let compared = condition.iter_mut().flat_map(Condition::columns);
+        let compared = compared.map(|(name, _)| {
+            (
+                Place::new(&table, name),
+                table.guesses.compared_text.contains(name),
+            )
+        });
+        let typed = table.types.iter().filter(|_| table.edits.sets_aside);
+        let names = table.dialect.iter().flat_map(|it| &it.names);
+        Ok(Some(Self {
+            compared: compared.collect(),
+            condition,
+            typed: typed.map(|given| Place::new(&table, &given.name)).collect(),
+            order: (projection.arrange(names.map(String::as_str)).iter())
+                .map(|it| it.0)
+                .collect(),
+            projection,
+            replaces_nulls: converts && !table.edits.nulls.is_empty(),
+            text: Vec::new(),
+            values: Vec::new(),
+            table,
+        }))
+    }
+
+    /// What becomes of `record`. The error says why it is a bad row.
+    #[inline]
+    pub fn edit<'a>(
+        &'a mut self,
+        record: Record<'a>,
+        account: &mut Account,
+    ) -> Result<Option<Record<'a>>, String> {
+        let (table, bytes) = (&self.table, record.bytes());
+        let is_json = table.format == Format::Jsonl;
+        if is_json {
+            account.look_for_unseen(table, |path| json::find(bytes, path).is_some());
+        } else if !table.is_result && repeats_header(table, bytes) {
+            return Err(REPEATED_HEADER.to_owned());
+        }
+        if !self.satisfies_condition(bytes)? {
+            account.sifted.filtered += 1;
+            return Ok(None);
+        }
+        self.check_types(bytes)?;
+        let has_half_pair =
+            is_json && self.table.output == Format::Parquet && json::has_half_pair(bytes);
+        let is_rewritten = self.replaces_nulls || !self.projection.is_whole();
+        if !is_rewritten && !has_half_pair {
+            return Ok(Some(record));
+        }
+        let mut text = std::mem::take(&mut self.text);
+        text.clear();
+        match Syntax::of(&self.table) {
+            Some(syntax) => {
+                let fields = syntax
+                    .written_fields(bytes)
+                    .map(|it| if self.is_replaced(it) { &[] } else { it });
+                rearrange(syntax, fields, &self.order, &mut text);
+            }
+            None => self.write_json(bytes, &self.projection, 0, &mut text),
+        }
+        let end = text.len();
+        self.values.clear();
+        for value in record.values() {
+            self.values.push(text.len()..text.len() + value.len());
+            text.extend_from_slice(value);
+        }
+        if has_half_pair {
+            json::replace_half_pairs(&mut text);
+        }
+        self.text = text;
+        if end > MAX_RECORD_BYTES {
+            return Err(
+                "with a null for each selected column that it lacks, a record is too long"
+                    .to_owned(),
+            );
+        }
+        Ok(Some(
+            Record::new(&self.text, 0..end, &self.values).starting_at(record.start()),
+        ))
+    }
+
+    #[inline]
+    fn satisfies_condition(&mut self, record: &[u8]) -> Result<bool, String> {
+        let (table, Some(condition)) = (&self.table, &mut self.condition) else {
+            return Ok(true);
+        };
+        for (&(ref place, is_text), (_, cell)) in self.compared.iter().zip(condition.columns()) {
+            let is_json = table.format == Format::Jsonl;
+            match Value::new(place.find(table, record), table, KeyType::Text) {
+                Value::Null => cell.set(Kind::Null, &[]),
+                Value::Nested => cell.set(Kind::Unordered, &[]),
+                Value::Untyped(text) | Value::String(text)
+                    if !is_text && value::is_null_word(&text) =>
+                {
+                    cell.set(Kind::Null, &[])
+                }
+                Value::String(text) => cell.set(Kind::String, &text),
+                Value::Untyped(text) if is_text && !is_json => cell.set(Kind::String, &text),
+                Value::Untyped(text) => cell.set(Kind::Untyped, &text),
+            }
+        }
+        condition.holds()
+    }
+
+    #[inline]
+    fn check_types(&self, record: &[u8]) -> Result<(), String> {
+        for (place, given) in self.typed.iter().zip(&self.table.types) {
+            let check = |written: &[u8]| {
+                let is_whole_json =
+                    self.table.format == Format::Jsonl && given.column_type == ColumnType::Json;
+                let text = match Value::new(written, &self.table, KeyType::Number) {
+                    Value::Null => return Ok(()),
+                    Value::Untyped(text) | Value::String(text) if !is_whole_json => text,
+                    _ => written.into(),
+                };
+                let is_key = self.table.keys.iter().any(|key| key.name == given.name);
+                match given::fitting(given.column_type, &text, is_key) {
+                    Types::NONE => Err(given::misfit(&given.name, given.column_type, &text)),
+                    _ => Ok(()),
+                }
+            };
+            match self.table.format {
+                Format::Jsonl => each_at(record, &place.path, 0, &check)?,
+                _ => check(place.find(&self.table, record))?,
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn is_replaced(&self, written: &[u8]) -> bool {
+        let is_empty = written == b"\"\"" && !self.table.edits.is_null(b"");
+        self.replaces_nulls
+            && !is_empty
+            && matches!(Value::new(written, &self.table, KeyType::Text), Value::Null)
+    }
+
+    /// Appends what is `kept` of the well-formed `value`, which lies inside `depth` others.
+    fn write_json(&self, value: &[u8], kept: &Projection, depth: usize, out: &mut Vec<u8>) {
+        let is_unchanged = kept.is_whole() && !self.replaces_nulls;
+        let start = out.len() + 1;
+        let separate = |out: &mut Vec<u8>| out.extend((out.len() > start).then_some(b','));
+        match value.first() {
+            _ if is_unchanged || depth > MAX_DEPTH => out.extend_from_slice(value),
+            Some(b'{') => {
+                let members = json::written_members(value).filter_map(|(name, value)| {
+                    let (rank, kept) = kept.member(&json::unescape(name))?;
+                    Some((rank, name, value, kept))
+                });
+                let mut members = Vec::from_iter(members);
+                members.sort_by_key(|member| member.0);
+                // The columns of Parquet are in the order in which records first have them.
+                let fills_gaps = depth == 0 && self.table.output == Format::Parquet;
+                let mut gaps = kept
+                    .selected()
+                    .filter(|(rank, _)| {
+                        fills_gaps && members.binary_search_by_key(rank, |it| it.0).is_err()
+                    })
+                    .peekable();
+                let mut fill_before = |next, out: &mut Vec<u8>| {
+                    while let Some((_, name)) = gaps.next_if(|&(rank, _)| rank < next) {
+                        separate(out);
+                        serde_json::to_writer(&mut *out, name).expect("a name is text");
+                        out.extend_from_slice(b":null");
+                    }
+                };
+                out.push(b'{');
+                for &(rank, name, value, kept) in &members {
+                    fill_before(rank, out);
+                    separate(out);
+                    out.extend_from_slice(name);
+                    out.push(b':');
+                    self.write_json(value, kept, depth + 1, out);
+                }
+                fill_before(usize::MAX, out);
+                out.push(b'}');
+            }
+            Some(b'[') => {
+                out.push(b'[');
+                for element in json::elements(value) {
+                    separate(out);
+                    self.write_json(element, kept, depth + 1, out);
+                }
+                out.push(b']');
+            }
+            _ if !kept.keeps_single_values() || self.is_replaced(value) => {
+                out.extend_from_slice(b"null")
+            }
+            _ => out.extend_from_slice(value),
+        }
+    }
+}
+
+/// Calls `visit` with each value that the JSON `value` has at `path`, which passes through any arrays. It
+/// lies inside `depth` others.
+fn each_at(
+    value: &[u8],
+    path: &[String],
+    depth: usize,
+    visit: &impl Fn(&[u8]) -> Result<(), String>,
+) -> Result<(), String> {
+    match (path, value.first()) {
+        ([], _) => visit(value),
+        (_, Some(b'[')) if depth < MAX_DEPTH => {
+            json::elements(value).try_for_each(|it| each_at(it, path, depth + 1, visit))
+        }
+        _ => match json::find(value, &path[..1]) {
+            Some((inner, true)) => each_at(inner, &path[1..], depth + 1, visit),
+            _ => Ok(()),
+        },
+    }
+}

@@ -1,0 +1,270 @@
+//! Telling whether a row satisfies `--where`, by SQL's logic of three values.
+
+use std::cmp::Ordering;
+
+use regex::bytes::Regex;
+use skysort_core::table::{ColumnType, Table, key};
+
+use super::sql;
+use crate::text::fault::excerpt;
+use crate::types::{given, value};
+
+/// What a value is known to be. Two values are compared as the kind that comes first here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// Any value at all, as a column is while only the folders of its file are known.
+    #[default]
+    Open,
+    Null,
+    /// An object, a list or anything else without an order.
+    Unordered,
+    Boolean,
+    Number,
+    Instant,
+    /// Text in a column of text.
+    Text,
+    /// A string of JSON, which may be a timestamp.
+    String,
+    /// A field or a quoted literal, which may be a number too.
+    Untyped,
+}
+
+/// The value of a column in the row in hand, or that of a literal.
+#[derive(Clone, Debug, Default)]
+pub struct Cell {
+    kind: Kind,
+    /// How it is written. A number or an instant of Parquet is not.
+    text: Vec<u8>,
+    /// The kind that it was last read as, and whether it is one.
+    read: Option<(Kind, bool)>,
+    /// What that gave, which compares as bytes.
+    key: Vec<u8>,
+}
+
+impl Cell {
+    /// Becomes a value of this `kind` that is written as `text`.
+    #[inline]
+    pub fn set(&mut self, kind: Kind, text: &[u8]) {
+        (self.kind, self.read) = (kind, None);
+        text.clone_into(&mut self.text);
+    }
+
+    /// Becomes a number or an instant, whose ascending key the caller appends to what this returns.
+    #[inline]
+    pub fn set_key(&mut self, kind: Kind) -> &mut Vec<u8> {
+        self.set(kind, &[]);
+        self.read = Some((kind, true));
+        self.key.clear();
+        &mut self.key
+    }
+
+    /// Has `key` order it as a `kind`, and says whether it is one.
+    #[inline]
+    fn read_as(&mut self, kind: Kind) -> bool {
+        match self.read {
+            Some((last, fits)) if last == kind => return fits,
+            Some(_) if self.text.is_empty() => return false,
+            _ => self.key.clear(),
+        }
+        let fits = match kind {
+            Kind::Number => key::number(&self.text, false, &mut self.key),
+            Kind::Instant => key::timestamp(&self.text, false, &mut self.key),
+            _ => (given::number(ColumnType::Boolean, &self.text)
+                .map(|bit| self.key.push(bit as u8)))
+            .is_some(),
+        };
+        self.read = Some((kind, fits));
+        fits
+    }
+}
+
+/// A part of a condition. Its numbers are those of cells.
+pub(super) enum Test {
+    All(Vec<Test>),
+    Any(Vec<Test>),
+    Not(Box<Test>),
+    Compare([usize; 2], fn(Ordering) -> bool),
+    IsNull(usize),
+    Like(usize, Regex),
+}
+
+/// SQL's truth values. `AND` gives the least, and `OR` the greatest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Truth {
+    False,
+    Unknown,
+    True,
+}
+
+/// The condition of `--where`, and the values that it is about.
+pub struct Condition {
+    pub(super) test: Test,
+    pub(super) values: Values,
+}
+
+/// The cells of a condition.
+#[derive(Default)]
+pub(super) struct Values {
+    pub cells: Vec<Cell>,
+    /// The name of each, if it is a column's.
+    pub names: Vec<Option<String>>,
+}
+
+impl Condition {
+    /// That of `table`, if it has one.
+    pub fn of(table: &Table) -> Result<Option<Self>, String> {
+        table
+            .edits
+            .condition
+            .as_deref()
+            .map(Self::parse)
+            .transpose()
+    }
+
+    pub fn parse(text: &str) -> Result<Self, String> {
+        sql::parse(text).map_err(|what| format!("--where {what}"))
+    }
+
+    /// The name and the cell of each column that it is about, always in the same order.
+    pub fn columns(&mut self) -> impl Iterator<Item = (&String, &mut Cell)> {
+        let Values { cells, names } = &mut self.values;
+        (names.iter().zip(cells)).filter_map(|(name, cell)| Some((name.as_ref()?, cell)))
+    }
+
+    /// Whether the values in its cells satisfy it, or with [open](Kind::Open) ones, whether they may. The
+    /// error says why a value cannot be compared.
+    #[inline]
+    pub fn holds(&mut self) -> Result<bool, String> {
+        Ok(self.values.judge(&self.test, Truth::True)? == Truth::True)
+    }
+}
+
+impl Truth {
+    fn opposite(self) -> Self {
+        match self {
+            Self::False => Self::True,
+            Self::Unknown => Self::Unknown,
+            Self::True => Self::False,
+        }
+    }
+
+    fn of(is_true: bool) -> Self {
+        if is_true { Self::True } else { Self::False }
+    }
+}
+
+impl Values {
+    /// The truth of `test`. Whatever is asked of an open value counts as `hoped`.
+    fn judge(&mut self, test: &Test, hoped: Truth) -> Result<Truth, String> {
+        Ok(match test {
+            Test::All(tests) => self.judge_each(tests, hoped, Truth::False)?,
+            Test::Any(tests) => self.judge_each(tests, hoped, Truth::True)?,
+            Test::Not(test) => self.judge(test, hoped.opposite())?.opposite(),
+            &Test::IsNull(cell) => match self.cells[cell].kind {
+                Kind::Open => hoped,
+                kind => Truth::of(kind == Kind::Null),
+            },
+            &Test::Like(cell, ref pattern) => match &self.cells[cell] {
+                Cell {
+                    kind: Kind::Open, ..
+                } => hoped,
+                Cell {
+                    kind: Kind::Null, ..
+                } => Truth::Unknown,
+                Cell { kind, text, .. } if *kind < Kind::Text && text.is_empty() => {
+                    return Err(self.misfit([cell; 2], cell, Kind::Text));
+                }
+                Cell { text, .. } => Truth::of(pattern.is_match(text)),
+            },
+            &Test::Compare(both, _) if both.iter().any(|&it| self.cells[it].kind == Kind::Open) => {
+                hoped
+            }
+            &Test::Compare(both, is_meant) => {
+                (self.compare(both)?).map_or(Truth::Unknown, |order| Truth::of(is_meant(order)))
+            }
+        })
+    }
+
+    /// The truth of `tests` together, if any one that is `decisive` decides it.
+    fn judge_each(
+        &mut self,
+        tests: &[Test],
+        hoped: Truth,
+        decisive: Truth,
+    ) -> Result<Truth, String> {
+        let mut outcome = Ok(decisive.opposite());
+        for test in tests {
+            match self.judge(test, hoped) {
+                Ok(truth) if truth == decisive => return Ok(decisive),
+                Ok(Truth::True | Truth::False) => {}
+                doubt => outcome = outcome.and(doubt),
+            }
+        }
+        outcome
+    }
+
+    /// How the first of `both` cells compares with the second, unless one is null.
+    #[inline]
+    fn compare(&mut self, both: [usize; 2]) -> Result<Option<Ordering>, String> {
+        let [a, b] = both;
+        let kind = self.cells[a].kind.min(self.cells[b].kind);
+        let mut unfit = |kind| both.into_iter().find(|&it| !self.cells[it].read_as(kind));
+        let has_keys = match kind {
+            Kind::Open | Kind::Null => return Ok(None),
+            Kind::Unordered => {
+                return Err(self.misfit(
+                    both,
+                    if self.cells[a].kind == kind { a } else { b },
+                    kind,
+                ));
+            }
+            Kind::Boolean | Kind::Number | Kind::Instant => match unfit(kind) {
+                None => true,
+                Some(cell) if self.is_null_among_figures(cell) => return Ok(None),
+                Some(cell) => return Err(self.misfit(both, cell, kind)),
+            },
+            Kind::Text => false,
+            Kind::String => unfit(Kind::Instant).is_none(),
+            Kind::Untyped => unfit(Kind::Instant).is_none() || unfit(Kind::Number).is_none(),
+        };
+        let [a, b] = both.map(|it| &self.cells[it]);
+        Ok(Some(if has_keys {
+            a.key.cmp(&b.key)
+        } else {
+            a.text.cmp(&b.text)
+        }))
+    }
+
+    fn is_null_among_figures(&self, cell: usize) -> bool {
+        let Cell { kind, text, .. } = &self.cells[cell];
+        let is_columns_text = self.names[cell].is_some() && *kind >= Kind::Text;
+        is_columns_text && (text.is_empty() || value::is_null_word(text))
+    }
+
+    /// Why `cell`, which is one of `both`, cannot be compared as a `kind`.
+    #[cold]
+    fn misfit(&self, both: [usize; 2], cell: usize, kind: Kind) -> String {
+        let wanted = match kind {
+            Kind::Boolean => "true or false",
+            Kind::Number => "a number",
+            Kind::Instant => "a timestamp",
+            Kind::Unordered => "a single value",
+            _ => "text",
+        };
+        let text = &self.cells[cell].text;
+        let shown = excerpt(text);
+        match (
+            &self.names[cell],
+            both.iter().find_map(|&it| self.names[it].as_ref()),
+        ) {
+            (Some(name), _) if text.is_empty() => {
+                format!("`{name}` is not {wanted}, which --where takes it for")
+            }
+            (Some(name), _) => format!("`{name}` is {shown}, and --where takes it for {wanted}"),
+            (None, Some(name)) => {
+                format!("`{name}` is {wanted}, and --where compares it with {shown}")
+            }
+            (None, None) => format!("--where takes {shown} for {wanted}"),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Finding the columns that options name, among those that a sample has.
+
+use skysort_core::table::{KeyRequest, Request, Table, find_columns};
+
+use super::{Condition, Projection};
+use crate::text::fault::list;
+
+/// A split tells with one word which unseen columns it has found.
+const MAX_UNSEEN: usize = u64::BITS as usize;
+
+/// The columns of a sample.
+pub struct Known {
+    /// Their names, each after those of the objects that it is in.
+    pub paths: Vec<Vec<String>>,
+    /// Whether the sample is all of the input, so that no other column can turn up.
+    pub is_whole: bool,
+    /// Whether a key needs no type even if it is not among them.
+    pub trusts_keys: bool,
+}
+
+/// The names of all the columns in the edits of `request`.
+pub fn edited(request: &Request) -> Result<Vec<String>, String> {
+    let edits = &request.edits;
+    let mut names = [&edits.select[..], &edits.drop].concat();
+    if let Some(text) = &edits.condition {
+        names.extend(
+            Condition::parse(text)?
+                .columns()
+                .map(|(name, _)| name.clone()),
+        );
+    }
+    Ok(names)
+}
+
+/// The names of all the columns in `request`.
+pub fn all(request: &Request) -> Result<Vec<String>, String> {
+    let keys = request.keys.iter().map(|key| key.name.clone());
+    let typed = request.types.iter().map(|given| given.name.clone());
+    Ok(keys.chain(typed).chain(edited(request)?).collect())
+}
+
+impl Known {
+    /// The one that is `wanted`. A column of that very name wins over a path, and the exact spelling over
+    /// another case.
+    pub fn find(&self, wanted: &str) -> Result<Option<&Vec<String>>, String> {
+        let names = self.names();
+        let mut found = find_columns(&names, wanted);
+        let least_depth = found.iter().map(|&it| self.paths[it].len()).min();
+        found.retain(|&it| Some(self.paths[it].len()) == least_depth);
+        if found.len() < 2 {
+            return Ok(found.first().map(|&it| &self.paths[it]));
+        }
+        let same = Vec::from_iter(found.iter().map(|&it| names[it].clone()));
+        let advice = match same.iter().all(|name| *name == same[0]) {
+            true => "Rename one: spaces around a name do not count",
+            false => "Spell it exactly, or rename one",
+        };
+        Err(format!(
+            "`{wanted}` could be any of the columns {}. {advice}",
+            list(&same)
+        ))
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.paths.iter().map(|path| path.join(".")).collect()
+    }
+
+    /// The fault of an option that names no column.
+    pub fn missing(&self, wanted: &str) -> String {
+        format!(
+            "no column is named `{wanted}`. The columns are {}",
+            list(&self.names())
+        )
+    }
+
+    /// Notes in `table` where the column of `key` is, and returns its name as the input spells it.
+    pub fn name_key(&self, table: &mut Table, key: &KeyRequest) -> Result<String, String> {
+        let found = self.find(&key.name)?;
+        let may_be_unseen = self.is_whole || self.trusts_keys || key.key_type.is_some();
+        if found.is_none() && !may_be_unseen {
+            return Err(format!(
+                "{}. If only rows after the sample have it, give its type, as in --by {}:text",
+                self.missing(&key.name),
+                key.name
+            ));
+        }
+        let name = found.map_or(key.name.clone(), |path| path.join("."));
+        self.pin(table, &name).map(|()| name)
+    }
+
+    /// Gives `table`, which has its keys, the edits of `request`, and notes where their columns are.
+    pub fn name_edits(&self, table: &mut Table, request: &Request) -> Result<(), String> {
+        (edited(request)?.iter()).try_for_each(|name| self.pin(table, name))?;
+        table.edits.clone_from(&request.edits);
+        let kept = Projection::of(table);
+        for key in &table.keys {
+            let mut path = table.path(&key.name).iter();
+            if (path.try_fold(&kept, |outer, name| Some(outer.member(name.as_bytes())?.1)))
+                .is_none()
+            {
+                return Err(format!(
+                    "`{}` is a key, so the result must have it. Name it in --select, and not in --drop",
+                    key.name
+                ));
+            }
+        }
+        self.check_twins(table)
+    }
+
+    /// Refuses to keep or drop a column whose twin in another case would go with it.
+    fn check_twins(&self, table: &Table) -> Result<(), String> {
+        let named = Vec::from_iter(
+            (table.edits.select.iter().chain(&table.edits.drop)).map(|it| table.path(it)),
+        );
+        let fold = |path: &[String]| Vec::from_iter(path.iter().map(|it| it.to_lowercase()));
+        let folded = Vec::from_iter(named.iter().map(|it| fold(it)));
+        let is_twin =
+            |path: &&Vec<String>| !named.contains(&&path[..]) && folded.contains(&fold(path));
+        match self.paths.iter().find(is_twin) {
+            Some(twin) => Err(format!(
+                "--select and --drop ignore case, so they would take `{}` for another column. Name both in \
+                 --select, and the one to leave out in --drop too",
+                twin.join(".")
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn pin(&self, table: &mut Table, name: &String) -> Result<(), String> {
+        let path = match self.find(name)? {
+            Some(path) => path.clone(),
+            None if self.is_whole || table.guesses.unseen.len() == MAX_UNSEEN => {
+                return Err(self.missing(name));
+            }
+            None => {
+                // Without a record to look at, the user's word stands.
+                if !self.paths.is_empty() && !table.guesses.unseen.contains(name) {
+                    table.guesses.unseen.push(name.clone());
+                }
+                match table.dialect {
+                    Some(_) => vec![name.clone()],
+                    None => name.split('.').map(str::to_owned).collect(),
+                }
+            }
+        };
+        if path != std::slice::from_ref(name) {
+            table.paths.insert(name.clone(), path);
+        }
+        Ok(())
+    }
+}

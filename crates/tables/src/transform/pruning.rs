@@ -1,0 +1,115 @@
+//! Telling from a file's folders that none of its rows can satisfy `--where`.
+
+use skysort_core::table::{Edits, Table, is_same_name};
+
+use super::{Condition, Kind};
+use crate::Listing;
+use crate::folders::Values;
+use crate::types::value;
+
+/// Only so many folders of a path are looked at, since all their readings are combined.
+const MAX_FOLDERS: usize = 5;
+
+/// Finds the files that need not be read.
+pub struct Pruner {
+    condition: Option<Condition>,
+    /// The columns that only folders give.
+    folders: Vec<String>,
+    /// The user's words for null.
+    nulls: Vec<String>,
+    /// The last file's folder, and the answer for it.
+    last: Option<(String, bool)>,
+}
+
+impl Pruner {
+    /// For the files of `table`.
+    pub fn new(table: &Table) -> Self {
+        Self::by(&table.edits, table.guesses.pruning.clone())
+    }
+
+    /// For those of `listing`, on the assumption that none has a folder's column itself.
+    pub fn before_sampling(listing: &Listing) -> Self {
+        let folders = listing.folders.all.iter().map(|it| it.name.clone());
+        Self::by(&listing.request.edits, folders.collect())
+    }
+
+    fn by(edits: &Edits, mut folders: Vec<String>) -> Self {
+        let mut condition = edits
+            .condition
+            .as_deref()
+            .filter(|_| !folders.is_empty())
+            .and_then(|it| Condition::parse(it).ok());
+        folders.retain(|name| {
+            (condition.iter_mut().flat_map(Condition::columns)).any(|it| is_same_name(it.0, name))
+        });
+        folders.truncate(MAX_FOLDERS);
+        Self {
+            condition,
+            folders,
+            nulls: edits.nulls.clone(),
+            last: None,
+        }
+    }
+
+    /// The folder columns that it goes by.
+    pub(crate) fn into_folders(self) -> Vec<String> {
+        self.folders
+    }
+
+    /// Whether no row of the file at `path` can be kept.
+    pub fn skips(&mut self, path: &str) -> bool {
+        let Some(condition) = self.condition.as_mut().filter(|_| !self.folders.is_empty()) else {
+            return false;
+        };
+        let parent = path.rsplit_once('/').unwrap_or_default().0;
+        if let Some((_, skips)) = self.last.as_ref().filter(|(last, _)| last == parent) {
+            return *skips;
+        }
+        let values = Values::in_path(path).unwrap_or_default();
+        let readings = Vec::from_iter(condition.columns().map(|(name, _)| {
+            let is_folder =
+                self.folders.iter().any(|it| is_same_name(it, name)) && values.has(name);
+            match values.get(name) {
+                _ if !is_folder => vec![(Kind::Open, String::new())],
+                None => vec![(Kind::Null, String::new())],
+                Some(value) if self.nulls.iter().any(|it| it == value) => {
+                    vec![(Kind::Open, String::new())]
+                }
+                Some(value) => readings(value),
+            }
+        }));
+        let skips = !may_hold(condition, &readings);
+        self.last = Some((parent.to_owned(), skips));
+        skips
+    }
+}
+
+/// Each value that a row can have from a folder with this `text`, whatever its format and the column's type.
+fn readings(text: &str) -> Vec<(Kind, String)> {
+    let mut all = Vec::from([Kind::Text, Kind::Untyped].map(|kind| (kind, text.to_owned())));
+    let may_be_null = text.is_empty()
+        || text.eq_ignore_ascii_case("null")
+        || value::is_null_word(text.as_bytes());
+    all.extend(may_be_null.then(|| (Kind::Null, String::new())));
+    all.extend(value::boolean(text.as_bytes()).map(|it| (Kind::Boolean, it.to_string())));
+    let unpadded = value::unscaled(text.as_bytes(), 0).map(|it| it.to_string());
+    all.extend(
+        unpadded
+            .filter(|it| it != text)
+            .map(|it| (Kind::Untyped, it)),
+    );
+    all
+}
+
+/// Whether `condition` may hold, or cannot be told, with any of these `readings` of its first columns.
+fn may_hold(condition: &mut Condition, readings: &[Vec<(Kind, String)>]) -> bool {
+    let Some((last, earlier)) = readings.split_last() else {
+        return condition.holds().unwrap_or(true);
+    };
+    last.iter().any(|(kind, text)| {
+        if let Some((_, cell)) = condition.columns().nth(earlier.len()) {
+            cell.set(*kind, text.as_bytes());
+        }
+        may_hold(condition, earlier)
+    })
+}

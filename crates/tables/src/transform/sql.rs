@@ -1,0 +1,239 @@
+//! From the SQL of `--where` to a [`Condition`].
+
+use std::cmp::Ordering;
+
+use regex::bytes::{Regex, RegexBuilder};
+use sqlparser::ast::{
+    BinaryOperator, DataType, Expr, FunctionArguments, Ident, InTarget, UnaryOperator, Value,
+};
+use sqlparser::dialect::GenericDialect;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+
+use super::condition::{Cell, Condition, Kind, Test, Values};
+
+/// A chain of operators is a tree as deep as it is long, and the stack must hold that.
+const MAX_OPERATORS: usize = 1_000;
+
+/// The condition that is written as `text`. An error reads on from the option's name.
+pub(super) fn parse(text: &str) -> Result<Condition, String> {
+    let unreadable = |error: ParserError| match error {
+        ParserError::TokenizerError(what) | ParserError::ParserError(what) => {
+            format!("cannot be read: {what}")
+        }
+        ParserError::RecursionLimitExceeded => "is nested too deep".to_owned(),
+    };
+    let mut parser = Parser::new(&GenericDialect {})
+        .try_with_sql(text)
+        .map_err(unreadable)?;
+    let tokens = (0..)
+        .map(|at| &parser.token_at(at).token)
+        .take_while(|it| **it != Token::EOF);
+    let is_listed = |it: &&Token| {
+        matches!(
+            it,
+            Token::Whitespace(_) | Token::Comma | Token::Number(..) | Token::SingleQuotedString(_)
+        )
+    };
+    if tokens.filter(|it| !is_listed(it)).count() > MAX_OPERATORS {
+        return Err(format!(
+            "has more than {MAX_OPERATORS} names and operators. List values with IN"
+        ));
+    }
+    let whole = parser.parse_expr().map_err(unreadable)?;
+    parser.expect_token(&Token::EOF).map_err(unreadable)?;
+    let mut values = Values::default();
+    let test = values.test(&whole)?;
+    Ok(Condition { test, values })
+}
+
+fn unsupported(part: &Expr) -> String {
+    format!(
+        "cannot have `{part}`. It compares columns and literals with =, <>, <, <=, >, >=, IN, BETWEEN, \
+         LIKE, ILIKE and IS NULL, and joins those with AND, OR and NOT. Put a name that is not one plain \
+         word in double quotes, and text or a date in single quotes"
+    )
+}
+
+impl Values {
+    fn test(&mut self, part: &Expr) -> Result<Test, String> {
+        let unless = |negated: &bool, test| {
+            if *negated {
+                Test::Not(Box::new(test))
+            } else {
+                test
+            }
+        };
+        Ok(match part {
+            Expr::Nested(inner) => self.test(inner)?,
+            Expr::UnaryOp {
+                op: UnaryOperator::Not,
+                expr,
+            } => unless(&true, self.test(expr)?),
+            Expr::BinaryOp {
+                left,
+                op: BinaryOperator::And,
+                right,
+            } => Test::All(vec![self.test(left)?, self.test(right)?]),
+            Expr::BinaryOp {
+                left,
+                op: BinaryOperator::Or,
+                right,
+            } => Test::Any(vec![self.test(left)?, self.test(right)?]),
+            Expr::BinaryOp { left, op, right } => {
+                let is_meant = match op {
+                    BinaryOperator::Eq => Ordering::is_eq,
+                    BinaryOperator::NotEq => Ordering::is_ne,
+                    BinaryOperator::Lt => Ordering::is_lt,
+                    BinaryOperator::LtEq => Ordering::is_le,
+                    BinaryOperator::Gt => Ordering::is_gt,
+                    BinaryOperator::GtEq => Ordering::is_ge,
+                    _ => return Err(unsupported(part)),
+                };
+                self.comparison(left, right, is_meant)?
+            }
+            Expr::IsNull(expr) => Test::IsNull(self.cell(expr)?),
+            Expr::IsNotNull(expr) => unless(&true, Test::IsNull(self.cell(expr)?)),
+            Expr::In {
+                expr,
+                target: InTarget::List(list),
+                negated,
+                ..
+            } => {
+                let each = list
+                    .iter()
+                    .map(|it| self.comparison(expr, it, Ordering::is_eq));
+                unless(negated, Test::Any(each.collect::<Result<_, _>>()?))
+            }
+            Expr::Between {
+                expr,
+                negated,
+                low,
+                high,
+            } => {
+                let from = self.comparison(expr, low, Ordering::is_ge)?;
+                unless(
+                    negated,
+                    Test::All(vec![from, self.comparison(expr, high, Ordering::is_le)?]),
+                )
+            }
+            Expr::Like {
+                negated,
+                any: false,
+                expr,
+                pattern,
+                escape_char,
+            }
+            | Expr::ILike {
+                negated,
+                any: false,
+                expr,
+                pattern,
+                escape_char,
+            } => {
+                let escape = escape_char.as_ref().map(|it| text_of(it)?.parse().ok());
+                let escape = escape
+                    .map(|it| it.ok_or_else(|| unsupported(part)))
+                    .transpose()?;
+                let ignores_case = matches!(part, Expr::ILike { .. });
+                let pattern = text_of(pattern).and_then(|it| like(it, escape, ignores_case));
+                unless(
+                    negated,
+                    Test::Like(self.cell(expr)?, pattern.ok_or_else(|| unsupported(part))?),
+                )
+            }
+            _ => Test::Compare(
+                [self.cell(part)?, self.literal(Kind::Boolean, "true")],
+                Ordering::is_eq,
+            ),
+        })
+    }
+
+    fn comparison(
+        &mut self,
+        left: &Expr,
+        right: &Expr,
+        is_meant: fn(Ordering) -> bool,
+    ) -> Result<Test, String> {
+        Ok(Test::Compare(
+            [self.cell(left)?, self.cell(right)?],
+            is_meant,
+        ))
+    }
+
+    /// The number of the cell for a column or a literal.
+    fn cell(&mut self, part: &Expr) -> Result<usize, String> {
+        Ok(match part {
+            Expr::Nested(inner) => self.cell(inner)?,
+            Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
+            Expr::CompoundIdentifier(path) => self.column(path),
+            // A word such as `user` is read as a function that needs no brackets.
+            Expr::Function(word) if word.args == FunctionArguments::None => {
+                self.column(&[Ident::new(word.name.to_string())])
+            }
+            Expr::Value(literal) => match &literal.value {
+                Value::Null => self.literal(Kind::Null, ""),
+                Value::Boolean(value) => self.literal(Kind::Boolean, &value.to_string()),
+                Value::Number(digits, _) => self.literal(Kind::Number, digits),
+                Value::SingleQuotedString(text) => self.literal(Kind::Untyped, text),
+                _ => return Err(unsupported(part)),
+            },
+            Expr::UnaryOp {
+                op: UnaryOperator::Minus | UnaryOperator::Plus,
+                expr,
+            } if matches!(&**expr, Expr::Value(it) if matches!(it.value, Value::Number(..))) => {
+                self.literal(Kind::Number, &part.to_string())
+            }
+            Expr::TypedString(typed) => match (&typed.data_type, &typed.value.value) {
+                (DataType::Date | DataType::Timestamp(..), Value::SingleQuotedString(text)) => {
+                    self.literal(Kind::Instant, text)
+                }
+                _ => return Err(unsupported(part)),
+            },
+            _ => return Err(unsupported(part)),
+        })
+    }
+
+    fn column(&mut self, path: &[Ident]) -> usize {
+        let name = Some(Vec::from_iter(path.iter().map(|it| it.value.as_str())).join("."));
+        let known = self.names.iter().position(|it| *it == name);
+        known.unwrap_or_else(|| self.add(name, Cell::default()))
+    }
+
+    fn literal(&mut self, kind: Kind, text: &str) -> usize {
+        let mut cell = Cell::default();
+        cell.set(kind, text.as_bytes());
+        self.add(None, cell)
+    }
+
+    fn add(&mut self, name: Option<String>, cell: Cell) -> usize {
+        self.names.push(name);
+        self.cells.push(cell);
+        self.cells.len() - 1
+    }
+}
+
+fn text_of(literal: &Expr) -> Option<&str> {
+    match literal {
+        Expr::Value(literal) if let Value::SingleQuotedString(text) = &literal.value => Some(text),
+        _ => None,
+    }
+}
+
+/// What matches as a `pattern` of `LIKE` does.
+fn like(pattern: &str, escape: Option<char>, ignores_case: bool) -> Option<Regex> {
+    let (mut regex, mut marks) = (String::from(r"\A"), pattern.chars());
+    while let Some(mark) = marks.next() {
+        match mark {
+            _ if Some(mark) == escape => regex += &regex::escape(&marks.next()?.to_string()),
+            // Rows need not be UTF-8.
+            '%' => regex += "(?s-u:.)*",
+            '_' => regex += "(?s:.)",
+            _ => regex += &regex::escape(&mark.to_string()),
+        }
+    }
+    RegexBuilder::new(&(regex + r"\z"))
+        .case_insensitive(ignores_case)
+        .build()
+        .ok()
+}

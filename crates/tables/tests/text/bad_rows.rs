@@ -1,0 +1,107 @@
+//! Bad rows that are set aside are the same wherever a file is divided, and no byte goes unaccounted for.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use serde_json::Value;
+use skysort_core::records::Row;
+use skysort_core::table::{Format, Table};
+use skysort_tables::{Decoder, Rows, align};
+
+use crate::reading::{MEMORY_BYTES, file, table};
+use crate::seeded;
+
+/// The rows that are kept, and the line and the text of each other one.
+type Outcome = (Vec<String>, Vec<(u64, String)>);
+
+fn tolerant(format: Format) -> Table {
+    let mut table = table(format, "a:number");
+    table.edits.sets_aside = true;
+    table
+}
+
+/// What becomes of `text` if it is divided at `offsets`.
+fn sift(table: &Table, text: &str, offsets: impl Iterator<Item = usize>) -> Outcome {
+    let file = file(text.as_bytes());
+    let (mut decoder, mut kept) = (Decoder::new(table, MEMORY_BYTES), Vec::new());
+    let mut deliver = |chunk: &mut Vec<u8>| {
+        kept.extend(Row::all(chunk).map(|row| str::from_utf8(row.payload).unwrap().to_owned()));
+        chunk.clear();
+        Ok(())
+    };
+    let (mut rows, mut start) = (Rows::new(1000, &mut deliver), 0);
+    let ends = offsets.map(|offset| align(table, &file, offset as u64).unwrap());
+    for end in ends.chain([file.bytes()]) {
+        let mut body = &text.as_bytes()[start as usize..end as usize];
+        if !body.is_empty() {
+            decoder
+                .decode(&file, start..end, &mut body, &mut rows)
+                .unwrap();
+        }
+        start = end;
+    }
+    rows.flush().unwrap();
+    let (sifted, lines) = decoder.take_sifted();
+    let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>();
+    let bad = Vec::from_iter(lines.map(Result::unwrap).map(|line| {
+        let own = line["text"].as_str().unwrap().to_owned();
+        assert!(text[line["offset"].as_u64().unwrap() as usize..].starts_with(&own));
+        (line["line"].as_u64().unwrap(), own)
+    }));
+    assert_eq!(sifted.rejected.records, bad.len() as u64);
+    (kept, bad)
+}
+
+/// What becomes of `body` after `header`, however that is divided.
+fn sift_everywhere(format: Format, header: &str, body: &str) -> Outcome {
+    let (table, text) = (tolerant(format), [header, body].concat());
+    let whole = sift(&table, &text, 0..0);
+    assert_eq!(sift(&table, &text, 1..text.len()), whole, "{body:?}");
+    let marks = |text: &str| text.bytes().filter(|it| !it.is_ascii_whitespace()).count();
+    let accounted = whole.0.iter().chain(whole.1.iter().map(|(_, text)| text));
+    assert_eq!(
+        accounted.map(|it| marks(it)).sum::<usize>(),
+        marks(body),
+        "{body:?}"
+    );
+    whole
+}
+
+#[test]
+fn a_malformed_record_takes_no_later_line_with_it() {
+    for (format, body, bad) in [
+        (Format::Csv, "1,\"cut\n2,\"x\",y\n3,x,y\n", "1,\"cut"),
+        (Format::Csv, "1,\"cut\r\n2,x,y\r\n3,x,y", "1,\"cut"),
+        (Format::Csv, "x,\"a\nb\",c\n2,x,y\n3,x,y", "x,\"a\nb\",c"),
+        (Format::Jsonl, "{\"a\":\n{\"a\":2}\n{\"a\":3}\n", "{\"a\":"),
+        (Format::Jsonl, "{\"a\":,}{\"a\":2}{\"a\":3}", "{\"a\":,}"),
+        (
+            Format::Jsonl,
+            "{\n \"a\": 1,\n}\n{\n \"a\": 2\n}{}",
+            "{\n \"a\": 1,\n}",
+        ),
+    ] {
+        let header = if format == Format::Csv { "a,b,c\n" } else { "" };
+        let (kept, found) = sift_everywhere(format, header, body);
+        let line = 1 + header.lines().count() as u64;
+        assert_eq!((kept.len(), found), (2, vec![(line, bad.to_owned())]));
+    }
+}
+
+proptest! {
+    #![proptest_config(seeded(300))]
+
+    #[test]
+    fn csv_has_the_same_bad_rows_wherever_it_is_divided(
+        pieces in vec(select(&["1,2,3\n", "4,\"5\n\",6\n", "1", "x", ",", ",", "\"", "\"", "\n", "\r\n", " "][..]), 0..30),
+    ) {
+        sift_everywhere(Format::Csv, "a,b,c\n", &pieces.concat());
+    }
+
+    #[test]
+    fn json_has_the_same_bad_rows_wherever_it_is_divided(
+        pieces in vec(select(&["{\"a\":1}", "{\"a\":", "{\"b\":\"}{\"}", "{", "}", "}", "[", "\"", ",", "2", "\n", "\n", " "][..]), 0..25),
+    ) {
+        sift_everywhere(Format::Jsonl, "", &pieces.concat());
+    }
+}

@@ -1,0 +1,279 @@
+"""Feeds that are dirty, drifting or nested sort to what DuckDB and pyarrow read in them."""
+
+import gzip
+import json
+import random
+from datetime import UTC, date, datetime
+from decimal import Decimal
+
+import duckdb
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+
+@pytest.fixture
+def place(skysort, isolated, tmp_path, monkeypatch):
+    """Writes files to the folder `in`, and sorts them."""
+    monkeypatch.chdir(tmp_path)
+
+    class Place:
+        def put(self, name, content, **options):
+            path = tmp_path / "in" / name
+            path.parent.mkdir(parents=True, exist_ok=True)
+            if isinstance(content, dict):
+                return pq.write_table(pa.table(content), path, **options)
+            if isinstance(content, list):
+                content = "".join(json.dumps(record) + "\n" for record in content)
+            return path.write_bytes(content if isinstance(content, bytes) else content.encode())
+
+        def run(self, *arguments, status=0):
+            done = skysort(isolated, *arguments, status=status)
+            return done.stderr + done.stdout
+
+        def sort(self, options, *more, inputs=("in",), output="out"):
+            """The files of the result, which has been verified."""
+            self.said = self.run("sort", *inputs, output, "--workers", 2, *options.split(), *more)
+            self.run("verify", output, "--workers", 2, *(f"--input={it}" for it in inputs))
+            self.manifest = json.loads((tmp_path / output / "_manifest.json").read_text())
+            return [f"{output}/{file['path']}" for file in self.manifest["files"]]
+
+        def table(self, *arguments, **places):
+            return pq.read_table(self.sort(*arguments, **places))
+
+        def text(self, *arguments, **places):
+            return "".join((tmp_path / file).read_text() for file in self.sort(*arguments, **places))
+
+        def refusal(self, options, *more, status=1):
+            return self.run("sort", "in", "out", "--workers", 2, *options.split(), *more, status=status)
+
+        def rejected(self, columns):
+            return duckdb.sql(f"SELECT {columns} FROM 'out/_rejected/*.jsonl' ORDER BY file, line").fetchall()
+
+    return Place()
+
+
+@pytest.mark.parametrize(
+    ("a", "b", "wide"),
+    [
+        (pa.array([-128], pa.int8()), pa.array([2**40], pa.int64()), pa.int64()),
+        (pa.array([255], pa.uint8()), pa.array([-1], pa.int8()), pa.int16()),
+        (pa.array([2**32 - 1], pa.uint32()), pa.array([-(2**31)], pa.int32()), pa.int64()),
+        (pa.array([2**64 - 1], pa.uint64()), pa.array([-(2**63)]), pa.decimal128(20)),
+        (pa.array([0.1], pa.float32()), pa.array([0.1000000001]), pa.float64()),
+        (pa.array([-(2**53)]), pa.array([0.1], pa.float32()), pa.float64()),
+        (pa.array([Decimal("-123.4")]), pa.array([Decimal("0.005")]), pa.decimal128(6, 3)),
+        (pa.array([date(1969, 1, 1)]), pa.array([datetime(2026, 1, 1, 9)]), pa.timestamp("us")),
+        (pa.array([None], pa.float64()), pa.array(["x"]), pa.string()),
+        (pa.array([None], pa.string()), pa.array([5], pa.duration("s")), pa.duration("s")),
+        (pa.array([None], pa.float64()), pa.array([2**60 + 1]), pa.int64()),
+    ],
+)
+def test_a_key_widens_and_keeps_its_values(place, a, b, wide):
+    place.put("a.parquet", {"x": a})
+    place.put("b.parquet", {"x": b})
+    values = [pa.nulls(1, wide) if it.null_count else it.cast(wide) for it in (a, b)]
+    assert place.table("--by x").equals(pa.table({"x": pa.concat_arrays(values)}).sort_by("x"))
+    assert "`x` was widened from" in place.said
+
+
+def test_an_integer_that_a_double_would_change_is_refused(place):
+    place.put("a.parquet", {"k": [1], "x": [2**53 + 1]})
+    place.put("b.parquet", {"k": [2], "x": [0.5]})
+    assert "cannot hold 9007199254740993" in place.refusal("--by k")
+
+
+def test_a_key_of_floats_that_widens_after_the_sample_has_a_way_on(place):
+    for name in range(7):
+        place.put(f"{name}.parquet", {"x": [0.1000000001] if name == 1 else pa.array([0.1], pa.float32())})
+    assert "--to parquet --type 'x=double'" in place.refusal("--by x")
+    assert place.table("--by x --to parquet --type x=double --restart")["x"][0].as_py() == 0.1000000001
+
+
+def test_pandas_reads_a_widened_column_that_changed_its_case(place):
+    place.put("a.parquet", pd.DataFrame({"k": [1, 2], "x": pd.array([1, None], "Int8")}).to_parquet())
+    place.put("b.parquet", pd.DataFrame({"k": [3], "X": [2**60 + 1]}).to_parquet())
+    assert place.table("--by k").to_pandas()["x"].tolist() == [1, pd.NA, 2**60 + 1]
+
+
+def test_the_year_9999_survives_int96_beside_microseconds(place):
+    far = {"x": [datetime(9999, 12, 31)]}
+    place.put("a.parquet", far, use_deprecated_int96_timestamps=True)
+    place.put("b.parquet", far)
+    assert place.table("--by x")["x"].to_pylist() == far["x"] * 2
+
+
+@pytest.mark.parametrize("converted", [[1, 2], [1], [2]])
+def test_weeks_merge_whether_or_not_they_were_converted(place, converted):
+    weeks = {
+        1: {"id": 2, "coupon": None, "price": 5, "cart": {}, "tags": [], "old": True},
+        2: {"id": 1, "coupon": 7, "price": 2.5, "cart": {"size": 3}, "tags": [{"a": 1}]},
+    }
+    for week, record in weeks.items():
+        place.put(f"{week}/a.jsonl", [record])
+    for week in converted:
+        place.sort("--by id --to parquet", inputs=[f"in/{week}"], output=f"week{week}")
+    inputs = [f"week{week}" if week in converted else f"in/{week}" for week in weeks]
+    rows = place.table("--by id --to parquet", inputs=inputs).to_pylist()
+    assert rows == [weeks[2] | {"old": None}, weeks[1] | {"cart": {"size": None}}]
+    assert "`old` is missing from some files" in place.said
+
+
+def test_text_takes_the_type_of_the_parquet_beside_it(place):
+    place.put("a.parquet", {"zip": ["K1A"], "paid": [True]})
+    place.put("b.csv", "paid,zip\nFALSE,9\ntrue,10\n")
+    found = place.table("--by paid,zip --to parquet").to_pydict()
+    assert found == {"zip": ["9", "10", "K1A"], "paid": [False, True, True]}
+
+
+def test_a_column_of_one_file_among_many_is_kept(place):
+    for name in range(9):
+        place.put(f"{name}.csv", 'note,ID\n"a,b",1\n' if name == 1 else f"id\n{name}\n")
+    assert place.text("--by id") == 'id,note\n0,\n1,"a,b"\n' + "".join(f"{n},\n" for n in range(2, 9))
+    assert "`note` is missing from some files" in place.said
+
+
+def test_a_file_that_lacks_its_header_loses_no_row(place):
+    place.put("a.csv", "id,page\n1,home\n")
+    place.put("b.csv", "2,page\n3,cart\n")
+    assert "the header differs" in place.refusal("--by id")
+
+
+@pytest.mark.parametrize("option", ["--by user:number", "--by n --drop user", "--by n --where user>0"])
+def test_a_column_may_be_missing_from_the_sample_but_not_from_the_input(place, option):
+    place.put("a.jsonl", [{"n": n, "pad": "x" * 999} for n in range(1500)] + [{"n": -1, "user": 1}])
+    assert "no column is named `usr` in any row" in place.refusal(option.replace("user", "usr"))
+    assert json.loads(place.text(option, "--restart").splitlines()[0])["n"] == -1
+
+
+def test_a_nested_key_reads_back_as_it_was_sorted_unless_a_column_has_its_name(place):
+    place.put("a.jsonl", [{"a": {"b": 9, "c": 1}, "a.c": 2}, {"a": {"b": 10, "c": 2}, "a.c": 1}])
+    assert place.table("--by A.B:text --to parquet")["a"].to_pylist() == [{"b": "10", "c": 2}, {"b": "9", "c": 1}]
+    assert place.table("--by a.c --to parquet", output="flat")["a.c"].to_pylist() == [1, 2]
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.parquet"])
+def test_nested_fields_are_selected_and_dropped(place, name):
+    records = [{"k": 1, "x": 0, "user": {"id": 5, "mail": "m", "home": {"city": "c", "street": "s"}}}]
+    place.put(name, records if name.endswith("jsonl") else pa.Table.from_pylist(records).to_pydict())
+    found = place.table("--by k --to parquet --select user.home,user.id,k --drop user.home.street")
+    assert json.dumps(found.to_pylist()) == '[{"user": {"home": {"city": "c"}, "id": 5}, "k": 1}]'
+
+
+def test_folders_that_fail_the_condition_are_not_read(place):
+    place.put("day=01/a.csv.gz", b"\x1f\x8b damaged")
+    place.put("day=02/a.csv", "id\n2\n1\n")
+    assert place.text("--by id --where", "day >= 2 AND id = 1") == "id,day\n1,02\n"
+    assert place.manifest["filtered"] == 1
+
+
+def test_a_files_own_column_is_compared_in_place_of_its_folders(place):
+    place.put("day=1/a.jsonl", [{"id": 1, "day": 2}])
+    place.put("day=2/a.jsonl", [{"id": 2, "day": 1}])
+    assert place.text("--by id --where day=2") == '{"id": 1, "day": 2}\n'
+
+
+@pytest.mark.parametrize(("condition", "cause"), [("id >", "cannot be read"), ("id + 1 = 2", "cannot have `id + 1`")])
+def test_a_condition_that_cannot_be_used_says_why(place, condition, cause):
+    place.put("a.csv", "id\n1\n")
+    assert cause in place.refusal("--by id --where", condition)
+
+
+def test_without_a_limit_the_error_lists_the_bad_rows_and_names_the_option(place):
+    place.put("a.csv", "id,qty\n1,2\n2\n3,4\n5,6,7\n")
+    said = place.refusal("--by id")
+    assert all(part in said for part in ["line 3: `2` has 1 field", "line 5: `5,6,7` has 3", "--max-bad-rows"])
+
+
+def test_a_higher_limit_resumes_and_bad_rows_change_no_type(place, tmp_path):
+    place.put("a.csv", "id,qty,price\n1,2,3\n2\nx,4,5\n3,many,free\n")
+    options = "--by id:number --to parquet --type price=double"
+    assert "3 of 4 rows are bad" in place.refusal(options, "--max-bad-rows=2")
+    (file,) = tmp_path.glob("out/_rejected/*")
+    written = file.stat().st_mtime_ns
+    assert place.table(options, "--max-bad-rows=75%").to_pylist() == [{"id": 1, "qty": 2, "price": 3.0}]
+    assert place.rejected("line, text") == [(3, "2"), (4, "x,4,5"), (5, "3,many,free")]
+    assert file.stat().st_mtime_ns == written
+    file.write_bytes(file.read_bytes().replace(b"many", b"some"))
+    assert "does not hold the 3 rows" in place.run("verify", "out", status=1)
+
+
+def test_a_restart_leaves_none_of_the_earlier_bad_rows(place):
+    place.put("a.csv", "id,n\nx,1\n2\n")
+    place.refusal("--by id:number --max-bad-rows 1")
+    place.sort("--by n --max-bad-rows 1 --restart")
+    assert place.rejected("text") == [("2",)]
+
+
+def test_a_lost_file_of_bad_rows_is_made_again(place, tmp_path):
+    place.put("a.csv", "id,n\n1,1\n2\n")
+    place.refusal("--by id --max-bad-rows 0")
+    next(tmp_path.glob("out/_rejected/*")).unlink()
+    place.sort("--by id --max-bad-rows 1")
+    assert place.rejected("text") == [("2",)]
+
+
+def test_a_string_of_parquet_that_does_not_fit_its_key_is_set_aside(place):
+    place.put("a.parquet", {"code": ["10", "x", "9"]})
+    assert place.table("--by code:number --max-bad-rows 1")["code"].to_pylist() == ["9", "10"]
+    assert place.rejected("line") == [(2,)]
+
+
+def test_a_cut_file_needs_its_own_option_and_gives_only_whole_rows(place):
+    rows = "".join(f"{n},{n}000\n" for n in range(100))
+    stored = gzip.compress(f"id,x\n{rows}".encode(), 0)
+    place.put("a.csv.gz", stored[: stored.index(b"50,50000") + 5])
+    assert "--allow-cut-files" in place.refusal("--by id --max-bad-rows 100%")
+    assert place.text("--by id --allow-cut-files --compress none") == "id,x\n" + rows[: rows.index("50,50000")]
+    assert place.rejected("line, text") == [(52, "50,50")]
+    assert place.manifest["rejected"]["cut_files"] == 1
+
+
+def test_words_are_null_among_numbers_and_times_or_where_the_user_says(place):
+    place.put("a.csv", "n,at,land,none,t\nNA,\\N,NA,NA,-999\n2,2026-03-01,-,NULL,1\n")
+    assert place.table("--by n --to parquet --null - --null -999").to_pylist() == [
+        {"n": 2, "at": date(2026, 3, 1), "land": None, "none": "NULL", "t": 1},
+        {"n": None, "at": None, "land": "NA", "none": "NA", "t": None},
+    ]
+
+
+def test_json_may_have_infinity_and_half_a_pair(place):
+    place.put("a.jsonl", [{"k": "a\ud83d", "x": float("-inf")}, {"k": "a\ue000", "x": 1}])
+    found = place.table("--by k --to parquet").to_pydict()
+    assert found == {"k": ["a\ue000", "a\ufffd"], "x": [1, float("-inf")]}
+
+
+def test_times_with_a_zones_name_are_the_instants_that_duckdb_reads(place):
+    times = [f"2026-{day} 02:30:00 Europe/Oslo" for day in ["03-29", "07-01", "10-25"]]
+    place.put("a.csv", "\n".join(["at", *times, "2027-01-01T09:00:00+09:00[Asia/Tokyo]"]))
+    instants = [duckdb.sql(f"SELECT epoch(TIMESTAMPTZ '{it}')").fetchall()[0][0] for it in times]
+    expected = [datetime.fromtimestamp(it, UTC) for it in instants] + [datetime(2027, 1, 1, tzinfo=UTC)]
+    assert place.table("--by at --to parquet")["at"].to_pylist() == expected
+
+
+def test_names_and_a_folder_of_the_inputs_own_path_give_columns(place):
+    place.put("dt=2026-03-01/a.csv", '2,27" screen,x\n1,"nuts, salted",y\n')
+    options, inputs = "--names id,item,other --by id --to parquet", ["in/dt=2026-03-01"]
+    assert place.table(options, inputs=inputs).column_names == ["id", "item", "other"]
+    assert "`dt=`" in place.said
+    found = place.table(options, "--select=dt,item,id", inputs=inputs, output="named").to_pydict()
+    assert found == {"dt": [date(2026, 3, 1)] * 2, "item": ["nuts, salted", '27" screen'], "id": [1, 2]}
+
+
+def test_the_latest_of_each_is_kept_across_many_files(place):
+    draw = random.Random(1)
+    rows = "".join(f"{draw.randrange(3000) ** 2 // 3000},{draw.randrange(99)},{n}\n" for n in range(90_000))
+    place.put("a.csv", "id,ts,n\n" + rows)
+    assert "must name the first columns" in place.refusal("--by id,ts --unique-by ts", status=2)
+    files = place.sort("--by id,ts:desc --unique-by id --file-size 50kB")
+    latest = "FROM 'in/a.csv' QUALIFY row_number() OVER (PARTITION BY id ORDER BY ts DESC, n) = 1 ORDER BY id"
+    assert len(files) > 3
+    assert duckdb.sql(f"FROM read_csv({files})").fetchall() == duckdb.sql(latest).fetchall()
+
+
+@pytest.mark.parametrize("source", ["--format csv", "--format jsonl --compress gzip", "--format parquet"])
+def test_parquet_files_come_near_the_size_that_was_asked_for(place, source):
+    place.run("gen", "in", "--size", "60MB", "--workers", 2, *source.split())
+    place.sort("--by user_id,ts --to parquet --file-size 1MB")
+    assert 0.75e6 <= place.manifest["bytes"] / len(place.manifest["files"]) <= 1.25e6
