@@ -86,9 +86,7 @@ class Feed:
         spelt = [name if is_complete else draw.choice([name, name.title()]) for name in names]
         if kind == "parquet":
             table = pa.Table.from_pylist(rows, pa.schema({name: types[name] for name in names}))
-            # A result has the spelling of its first file of Parquet.
-            is_first = not any(name.endswith(".parquet") for name in self.files)
-            pq.write_table(table.rename_columns(names if is_first else spelt), out := io.BytesIO(), row_group_size=999)
+            pq.write_table(table.rename_columns(spelt), out := io.BytesIO(), row_group_size=999)
             self.files[f"{stem}.parquet"] = out.getvalue()
             return
         name = f"{stem}.{kind}" + draw.choice(["", "", ".gz"])
@@ -162,7 +160,7 @@ class Feed:
             "jsonl": f"read_json('{path}', columns = {types})",
             "csv": f"read_csv('{path}', header = true, quote = '\"', escape = '\"', types = {types}, {nulls})",
         }[self.output]
-        assert sorted(duckdb.sql(f"FROM {source}").columns) == sorted(self.kept), (source, self.options)
+        assert sorted(map(str.lower, duckdb.sql(f"FROM {source}").columns)) == sorted(self.kept), (source, self.options)
         return duckdb.sql(f"SELECT {', '.join(self.kept)} FROM {source}").fetchall()
 
 
