@@ -175,6 +175,7 @@ impl Worker {
                     Some(timeout.saturating_sub(time_left)).filter(|&it| it < LONGEST_START);
                 let started = waited.and_then(|waited| received.checked_sub(waited));
                 let invocation = invocation.started_at(started.unwrap_or(received));
+                memory::keep_at_most(pool_bytes(&invocation));
                 invocation.run(time_left, produce).await
             }
             Err(error) => Report {
@@ -226,7 +227,6 @@ impl Worker {
 
 /// Makes the cells of `invocation`'s task.
 pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop> {
-    memory::keep_at_most(pool_bytes(invocation));
     match &*super::profile::whole_work(invocation).await? {
         Work::Sort {
             splits,
