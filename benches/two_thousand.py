@@ -15,17 +15,19 @@ from pathlib import Path
 from fleet.figures import combine, digest, steps
 from fleet.job import INPUT, Laptop
 from fleet.member import member
-from rig.product import AS_ON_THE_STAND_IN, Json, Skysort
+from rig.product import AS_ON_THE_STAND_IN, DRIVER_SLOTS, Json, Skysort
 
 FILE_SIZE = "5MB"
 LINK = "128KiB"
 # Processes beside the driver have no link limit, so they make and check the data in seconds.
 QUICKLY = ["--local", "--workers", "16", "--memory", "512MiB"]
 SHOWN = ["seconds", "passes", "peak_workers", "reads", "writes", "503s", "read_over_needed", "worker_cpu_seconds"]
+SHOWN += ["driver_cpu_seconds", "driver_peak_bytes"]
 
 
 def cloud_options(args: argparse.Namespace) -> list[str]:
     limits = ["--memory", "64MiB", "--link", LINK, "--scratch-buckets", str(args.scratch_buckets)]
+    limits += ["--concurrency", str(args.workers + DRIVER_SLOTS)]
     return [*limits, "--kill", "1%", "--slow", "1%", "--seed", str(args.seed)]
 
 

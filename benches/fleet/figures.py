@@ -7,7 +7,8 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from rig.product import Json
+from rig.product import Json, is_driver
+from rig.timeline import step_name
 
 # The totals that a request counts towards if it is not refused, as in the product's bill.
 SERVED = {"get": "reads", "head": "reads", "put": "writes"}
@@ -31,8 +32,12 @@ def digest(logs: Path, start: float, end: float) -> Json:
             totals["written_bytes" if request["status"] == 200 else "discarded_upload_bytes"] += request["bytes"]
 
     running: Counter[int] = Counter()
-    worker_peak_bytes = 0
+    worker_peak_bytes = driver_peak_bytes = 0
     for invocation in _between(logs / "invocations.jsonl", "start", start, end):
+        if is_driver(invocation):
+            totals["driver_cpu_seconds"] += invocation["cpu_seconds"]
+            driver_peak_bytes = max(driver_peak_bytes, invocation["peak_memory_bytes"])
+            continue
         totals["invocations"] += 1
         totals[f"invocations_{invocation['fate']}"] += 1
         totals["invocations_slow"] += any(hit["fault"] == "slow" for hit in invocation["faults"])
@@ -50,6 +55,7 @@ def digest(logs: Path, start: float, end: float) -> Json:
         "running_by_second": [running[second] for second in range(math.ceil(end - start))],
         "stored_by_second": [_stored_at(samples, start + second) for second in range(math.ceil(end - start))],
         "worker_peak_bytes": worker_peak_bytes,
+        "driver_peak_bytes": driver_peak_bytes,
         "cpu_busy": busy / ticks,
         "disk_wait": disk_wait / ticks,
     }
@@ -59,10 +65,7 @@ def steps(logs: Path, start: float, end: float) -> Json:
     """For each kind of work: its invocations, and the seconds at which the first began, half had ended, and all had."""
     times: dict[str, list[tuple[float, float]]] = {}
     for invocation in _between(logs / "invocations.jsonl", "start", start, end):
-        work = invocation["request"]["work"]
-        tasks: dict[str, Json] = {work: {}} if isinstance(work, str) else work
-        [(kind, task)] = tasks.items()
-        name = f"{kind}{task.get('id', {}).get('pass', '')}"
+        name = "driver" if is_driver(invocation) else step_name(invocation["request"]["work"])
         times.setdefault(name, []).append((invocation["start"] - start, invocation["end"] - start))
 
     def summary(spans: list[tuple[float, float]]) -> list[float]:
@@ -84,7 +87,8 @@ def combine(job: Json, digests: Sequence[Json]) -> Json:
     busy = [machine["cpu_busy"] for machine in digests]
     return {
         "machines": len(digests),
-        **{key: job[key] for key in ("bytes", "passes", "seconds", "driver_peak_bytes")},
+        **{key: job[key] for key in ("bytes", "passes", "seconds")},
+        "driver_peak_bytes": max(figures["driver_peak_bytes"] for figures in [job, *digests]),
         "bytes_a_second_a_machine": round(job["bytes"] / job["seconds"] / len(digests)),
         "peak_workers": peak_of_sum("running_by_second"),
         "worker_peak_bytes": max(machine["worker_peak_bytes"] for machine in digests),

@@ -3,13 +3,13 @@
 import time
 from collections import Counter
 
-from .product import QUICKLY, Json, Skysort
+from .product import DRIVER_SLOTS, QUICKLY, Json, Skysort
 from .timeline import timeline
 
 WORKERS = 32
 LINK_MIB = 10
 PASS_S_PER_GB = 1e9 / WORKERS / (LINK_MIB * 2**20)
-CLOUD = f"--memory 128MiB --concurrency {WORKERS} --link {LINK_MIB}MiB"
+CLOUD = f"--memory 128MiB --concurrency {WORKERS + DRIVER_SLOTS} --link {LINK_MIB}MiB"
 
 
 def sort(skysort: Skysort, seed: int, gigabytes: float, passes: int, data: str, faults: str) -> Json:

@@ -16,6 +16,8 @@ QUICKLY = "--local --workers 4 --memory 512MiB"
 # The simulator's client is otherwise a laptop, and its workers have Lambda's share of a processor.
 AS_ON_THE_STAND_IN = "--whole-cores --client-link unlimited --client-round-trip 0ms"
 ONE_BUCKET = "--scratch-buckets 0"
+# What a job's cloud drivers take of the quota.
+DRIVER_SLOTS = 2
 
 
 @dataclass
@@ -68,6 +70,10 @@ class Skysort:
         )
 
     def invocations(self, since: float) -> list[Json]:
-        """The cloud's invocations that began after `since` and have ended."""
+        """The invocations of workers that began after `since` and have ended."""
         lines = (self.scratch / "invocations.jsonl").read_text().splitlines()
-        return [invocation for invocation in map(json.loads, lines) if invocation["start"] >= since]
+        return [it for it in map(json.loads, lines) if it["start"] >= since and not is_driver(it)]
+
+
+def is_driver(invocation: Json) -> bool:
+    return "drive" in invocation["request"]
