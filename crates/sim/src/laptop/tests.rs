@@ -2,6 +2,7 @@
 
 mod bill;
 mod limit;
+mod many_parts;
 mod outage;
 #[cfg(debug_assertions)]
 mod outcome;

@@ -1,0 +1,61 @@
+//! The checks of a result that its driver leaves to workers.
+
+use skysort_core::formats::manifest::{Manifest, ManifestIndex};
+use skysort_core::names::{MANIFEST, MANIFEST_INDEX};
+use skysort_core::step::Kind;
+
+use super::*;
+
+#[test]
+fn each_new_driver_leaves_many_parts_to_workers_and_has_few_read_again() {
+    run(async {
+        let scenario = Scenario {
+            workers: Some(32),
+            passes: Some(2),
+            file_bytes: Some(10_000),
+            ..Scenario::new(220_000_000, Conditions::default())
+        };
+        let job = Tenant::new(&World::new(scenario), 0, true);
+        for killed_after in ["-00010500.dat", ".outcome.json", MANIFEST] {
+            time_to_store(&job, killed_after).await;
+        }
+        let seen = job.log().len();
+        let sorted = Command::new(&job).sort(false).await.unwrap();
+
+        let is_sheet =
+            |it: &Event| matches!(it, Event::Stored { key, .. } if key.contains("/sheets/"));
+        assert!(job.log()[seen..].iter().any(is_sheet));
+        let read = |name| job.read(&(job.output() + name)).unwrap();
+        let manifest = Manifest::decode(&read(MANIFEST)).unwrap();
+        let index = ManifestIndex::decode(&read(MANIFEST_INDEX)).unwrap();
+        assert!(index.describes(&manifest));
+        assert_eq!(sorted.manifest, manifest.into());
+        let (parts, reads) = (job.parts().len() as u64, job.bill.lock().requests.get);
+        assert_eq!(sorted.manifest.files, parts);
+        assert!(reads < 2 * parts, "{reads} reads for {parts} parts");
+    });
+}
+
+#[test]
+fn parts_that_killed_workers_left_unchecked_are_read_before_the_last_merger_starts() {
+    run(async {
+        let options = "--memory 128MiB --link 10MiB --kill-after-put 5%";
+        let scenario = Scenario {
+            workers: Some(WORKERS),
+            passes: Some(2),
+            file_bytes: Some(10_000_000),
+            ..Scenario::new(2_000_000_000, from_arguments(options.split(' ')).unwrap())
+        };
+        let job = Tenant::new(&World::new(scenario), 0, false);
+        Command::new(&job).sort(false).await.unwrap();
+        let (_, status) = Command::new(&job).status().await.unwrap();
+        let starts_s = |kind: Kind| {
+            let attempts = status.sessions.iter().flat_map(|it| &it.attempts);
+            attempts
+                .filter(move |it| it.kind == kind)
+                .map(|it| it.start_s)
+        };
+        let last_merger_s = starts_s(Kind::Merge).fold(0.0, f32::max);
+        assert!(starts_s(Kind::Tally).any(|it| it < last_merger_s));
+    });
+}
