@@ -1,5 +1,7 @@
 # The end of a large job
 
+The tally has since been [divided among workers](a-tally-in-ranges.md), and unchecked parts are read before it.
+
 ## The problem
 
 At 10 TB the manifest came 5.5 to 9 s after the last part, and the last parts were late too (simulated). The receipts of 105,853 parts queued on the laptop's link. Then came three
