@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use clap::ArgMatches;
 use skysort_engine::job::{
-    Files, Generation, InputFile, Job, RECORDS, Session, WORK, is_hidden, is_part, unseal,
+    Generation, InputFile, Job, RECORDS, Session, WORK, is_hidden, is_part, unseal,
 };
 use skysort_engine::result::MANIFEST;
 use skysort_engine::spec::{Filter, Glob};
@@ -199,10 +199,10 @@ fn pinned_input(output: &Path) -> impl Iterator<Item = PathBuf> {
     let of_record = move |record: PathBuf| {
         Generation::of_job(record.strip_prefix(output).ok()?.to_str()?)?;
         let job: Job = unseal(&fs::read(record).ok()?).ok()?;
-        let files = match job.files {
-            Files::Inline(files) => files,
-            Files::Stored(list) => list.decode(&fs::read(output.join(&list.name)).ok()?).ok()?,
-        };
+        let mut files = job.files.inline().to_vec();
+        for list in job.files.lists() {
+            files.extend(list.decode(&fs::read(output.join(&list.name)).ok()?).ok()?);
+        }
         let path = move |file: InputFile| Path::new(&job.input).join(file.path);
         Some(files.into_iter().map(path))
     };

@@ -74,6 +74,17 @@ fn resuming_names_a_file_that_is_new_and_restores_a_lost_list() {
 }
 
 #[test]
+fn a_prompt_repetition_leaves_the_comparison_to_a_worker() {
+    let mut world = World::cloud("");
+    let expected = many_files(&world);
+    world.run_until_upload(SORT, "/runs-");
+    let before = listed_by_driver(&world);
+    world.run(SORT).fails(0, &["resuming"]);
+    assert_eq!(listed_by_driver(&world), before + 1);
+    world.assert_result("out", &expected);
+}
+
+#[test]
 fn the_worker_refuses_what_the_driver_would() {
     let world = World::cloud("");
     many_files(&world);

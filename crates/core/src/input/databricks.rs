@@ -12,8 +12,10 @@ use serde::Deserialize;
 use super::file::split_name;
 use super::{InputFile, Refusal};
 
-pub(super) const STARTED: &str = "_started_";
-pub(super) const COMMITTED: &str = "_committed_";
+/// What the marker of a write's start is called, before its id.
+pub const STARTED: &str = "_started_";
+/// What the marker of its end is called.
+pub const COMMITTED: &str = "_committed_";
 
 /// The names of the files that a write has added to a folder, and removed from it.
 #[derive(Debug, Default, Deserialize)]

@@ -29,6 +29,12 @@ pub struct Matcher {
 #[derive(Debug)]
 struct Pattern {
     glob: Glob,
+    used: PatternUse,
+}
+
+/// What a pattern has matched.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PatternUse {
     has_matched: bool,
     /// An INPUT that is a result, of whose files it matches only some.
     divides: Option<String>,
@@ -40,8 +46,7 @@ impl Filter {
         let globs = || self.include.iter().chain(&self.exclude);
         let pattern = |glob: &Glob| Pattern {
             glob: glob.clone(),
-            has_matched: false,
-            divides: None,
+            used: PatternUse::default(),
         };
         Ok(Matcher {
             patterns: globs().map(pattern).collect(),
@@ -78,7 +83,7 @@ impl Matcher {
     pub fn offer(&mut self, path: &str) -> bool {
         let matches = self.matches(path);
         for &at in &matches {
-            self.patterns[at].has_matched = true;
+            self.patterns[at].used.has_matched = true;
         }
         self.is_selection(&matches)
     }
@@ -91,21 +96,36 @@ impl Matcher {
         }
         for (pattern, count) in self.patterns.iter_mut().zip(counts) {
             if count == parts.len() {
-                pattern.has_matched |= count > 0;
+                pattern.used.has_matched |= count > 0;
             } else if count > 0 {
-                pattern.divides = Some(url.to_owned());
+                pattern.used.divides = Some(url.to_owned());
             }
+        }
+    }
+
+    /// What each pattern has matched so far.
+    pub fn uses(&self) -> Vec<PatternUse> {
+        self.patterns.iter().map(|it| it.used.clone()).collect()
+    }
+
+    /// Takes in what each has matched among other files.
+    pub(super) fn add_uses(&mut self, uses: Vec<PatternUse>) {
+        for (Pattern { used, .. }, other) in self.patterns.iter_mut().zip(uses) {
+            used.has_matched |= other.has_matched;
+            used.divides = other.divides.or(used.divides.take());
         }
     }
 
     /// Once all files have been offered, refuses a pattern that has not done what it was meant to:
     /// it includes nothing, or all that it matches is some of a result.
-    pub fn finish(self) -> Result<(), Refusal> {
-        for (at, pattern) in self.patterns.into_iter().enumerate() {
-            match pattern.divides {
-                _ if pattern.has_matched => {}
-                Some(result) => return Err(Refusal::PartOfResult(result)),
-                None if at < self.includes => return Err(Refusal::Unmatched(pattern.glob.into())),
+    pub fn finish(&self) -> Result<(), Refusal> {
+        for (at, pattern) in self.patterns.iter().enumerate() {
+            match &pattern.used.divides {
+                _ if pattern.used.has_matched => {}
+                Some(result) => return Err(Refusal::PartOfResult(result.clone())),
+                None if at < self.includes => {
+                    return Err(Refusal::Unmatched(pattern.glob.clone().into()));
+                }
                 None => {}
             }
         }

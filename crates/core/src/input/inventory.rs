@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::file::{folders, split_name};
 use super::results::{check_record_size, find_listed};
-use super::{InputFile, Matcher, Refusal, Results, Roster, StorageClass, is_hidden, is_part};
+use super::{
+    InputFile, KeyRange, Matcher, Refusal, Results, Roster, StorageClass, is_hidden, is_part,
+};
 use crate::formats::manifest::{File, Manifest};
 use crate::names::{Generation, MANIFEST, MANIFEST_INDEX, PART, RECORDS, WORK, without_extension};
 use crate::records::Layout;
@@ -42,15 +44,22 @@ impl Skipped {
             self.names.push(name);
         }
     }
+
+    /// Leaves out the named ones that are sorted after all.
+    pub fn remove(&mut self, is_sorted: impl Fn(&str) -> bool) {
+        self.count -= self.names.extract_if(.., |name| is_sorted(name)).count() as u64;
+    }
 }
 
-/// All the files under an INPUT.
+/// All the files under an INPUT, or in a stretch of one.
 #[derive(Debug)]
 pub struct Inventory<'a> {
     /// The URL of their folder.
     folder: String,
     /// In bytewise order.
     all: Vec<InputFile>,
+    /// The names that it decides about. Any others are only signs of results.
+    names: &'a KeyRange,
     matcher: &'a mut Matcher,
     /// The folders whose manifests have been checked.
     results: BTreeSet<String>,
@@ -69,11 +78,17 @@ pub struct Traces {
 }
 
 impl<'a> Inventory<'a> {
-    /// `all` the files under `folder`, in bytewise order.
-    pub fn new(folder: String, all: Vec<InputFile>, matcher: &'a mut Matcher) -> Self {
+    /// `all` the files under `folder` that have or bear on these `names`, in bytewise order.
+    pub fn new(
+        folder: String,
+        all: Vec<InputFile>,
+        names: &'a KeyRange,
+        matcher: &'a mut Matcher,
+    ) -> Self {
         Self {
             folder,
             all,
+            names,
             matcher,
             results: BTreeSet::new(),
             manifests: Results::default(),
@@ -153,8 +168,16 @@ impl<'a> Inventory<'a> {
             return Ok(());
         }
         check_record_size(&url, &manifest, layout)?;
-        let parts = listed_parts(&self.folder, folder, &manifest, &self.all)?;
-        let parts: Vec<_> = parts.iter().map(|part| part.path.as_str()).collect();
+        let paths = Vec::from_iter(
+            manifest
+                .files
+                .iter()
+                .map(|it| format!("{folder}{}", it.path)),
+        );
+        let own = (manifest.files.iter().zip(&paths)).filter(|(_, path)| self.names.covers(path));
+        let find = |(listed, _)| Ok((listed, find_part(&self.folder, folder, listed, &self.all)?));
+        let own = own.map(find).collect::<Result<Vec<_>, Refusal>>()?;
+        let parts = Vec::from_iter(paths.iter().map(String::as_str));
         let stray = parts_here()
             .map(|file| &file.path[folder.len()..])
             .find(|name| find_listed(&manifest, name).is_none());
@@ -170,8 +193,7 @@ impl<'a> Inventory<'a> {
         } else if parts.iter().any(selects) && !parts.iter().all(selects) {
             return Err(Refusal::PartOfResult(url));
         }
-        for listed in &manifest.files {
-            let at = position(&self.all, folder, listed).expect("every part was found");
+        for (listed, at) in own {
             self.all[at].take_as_part(&manifest, listed, layout);
         }
         self.results.insert(folder.to_owned());
@@ -184,13 +206,15 @@ impl<'a> Inventory<'a> {
         self.results.contains("")
     }
 
-    /// The files to sort, in order, and the others. Every result must have been added.
-    pub fn divide(self) -> Result<Roster, Refusal> {
+    /// The files to sort, in order, and the others, with the refusal that is due if no file counts.
+    /// Every result must have been added.
+    pub fn divide(self) -> (Roster, Option<Refusal>) {
         let is_result = self.is_result();
         let mut skipped = Skipped::default();
         let mut is_filtered = false;
         let mut example = None;
         let mut files = self.all;
+        files.retain(|file| self.names.covers(&file.path));
         files.retain(|file| {
             let path = &file.path;
             if split_name(path).1.is_empty() || is_hidden(path) {
@@ -207,32 +231,32 @@ impl<'a> Inventory<'a> {
             is_filtered |= !counts;
             counts
         });
-        if files.is_empty() && is_filtered && !is_result {
-            return Err(Refusal::Emptied(self.folder));
-        }
-        // The result of an empty input has no files, and is an empty input itself.
-        if files.is_empty() && self.results.is_empty() {
-            return Err(match example {
-                Some(example) => Refusal::OnlySkipped {
-                    folder: self.folder,
-                    example,
-                },
-                None => Refusal::Absent(self.folder),
-            });
-        }
-        check_partitions(&self.folder, &files, &self.manifests)?;
-        Ok(Roster {
+        let folder = self.folder.clone();
+        let lack = match example {
+            _ if !files.is_empty() => None,
+            _ if is_filtered && !is_result => Some(Refusal::Emptied(folder)),
+            // The result of an empty input has no files, and is an empty input itself.
+            _ if !self.results.is_empty() => None,
+            Some(example) => Some(Refusal::OnlySkipped { folder, example }),
+            None => Some(Refusal::Absent(folder)),
+        };
+        let roster = Roster {
             folder: self.folder,
             files,
             skipped,
             results: self.manifests,
-        })
+        };
+        (roster, lack)
     }
 }
 
 /// Refuses `files` in `root` if some are in a folder `_name=value/`, and others have no such column
 /// from a folder or as parts of `results`. That folder may have been named so to hide it.
-fn check_partitions(root: &str, files: &[InputFile], results: &Results) -> Result<(), Refusal> {
+pub(super) fn check_partitions(
+    root: &str,
+    files: &[InputFile],
+    results: &Results,
+) -> Result<(), Refusal> {
     fn columns(path: &str) -> impl Iterator<Item = (&str, &str)> {
         folders(path).filter_map(|folder| {
             let name = split_name(folder.strip_suffix('/')?).1.split_once('=')?.0;
@@ -277,22 +301,18 @@ pub fn listed_parts<'a>(
     manifest: &Manifest,
     all: &'a [InputFile],
 ) -> Result<Vec<&'a InputFile>, Refusal> {
-    let mut parts = Vec::new();
-    for listed in &manifest.files {
-        let path = format!("{folder}{}", listed.path);
-        let Some(at) = position(all, folder, listed) else {
-            return Err(Refusal::MissingPart(format!("{root}{path}")));
-        };
-        all[at].check_size(root, listed)?;
-        parts.push(&all[at]);
-    }
-    Ok(parts)
+    let part = |listed| Ok(&all[find_part(root, folder, listed, all)?]);
+    manifest.files.iter().map(part).collect()
 }
 
-/// Where the file that the manifest in `folder` has `listed` is among `all`.
-fn position(all: &[InputFile], folder: &str, listed: &File) -> Option<usize> {
+/// Where the file that the manifest in `folder` has `listed` is among `all`, if it has its size.
+fn find_part(root: &str, folder: &str, listed: &File, all: &[InputFile]) -> Result<usize, Refusal> {
     let path = format!("{folder}{}", listed.path);
-    all.binary_search_by(|file| file.path.cmp(&path)).ok()
+    let Ok(at) = all.binary_search_by(|file| file.path.cmp(&path)) else {
+        return Err(Refusal::MissingPart(format!("{root}{path}")));
+    };
+    all[at].check_size(root, listed)?;
+    Ok(at)
 }
 
 /// Refuses `files` in `folder` if any is archived, and so cannot be read.

@@ -8,13 +8,16 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use super::InputFile;
+use super::file::folders;
 
 /// Sorts after every letter and digit.
 const AFTER_ALPHANUMERIC: char = '~';
 
 /// The names that are greater than `after`, and at most `until`.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRange {
     /// Where its listing starts. Empty at the start of the folder.
     pub after: String,
@@ -25,6 +28,52 @@ impl KeyRange {
     /// Whether `name`, which a listing of this range gave, still belongs to it.
     pub fn includes(&self, name: &str) -> bool {
         self.until.as_deref().is_none_or(|until| name <= until)
+    }
+
+    /// Whether any `name` belongs to it.
+    pub fn covers(&self, name: &str) -> bool {
+        (self.after.is_empty() || *name > *self.after) && self.includes(name)
+    }
+
+    /// Whether every name does.
+    pub fn is_whole(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Whether it ends before the folder does.
+    pub fn is_bounded(&self) -> bool {
+        self.until.is_some()
+    }
+
+    /// Ends it at `bound`, and returns the rest.
+    #[must_use]
+    pub fn split_off(&mut self, bound: String) -> Self {
+        Self {
+            until: self.until.replace(bound.clone()),
+            after: bound,
+        }
+    }
+
+    /// The range from its start to the end of the `last`.
+    #[must_use]
+    pub fn through(&self, last: &Self) -> Self {
+        Self {
+            after: self.after.clone(),
+            until: last.until.clone(),
+        }
+    }
+
+    /// What all its names start with.
+    pub fn prefix(&self) -> String {
+        let pairs = (self.after.chars()).zip(self.until.as_deref().unwrap_or("").chars());
+        pairs.map_while(|(a, b)| (a == b).then_some(a)).collect()
+    }
+
+    /// The folders that may have names both within it and beyond it.
+    pub fn cut_folders(&self) -> impl Iterator<Item = &str> {
+        let ends = [&self.after].into_iter().chain(&self.until);
+        ends.filter(|end| !end.is_empty())
+            .flat_map(|end| folders(end))
     }
 
     /// What is left of this range after a `page` of it that is not the folder's last, while other

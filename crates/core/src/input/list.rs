@@ -1,5 +1,4 @@
-//! The list of a job's input files: in its record if they are few, and otherwise in an object of
-//! its own.
+//! A list of input files in an object of its own: all those of a job, or those of one stretch.
 //!
 //! That object is a fixed number of frames, each with the next files. The record says where each
 //! frame starts, in bytes and in weight, so a worker gets the files of its splits with one ranged
@@ -22,72 +21,9 @@ use crate::records::Layout;
 /// They take about 6 kB of a job's record. With a million files, a worker reads 300 kB for each
 /// that its task touches.
 const FRAMES: usize = 256;
-
-/// The input files that a job pins, in order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Files {
-    /// The files themselves.
-    Inline(Vec<InputFile>),
-    /// Where to find them.
-    Stored(StoredList),
-}
-
-impl Files {
-    /// The most files that a new job keeps inline: one page of a listing.
-    pub const MOST_INLINE: usize = 1000;
-
-    /// How a job pins `files`, and the bytes of the list that it then refers to, if any.
-    pub fn pin(files: &[InputFile]) -> (Self, Option<Vec<u8>>) {
-        if files.len() <= Self::MOST_INLINE {
-            return (Self::Inline(files.to_vec()), None);
-        }
-        let (list, bytes) = StoredList::encode(files);
-        (Self::Stored(list), Some(bytes))
-    }
-
-    /// How many there are, empty ones included.
-    pub fn count(&self) -> u64 {
-        match self {
-            Self::Inline(files) => files.len() as u64,
-            Self::Stored(list) => list.files + list.empty_files,
-        }
-    }
-
-    /// Their size.
-    pub fn bytes(&self) -> u64 {
-        self.class_bytes()
-            .into_values()
-            .fold(0, u64::saturating_add)
-    }
-
-    /// Their size in each storage class.
-    pub fn class_bytes(&self) -> BTreeMap<StorageClass, u64> {
-        match self {
-            Self::Inline(files) => class_bytes(files),
-            Self::Stored(list) => list.class_bytes.clone(),
-        }
-    }
-
-    /// Those that are known without reading a stored list: all or none.
-    pub fn inline(&self) -> &[InputFile] {
-        match self {
-            Self::Inline(files) => files,
-            Self::Stored(_) => &[],
-        }
-    }
-
-    /// Whether they can be divided into splits of `layout`'s records. A checksum shows only that a
-    /// record is as written.
-    pub fn is_sound(&self, layout: &Layout) -> bool {
-        let is_whole = |bytes| layout.floor(bytes) == bytes;
-        self.bytes() < 1 << 60
-            && match self {
-                Self::Inline(files) => files.iter().all(|file| is_whole(file.bytes)),
-                Self::Stored(list) => is_whole(self.bytes()) && list.is_sound(),
-            }
-    }
-}
+/// The list of a stretch has at most so many, each with at least so many files.
+const STRETCH_FRAMES: usize = 32;
+const STRETCH_FRAME_FILES: usize = 2048;
 
 /// A list of files that lies in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +34,10 @@ pub struct StoredList {
     /// How many of the files hold bytes.
     files: u64,
     empty_files: u64,
-    class_bytes: BTreeMap<StorageClass, u64>,
+    /// How many each frame has, if it is the list of a stretch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    frame_files: Option<usize>,
+    pub(super) class_bytes: BTreeMap<StorageClass, u64>,
     /// The most by which a file's weight exceeds its size.
     padding: u64,
     /// The offset of each frame in the object, and then the object's size.
@@ -109,8 +48,10 @@ pub struct StoredList {
 
 /// Some frames of a [`StoredList`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Excerpt {
+pub struct Excerpt {
+    /// The list's object under the job's OUTPUT.
     pub name: String,
+    /// Where it has them.
     pub bytes: Range<u64>,
 }
 
@@ -127,7 +68,17 @@ struct Entry<'a> {
 impl StoredList {
     /// The list of `files`, and its bytes.
     pub fn encode(files: &[InputFile]) -> (Self, Vec<u8>) {
-        let frames = || files.chunks(files.len().div_ceil(FRAMES).max(1));
+        Self::encode_by(files, None)
+    }
+
+    /// The same for the `files` of a stretch, of which a job has many.
+    pub fn encode_stretch(files: &[InputFile]) -> (Self, Vec<u8>) {
+        let frame_files = files.len().div_ceil(STRETCH_FRAMES);
+        Self::encode_by(files, Some(frame_files.max(STRETCH_FRAME_FILES)))
+    }
+
+    fn encode_by(files: &[InputFile], frame_files: Option<usize>) -> (Self, Vec<u8>) {
+        let frames = || files.chunks(per_frame(files.len(), frame_files));
         let mut hash = Digest::new(CrcAlgorithm::Crc64Nvme);
         frames().for_each(|files| hash.update(&payload(files)));
         let name = format!("{RECORDS}input-{:016x}.list", hash.finalize());
@@ -152,7 +103,8 @@ impl StoredList {
             name,
             files: files.len() as u64 - empty_files,
             empty_files,
-            class_bytes: class_bytes(files),
+            frame_files,
+            class_bytes: class_bytes(files.iter().map(|file| (file.class, file.bytes))),
             padding,
             offsets,
             weights,
@@ -162,56 +114,44 @@ impl StoredList {
 
     /// The files in the `bytes` of its object.
     pub fn decode(&self, bytes: &[u8]) -> Result<Vec<InputFile>, Damage> {
-        self.decode_start(u64::MAX, bytes)
+        self.frames(0..usize::MAX).decode(bytes)
     }
 
-    /// Where its object has the first `count` files, with the rest of their frames.
-    pub fn start(&self, count: u64) -> Range<u64> {
-        let per_frame = (self.files + self.empty_files).div_ceil(FRAMES as u64);
-        let last = self.offsets.len() as u64 - 1;
-        0..self.offsets[count.div_ceil(per_frame.max(1)).min(last) as usize]
+    /// How many files it has, empty ones included.
+    pub fn count(&self) -> u64 {
+        self.files + self.empty_files
     }
 
-    /// The files in the `bytes` that [`start`](Self::start) gives for `count`.
-    pub fn decode_start(&self, count: u64, bytes: &[u8]) -> Result<Vec<InputFile>, Damage> {
-        let excerpt = Excerpt {
+    /// Their size.
+    pub fn bytes(&self) -> u64 {
+        self.class_bytes.values().sum()
+    }
+
+    /// The frames that hold the files with these `numbers`, and which of their files those are.
+    pub(super) fn frames_of(&self, numbers: Range<usize>) -> (Excerpt, Range<usize>) {
+        let each = per_frame(self.count() as usize, self.frame_files);
+        let before = numbers.start / each * each;
+        let frames = self.frames(numbers.start / each..numbers.end.div_ceil(each));
+        (frames, numbers.start - before..numbers.end - before)
+    }
+
+    fn frames(&self, frames: Range<usize>) -> Excerpt {
+        let offset = |frame: usize| self.offsets[frame.min(self.offsets.len() - 1)];
+        Excerpt {
             name: self.name.clone(),
-            bytes: self.start(count),
-        };
-        excerpt.decode(bytes)
+            bytes: offset(frames.start)..offset(frames.end),
+        }
     }
 
     pub(super) fn extent(&self) -> Extent {
         Extent {
             files: self.files,
-            bytes: self.class_bytes.values().sum(),
+            bytes: self.bytes(),
             weight: self.weights[self.weights.len() - 1],
         }
     }
 
-    /// The most splits of even weight that are sure to hold a record each.
-    pub(super) fn most_splits(&self, layout: &Layout) -> u64 {
-        match layout {
-            Layout::Rows { rows } if rows.whole_files => self.extent().files,
-            _ => self.extent().weight / self.padding.saturating_add(layout.unit()),
-        }
-    }
-
-    /// The frames that hold the files at `weights`, and the weight before them.
-    pub(super) fn excerpt(&self, weights: Range<u64>) -> (Excerpt, u64) {
-        let first = self
-            .weights
-            .partition_point(|&start| start <= weights.start)
-            - 1;
-        let end = self.weights.partition_point(|&start| start < weights.end);
-        let excerpt = Excerpt {
-            name: self.name.clone(),
-            bytes: self.offsets[first]..self.offsets[end.max(first)],
-        };
-        (excerpt, self.weights[first])
-    }
-
-    fn is_sound(&self) -> bool {
+    pub(super) fn is_sound(&self) -> bool {
         is_list(&self.name)
             && self.offsets.len() == self.weights.len()
             && [&self.offsets, &self.weights]
@@ -219,6 +159,48 @@ impl StoredList {
                 .all(|starts| starts.first() == Some(&0) && starts.is_sorted())
             && self.files.checked_add(self.empty_files).is_some()
             && (self.extent().bytes..1 << 62).contains(&self.extent().weight)
+    }
+}
+
+/// Lists, end to end.
+#[derive(Debug)]
+pub(super) struct Lists(pub Vec<StoredList>);
+
+impl Lists {
+    pub fn extent(&self) -> Extent {
+        let sum = |part: fn(Extent) -> u64| self.0.iter().map(|it| part(it.extent())).sum();
+        Extent {
+            files: sum(|it| it.files),
+            bytes: sum(|it| it.bytes),
+            weight: sum(|it| it.weight),
+        }
+    }
+
+    /// The most splits of even weight that are sure to hold a record each.
+    pub fn most_splits(&self, layout: &Layout) -> u64 {
+        let padding = self.0.iter().map(|it| it.padding).max().unwrap_or(0);
+        match layout {
+            Layout::Rows { rows } if rows.whole_files => self.extent().files,
+            _ => self.extent().weight / padding.saturating_add(layout.unit()),
+        }
+    }
+
+    /// The frames that hold the files at `weights`, and the weight before them.
+    pub fn excerpts(&self, weights: Range<u64>) -> (Vec<Excerpt>, u64) {
+        let (mut excerpts, mut weight_before, mut passed) = (Vec::new(), None, 0);
+        for list in &self.0 {
+            let weight = list.extent().weight;
+            let [from, to] =
+                [weights.start, weights.end].map(|it| it.saturating_sub(passed).min(weight));
+            if from < to {
+                let first = list.weights.partition_point(|&start| start <= from) - 1;
+                let end = list.weights.partition_point(|&start| start < to);
+                weight_before.get_or_insert(passed + list.weights[first]);
+                excerpts.push(list.frames(first..end));
+            }
+            passed += weight;
+        }
+        (excerpts, weight_before.unwrap_or(weights.start))
     }
 }
 
@@ -263,33 +245,6 @@ pub fn is_list(name: &str) -> bool {
         .is_some_and(|name| name.starts_with("input-") && name.ends_with(".list"))
 }
 
-/// The first way in which the `files` now in `folder` are not those that a job has `pinned`.
-pub fn difference(folder: &str, pinned: &[InputFile], files: &[InputFile]) -> Option<String> {
-    let is_same = |(then, now): &(&InputFile, &InputFile)| {
-        let proofs = then.proof.as_ref().zip(now.proof.as_ref());
-        (&then.path, then.bytes, &then.etag) == (&now.path, now.bytes, &now.etag)
-            && proofs.is_none_or(|(then, now)| then == now)
-    };
-    let same = pinned.iter().zip(files).take_while(is_same).count();
-    let then = pinned.get(same);
-    let now = files.get(same);
-    let lacks = |files: &[InputFile], file: &InputFile| {
-        files[same..].iter().all(|other| other.path != file.path)
-    };
-    if let Some(then) = then.filter(|then| lacks(files, then)) {
-        return Some(format!("its input also has {folder}{}", then.path));
-    }
-    let now = now?;
-    let problem = if lacks(pinned, now) {
-        "is not part of its input (to go on without it, leave it out with --exclude)"
-    } else if then.is_some_and(|then| then.path == now.path) {
-        "has changed since it began"
-    } else {
-        "comes later in its input"
-    };
-    Some(format!("{folder}{} {problem}", now.path))
-}
-
 /// An [`Entry`] for each of `files`, and then their `zstd_bytes` and their proofs, as far as any has
 /// them.
 fn payload(files: &[InputFile]) -> Vec<u8> {
@@ -329,11 +284,19 @@ fn take_column<T: DeserializeOwned + Clone>(
     Ok((column, rest))
 }
 
-fn class_bytes(files: &[InputFile]) -> BTreeMap<StorageClass, u64> {
+/// How many of a list's `files` are in each frame.
+fn per_frame(files: usize, frame_files: Option<usize>) -> usize {
+    frame_files.unwrap_or(files.div_ceil(FRAMES)).max(1)
+}
+
+/// The sum of the `sizes` of each class.
+pub(super) fn class_bytes(
+    sizes: impl Iterator<Item = (StorageClass, u64)>,
+) -> BTreeMap<StorageClass, u64> {
     let mut sums = BTreeMap::<_, u64>::new();
-    for file in files {
-        let sum = sums.entry(file.class).or_default();
-        *sum = sum.saturating_add(file.bytes);
+    for (class, bytes) in sizes {
+        let sum = sums.entry(class).or_default();
+        *sum = sum.saturating_add(bytes);
     }
     sums
 }

@@ -34,6 +34,11 @@ impl ListingAudit {
         }
     }
 
+    /// Whether the store has said that the folder ends within `names`, although others follow them.
+    pub fn ends_within(&self, names: &KeyRange) -> bool {
+        names.is_bounded() && self.end.as_ref().is_some_and(|end| names.includes(end))
+    }
+
     /// Whether `files`, which the ranges gave and which are in order, can be taken for all that
     /// there are.
     pub fn passes(&self, files: &[InputFile]) -> bool {

@@ -10,6 +10,9 @@ use super::{InputFile, Matcher, is_hidden};
 /// How Hadoop's markers end. No folder has such a name.
 const HADOOP_MARKER: &str = "_$folder$";
 
+/// Empty objects with more shapes of name than this are not all like some file.
+const MOST_SHAPES: usize = 100;
+
 /// Whether the last name in `path` says that it is not a folder's.
 pub fn is_named_as_file(path: &str) -> bool {
     let (_, name) = split_name(path);
@@ -21,16 +24,35 @@ pub fn is_named_as_file(path: &str) -> bool {
 /// The first of `all` the objects in a folder that may hide input. One that is named like a file
 /// with bytes, but for its digits, is taken for another of those.
 pub fn possible_marker<'a>(all: &'a [InputFile], matcher: &Matcher) -> Option<&'a InputFile> {
+    unexplained(all, matcher).first().copied()
+}
+
+/// Those of `all` the objects in a stretch by which [`possible_marker`] can judge a whole folder: the
+/// ones that may hide input, and files with bytes that may explain those of other stretches.
+pub fn marker_witnesses(all: &[InputFile], matcher: &Matcher) -> Vec<InputFile> {
+    let twins = (all.iter()).filter(|it| it.bytes > 0 && !is_named_as_file(&it.path));
+    let mut witnesses = Vec::new();
+    for files in [unexplained(all, matcher), twins.collect()] {
+        let mut shapes = BTreeSet::new();
+        let distinct = files.into_iter().filter(|it| shapes.insert(shape(it)));
+        witnesses.extend(distinct.take(MOST_SHAPES).cloned());
+    }
+    witnesses
+}
+
+fn unexplained<'a>(all: &'a [InputFile], matcher: &Matcher) -> Vec<&'a InputFile> {
     let is_suspect = |file: &&InputFile| {
         let path = &file.path;
         (file.bytes == 0 && !split_name(path).1.is_empty() && !is_named_as_file(path))
             && !is_hidden(&format!("{path}/"))
             && matcher.may_miss(path)
     };
-    let mut suspects = all.iter().filter(is_suspect).peekable();
-    suspects.peek()?;
-    let shapes = BTreeSet::from_iter(all.iter().filter(|it| it.bytes > 0).map(shape));
-    suspects.find(|it| !shapes.contains(&shape(it)))
+    let mut suspects = Vec::from_iter(all.iter().filter(is_suspect));
+    if !suspects.is_empty() {
+        let shapes = BTreeSet::from_iter(all.iter().filter(|it| it.bytes > 0).map(shape));
+        suspects.retain(|it| !shapes.contains(&shape(it)));
+    }
+    suspects
 }
 
 /// The last name of `file`, with every digit made 0.

@@ -3,8 +3,9 @@
 //! - An [`Inventory`] decides what becomes of each file under an INPUT, a [`Roster`] joins several,
 //!   and [`Foreign`] recognises other formats. A [`Survey`] is the outcome, unless there is a
 //!   [`Refusal`].
+//! - A large input is surveyed in [`Stretch`]es, and judged by the [`Testimony`] of each.
 //! - [`Files`] is what a job pins: the files themselves if they are few, and otherwise a
-//!   [`StoredList`].
+//!   [`StoredList`], or one for each stretch.
 //! - [`Input`] is what the planner sees. It divides into [`Splits`], and a task names some by a
 //!   [`Selection`].
 //! - A worker reads [`Piece`]s of files, and checks them by [`crc`]. What it cannot check alone is
@@ -23,6 +24,7 @@ mod key_range;
 mod list;
 mod listing_audit;
 mod markers;
+mod pinned;
 mod proof;
 mod refusal;
 mod results;
@@ -30,26 +32,30 @@ mod roster;
 mod sequence;
 mod signature;
 mod splits;
+mod stretch;
 mod survey;
 mod table_log;
+mod testimony;
 mod waivers;
 mod width;
+mod witnesses;
 mod writers;
 
 use std::iter::Sum;
 
 pub use contour::Contour;
-pub use databricks::{Changes, Transaction, Transactions};
+pub use databricks::{COMMITTED, Changes, STARTED, Transaction, Transactions};
 pub use evidence::{Evidence, Verdict};
 pub use file::{CrcKind, InputFile, Obstacle, Piece, StorageClass, is_hidden};
-pub use filter::{Filter, Matcher};
+pub use filter::{Filter, Matcher, PatternUse};
 pub use foreign::{Foreign, HEAD_BYTES};
 pub use glob::Glob;
 pub use inventory::{Inventory, Skipped, Traces, check_readable, listed_parts};
 pub use key_range::KeyRange;
-pub use list::{Files, StoredList, difference, is_list};
+pub use list::{Excerpt, StoredList, is_list};
 pub use listing_audit::ListingAudit;
-pub use markers::{is_named_as_file, possible_marker};
+pub use markers::{is_named_as_file, marker_witnesses, possible_marker};
+pub use pinned::{Files, Window, difference};
 pub use proof::{Proof, Prover};
 pub use refusal::Refusal;
 pub use results::{Results, is_part, job_of_part};
@@ -57,13 +63,16 @@ pub use roster::{Roster, Share};
 pub use sequence::MAX_TASK_WEIGHT;
 use serde::{Deserialize, Serialize};
 pub use splits::{Input, Selection, Splits};
+pub use stretch::{Stretch, StretchTask};
 pub use survey::{Finding, Sample, Sampled, Survey, SurveyTask};
 pub use table_log::{
     HUDI_PARTITION, LOG_FOLDERS, TableLogs, check_hive_neighbours, check_hive_targets,
     is_log_folder, may_be_hudis, sure_hive_folder,
 };
+pub use testimony::{Doubts, Portion, Testimony};
 pub use waivers::Waivers;
 pub use width::shown_record_size;
+pub use witnesses::witnesses;
 pub use writers::{
     UNLOAD_HEAD_BYTES, hidden_input, is_bookkeeping, is_unload_manifest, may_be_unload_manifest,
 };

@@ -27,6 +27,10 @@ pub enum Refusal {
     PartOfResult(String),
     #[error("the patterns cannot be used: {0}")]
     Pattern(String),
+    #[error(
+        "{0} has more files than a worker can list, and the store's listings do not show where to divide them; name its folders as INPUTs"
+    )]
+    Indivisible(String),
     #[error("{0} is named twice, by two INPUTs")]
     NamedTwice(String),
     #[error(
@@ -120,5 +124,18 @@ fn wildcard_hint(input: &str) -> &'static str {
         "; wildcards are not expanded, so name a folder"
     } else {
         ""
+    }
+}
+
+impl Refusal {
+    /// The refusal of an input in one stretch of which this was found, and the `later` one in another.
+    #[must_use]
+    pub fn before(mut self, later: Self) -> Self {
+        if let (Self::Archived { others, .. }, Self::Archived { others: more, .. }) =
+            (&mut self, later)
+        {
+            *others += 1 + more;
+        }
+        self
     }
 }

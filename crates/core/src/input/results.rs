@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::file::split_name;
 use super::{InputFile, Refusal};
 use crate::formats::manifest::{File, Manifest};
@@ -9,7 +11,7 @@ use crate::names::{MANIFEST, PART, split_edition, without_extension};
 use crate::records::Layout;
 
 /// The manifests of results, without their lists of files, by the job in their parts' names.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Results {
     by_job: BTreeMap<String, Manifest>,
     /// That of the first result that has no parts.

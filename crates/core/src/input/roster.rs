@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{InputFile, Refusal, Results, Skipped, table_log, writers};
 
 /// The files to sort, in order, and those beside them that are not.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// The URL that their paths are relative to. It ends with a slash.
     pub folder: String,
@@ -40,6 +40,11 @@ impl Roster {
         }
     }
 
+    /// Its largest file.
+    pub fn largest(&self) -> Option<&InputFile> {
+        self.files.iter().max_by_key(|file| file.bytes)
+    }
+
     /// Refuses it if its files' names show that they are not all current and whole.
     pub fn check_names(&self) -> Result<(), Refusal> {
         table_log::check_hive(&self.folder, &self.files)?;
@@ -61,40 +66,51 @@ impl Roster {
 
     /// The files of each of `rosters` in turn, relative to the deepest folder that holds them all.
     pub fn join(rosters: Vec<Self>) -> Result<Self, Refusal> {
-        let mut rosters = match <[Self; 1]>::try_from(rosters) {
-            Ok([only]) => return Ok(only),
-            Err(rosters) => rosters,
-        };
+        match <[Self; 1]>::try_from(rosters) {
+            Ok([only]) => Ok(only),
+            Err(rosters) => Self::join_in(Self::folder_of(&rosters), rosters),
+        }
+    }
+
+    /// That deepest folder.
+    pub fn folder_of(rosters: &[Self]) -> String {
         let folders = rosters.iter().map(|roster| roster.folder.as_str());
+        folders.reduce(common_folder).unwrap_or_default().to_owned()
+    }
+
+    /// The files of each of `rosters` in turn, relative to a `folder` that holds them all.
+    pub fn join_in(folder: String, mut rosters: Vec<Self>) -> Result<Self, Refusal> {
         let mut joined = Self {
-            folder: folders.reduce(common_folder).unwrap_or_default().to_owned(),
+            folder,
             ..Self::default()
         };
-        for roster in &mut rosters {
-            let prefix = &roster.folder[joined.folder.len()..];
-            roster
-                .files
-                .iter_mut()
-                .for_each(|file| file.path.insert_str(0, prefix));
-            joined.files.append(&mut roster.files);
-            joined.results.append(&mut roster.results);
-            for name in &roster.skipped.names {
-                joined.skipped.add(format!("{prefix}{name}"));
-            }
-            joined.skipped.count += roster.skipped.count - roster.skipped.names.len() as u64;
-        }
+        rosters.iter_mut().for_each(|roster| joined.append(roster));
         let mut seen = BTreeSet::new();
-        if let Some(twice) = joined.files.iter().find(|file| !seen.insert(&file.path)) {
+        if let Some(twice) = joined
+            .files
+            .iter()
+            .find(|file| !seen.insert(file.path.as_str()))
+        {
             return Err(Refusal::NamedTwice(format!(
                 "{}{}",
                 joined.folder, twice.path
             )));
         }
         // A hidden file may be an INPUT of its own.
-        let named = joined.skipped.names.len();
-        joined.skipped.names.retain(|name| !seen.contains(name));
-        joined.skipped.count -= (named - joined.skipped.names.len()) as u64;
+        joined.skipped.remove(|name| seen.contains(name));
         Ok(joined)
+    }
+
+    /// Takes in all of the `other`, whose folder is within its own.
+    pub(super) fn append(&mut self, other: &mut Self) {
+        let prefix = &other.folder[self.folder.len()..];
+        (other.files.iter_mut()).for_each(|file| file.path.insert_str(0, prefix));
+        self.files.append(&mut other.files);
+        self.results.append(&mut other.results);
+        for name in &other.skipped.names {
+            self.skipped.add(format!("{prefix}{name}"));
+        }
+        self.skipped.count += other.skipped.count - other.skipped.names.len() as u64;
     }
 }
 

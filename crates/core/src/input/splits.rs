@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::list::Excerpt;
+use super::list::{Excerpt, Lists};
 use super::sequence::{Extent, Sequence};
-use super::{Contour, Files, InputFile, Piece, StoredList};
-use crate::formats::Damage;
+use super::{Contour, Files, InputFile, Piece};
 use crate::records::Layout;
 
 /// The files that hold bytes, end to end. It is cheap to clone.
@@ -18,7 +17,7 @@ pub struct Input(FileList);
 #[derive(Clone, Debug)]
 enum FileList {
     Inline(Arc<Sequence>),
-    Stored(Arc<StoredList>),
+    Stored(Arc<Lists>),
 }
 
 impl Input {
@@ -82,7 +81,7 @@ impl From<&Files> for Input {
     fn from(files: &Files) -> Self {
         match files {
             Files::Inline(files) => Self::new(files),
-            Files::Stored(list) => Self(FileList::Stored(Arc::new(list.clone()))),
+            _ => Self(FileList::Stored(Arc::new(Lists(files.lists().to_vec())))),
         }
     }
 }
@@ -129,9 +128,9 @@ impl Splits {
         let chosen = match &self.input.0 {
             FileList::Inline(sequence) => Chosen::Pieces(divide(sequence, &self.layout, bounds)),
             FileList::Stored(list) => {
-                let (excerpt, weight_before) = list.excerpt(bounds[0]..bounds[bounds.len() - 1]);
+                let (excerpts, weight_before) = list.excerpts(bounds[0]..bounds[bounds.len() - 1]);
                 let bounds = bounds.iter().map(|bound| bound - weight_before).collect();
-                Chosen::Listed { excerpt, bounds }
+                Chosen::Listed { excerpts, bounds }
             }
         };
         Selection {
@@ -159,8 +158,8 @@ pub struct Selection {
 enum Chosen {
     Pieces(Vec<Vec<Piece>>),
     Listed {
-        excerpt: Excerpt,
-        /// The weight before each split and after the last, from the start of the excerpt.
+        excerpts: Vec<Excerpt>,
+        /// The weight before each split and after the last, from the start of the excerpts.
         bounds: Vec<u64>,
     },
 }
@@ -175,24 +174,19 @@ impl Selection {
         }
     }
 
-    /// The object under the job's OUTPUT, and the bytes of it, that [`pieces`](Self::pieces) needs,
-    /// if any.
-    pub fn list(&self) -> Option<(&str, Range<u64>)> {
+    /// The frames whose files [`pieces`](Self::pieces) needs.
+    pub fn excerpts(&self) -> &[Excerpt] {
         match &self.chosen {
-            Chosen::Pieces(_) => None,
-            Chosen::Listed { excerpt, .. } => Some((&excerpt.name, excerpt.bytes.clone())),
+            Chosen::Pieces(_) => &[],
+            Chosen::Listed { excerpts, .. } => excerpts,
         }
     }
 
-    /// The pieces of each split, given the bytes that [`list`](Self::list) names.
-    pub fn pieces(&self, layout: &Layout, list: &[u8]) -> Result<Vec<Vec<Piece>>, Damage> {
+    /// The pieces of each split, given the files that are `listed` in those frames.
+    pub fn pieces(&self, layout: &Layout, listed: Vec<InputFile>) -> Vec<Vec<Piece>> {
         match &self.chosen {
-            Chosen::Pieces(pieces) => Ok(pieces.clone()),
-            Chosen::Listed { excerpt, bounds } => Ok(divide(
-                &Sequence::new(excerpt.decode(list)?),
-                layout,
-                bounds,
-            )),
+            Chosen::Pieces(pieces) => pieces.clone(),
+            Chosen::Listed { bounds, .. } => divide(&Sequence::new(listed), layout, bounds),
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Files, Filter, Refusal, Share, Skipped};
+use super::{Files, Filter, InputFile, Refusal, Share, Skipped, Stretch, StretchTask, Testimony};
 use crate::form::Form;
 use crate::formats::compression::Compressor;
 use crate::formats::frame::Codec;
@@ -30,6 +30,9 @@ pub struct SurveyTask {
     pub pinned: Option<Files>,
     /// Whether to store the list under the job's OUTPUT. Nothing else is ever written.
     pub keep: bool,
+    /// The stretch to survey, if it is not the whole input.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stretch: Option<StretchTask>,
 }
 
 /// How a survey ended.
@@ -40,8 +43,15 @@ pub enum Finding {
     Sound(Box<Survey>),
     /// It cannot.
     Refused(Refusal),
-    /// It has more files than the surveyor had room for.
-    TooMany,
+    /// It, or the stretch, has too many files for one surveyor.
+    Divided {
+        /// The URL that the paths of all the input's files are relative to.
+        folder: String,
+        /// Its parts, in order.
+        stretches: Vec<Stretch>,
+    },
+    /// What a stretch holds.
+    Testimony(Box<Testimony>),
 }
 
 /// An input that can be sorted.
@@ -51,6 +61,9 @@ pub struct Survey {
     pub folder: String,
     /// Its files. If they are those that a job has pinned, they are in that job's form.
     pub files: Files,
+    /// The largest of them.
+    #[serde(default)]
+    pub largest: Option<InputFile>,
     /// How they differ from those that a job has pinned.
     pub difference: Option<String>,
     /// How much of it comes from each INPUT, in their order.

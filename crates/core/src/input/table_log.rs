@@ -52,6 +52,11 @@ impl TableLogs {
         Self { folder, tables }
     }
 
+    /// A path from the log of each.
+    pub fn into_paths(self) -> Vec<String> {
+        self.tables.into_values().map(|(_, path)| path).collect()
+    }
+
     /// Refuses `files`, which are under the same folder, if any is in a table.
     pub fn check_files(&self, files: &[InputFile]) -> Result<(), Refusal> {
         files.iter().try_for_each(|file| self.check(&file.path))

@@ -1,8 +1,12 @@
 //! Splits cover the input exactly, in whole records, whether its list is inline or stored.
 
+use std::collections::BTreeMap;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
-use skysort_core::input::{Files, Input, InputFile, Piece, Splits, StoredList, difference};
+use skysort_core::input::{
+    Excerpt, Files, Input, InputFile, Piece, Splits, StoredList, difference,
+};
 use skysort_core::records::Layout;
 
 use crate::data::seeded;
@@ -12,13 +16,19 @@ fn file(number: usize, bytes: u64) -> InputFile {
 }
 
 /// The pieces of each split, as the workers get them in tasks of `span` splits.
-fn pieces(splits: &Splits, layout: &Layout, list: &[u8], span: u32) -> Vec<Vec<Piece>> {
+fn pieces(
+    splits: &Splits,
+    layout: &Layout,
+    lists: &BTreeMap<String, Vec<u8>>,
+    span: u32,
+) -> Vec<Vec<Piece>> {
     let tasks = (0..splits.count()).step_by(span as usize).map(|first| {
         let selection = splits.select("folder", first..splits.count().min(first + span));
-        let bytes = selection.list().map_or(0..0, |(_, bytes)| bytes);
-        selection
-            .pieces(layout, &list[bytes.start as usize..bytes.end as usize])
-            .unwrap()
+        let read = |it: &Excerpt| {
+            let bytes = &lists[&it.name][it.bytes.start as usize..it.bytes.end as usize];
+            it.decode(bytes).unwrap()
+        };
+        selection.pieces(layout, selection.excerpts().iter().flat_map(read).collect())
     });
     tasks.flatten().collect()
 }
@@ -36,13 +46,24 @@ proptest! {
         count in 1..300u32,
         span in 1..5u32,
         is_stored: bool,
+        stretch_files in proptest::option::of(1..30usize),
     ) {
         let layout = Layout::new(record_size as usize, 0, 1).unwrap();
         let file = |(number, records)| file(number, records * record_size);
         let files: Vec<_> = counts.iter().enumerate().map(file).collect();
         let (list, list_bytes) = StoredList::encode(&files);
         prop_assert_eq!(&list.decode(&list_bytes).unwrap(), &files);
-        let pinned = if is_stored { Files::Stored(list) } else { Files::Inline(files.clone()) };
+        let mut objects = BTreeMap::from([(list.name.clone(), list_bytes)]);
+        let store = |files| {
+            let (list, bytes) = StoredList::encode_stretch(files);
+            objects.entry(list.name.clone()).insert_entry(bytes);
+            list
+        };
+        let pinned = match stretch_files {
+            _ if !is_stored => Files::Inline(files.clone()),
+            None => Files::Stored(list),
+            Some(each) => Files::Divided { stretches: Vec::new(), lists: files.chunks(each).map(store).collect() },
+        };
         let input = Input::from(&pinned);
         let splits = input.splits(&layout, count);
         prop_assert!(splits.count() <= count);
@@ -51,7 +72,7 @@ proptest! {
         let shares = if is_stored { splits.count().max(1) } else { count };
         let most_bytes = input.weight().div_ceil(shares.into()) + record_size;
         let mut spelled: Vec<InputFile> = Vec::new();
-        for (split, number) in pieces(&splits, &layout, &list_bytes, span).into_iter().zip(0..) {
+        for (split, number) in pieces(&splits, &layout, &objects, span).into_iter().zip(0..) {
             let bytes: u64 = split.iter().map(Piece::bytes).sum();
             prop_assert!((1..=most_bytes).contains(&bytes));
             prop_assert!(is_stored || bytes == splits.bytes(number..number + 1));
@@ -74,7 +95,10 @@ fn tiny_files_are_spread_by_their_number() {
         .collect();
     let layout = Layout::default();
     let splits = Input::new(&files).splits(&layout, 10);
-    let most = pieces(&splits, &layout, &[], 1).iter().map(Vec::len).max();
+    let most = pieces(&splits, &layout, &BTreeMap::new(), 1)
+        .iter()
+        .map(Vec::len)
+        .max();
     assert!(most < Some(120), "{most:?}");
 }
 

@@ -1,31 +1,29 @@
 //! Finding the input, and refusing it before any worker sorts.
 //!
 //! The driver looks at the first page of a folder. If there is no more, or the folder is local, it
-//! does the whole [survey](crate::worker::list) itself. Otherwise a worker does, so that the
+//! does the whole [survey](crate::worker::list) itself. Otherwise workers do, so that the
 //! driver's traffic does not grow with the number of files.
+
+mod surveying;
 
 use std::time::Duration;
 
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::input::{
-    Files, Finding, InputFile, Refusal, Survey, SurveyTask, Waivers, listed_parts,
-};
+use skysort_core::input::{Files, InputFile, Refusal, Survey, SurveyTask, Waivers, listed_parts};
+use skysort_core::names::RECORDS;
 use skysort_core::records::Layout;
-use skysort_core::report::Report;
-use skysort_core::step::{Kind, Span, Step, StepId};
-use skysort_core::task::Work;
-use tokio::time::sleep;
+pub(super) use surveying::Surveying;
+use tokio::time::timeout;
 
 use super::ledger::Ledger;
 use super::run::Run;
-use super::workflow::Workflow;
 use super::{Client, Fleet, SortRequest};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Location, Store, Stores};
-use crate::worker::list::{Capacity, Examined, Inputs, SurveyError};
+use crate::worker::list::{Capacity, Examined, Inputs, Inquiry, SurveyError};
 
-/// How long a worker lists alone: twice what a million files take it.
+/// How long workers list alone without a finding: four times what the largest stretch takes.
 const HEAD_START: Duration = Duration::from_secs(20);
 /// How many skipped files are named to the user. The manifest names more.
 const MOST_NOTICES: usize = 20;
@@ -83,28 +81,26 @@ impl Listing {
         })
     }
 
-    /// The files, listed by the driver however many they are.
-    async fn examine_here(mut self) -> Result<Examined> {
-        match self.examined.take() {
-            Some(examined) => Ok(examined),
-            None => self.examine_all().await,
-        }
+    /// Whether the files are too many for the driver to have examined them.
+    pub fn is_long(&self) -> bool {
+        self.examined.is_none()
     }
 
-    async fn examine_all(&self) -> Result<Examined> {
-        let examined = Examined::find(
-            &self.stores,
-            &self.inputs,
-            &self.layout,
-            self.waivers,
-            Capacity::ANY,
-        );
-        Ok(examined.await?.expect("there is no limit to exceed"))
+    /// Does all the tasks of the survey that begins with `task`, over the driver's own link.
+    async fn survey_here(&self, task: SurveyTask, output: &Store) -> Result<Survey> {
+        let mut inquiry = Inquiry::new(task);
+        let capacity = Capacity::OVER_SLOW_LINK;
+        (inquiry.work_through(&self.stores, output, &self.inputs, self.waivers, capacity)).await?;
+        self.conclude(inquiry).await
     }
 
-    /// What to tell a worker, unless the driver has the answer already.
-    fn task(&self, pinned: Option<&Files>, keep: bool) -> Option<SurveyTask> {
-        self.examined.is_none().then(|| SurveyTask {
+    async fn conclude(&self, inquiry: Inquiry) -> Result<Survey> {
+        Ok(Box::pin(inquiry.conclude(&self.stores, self.waivers)).await?)
+    }
+
+    /// The first task of a survey.
+    fn task(&self, pinned: Option<&Files>, keep: bool) -> SurveyTask {
+        SurveyTask {
             inputs: self
                 .inputs
                 .locations
@@ -116,15 +112,16 @@ impl Listing {
             table: self.inputs.table.clone(),
             pinned: pinned.cloned(),
             keep,
-        })
+            stretch: None,
+        }
     }
 }
 
 impl Client {
-    /// Completes the survey that `listing` began, on a worker if need be.
+    /// Completes the survey that `listing` began, on workers if need be.
     pub(super) async fn survey(
         &self,
-        mut listing: Listing,
+        listing: Listing,
         pinning: Pinning<'_>,
         fleet: &Fleet,
         ledger: &mut Ledger,
@@ -135,22 +132,16 @@ impl Client {
             keep,
             is_busy,
         } = pinning;
-        let task = match pinned {
-            _ if is_busy => None,
-            // These were few until now, or the job is of an earlier version and they may not fit in
-            // a task.
-            Some(Files::Inline(_)) => None,
-            Some(Files::Stored(_)) | None => listing.task(pinned, keep),
-        };
-        if let Some(task) = task
-            && let Some(survey) = self
-                .delegate(&mut listing, task, output, fleet, ledger)
-                .await?
-        {
-            return Ok(survey);
+        if let Some(examined) = listing.examined {
+            return Ok(examined.pin(output, pinned, keep).await?);
         }
-        let examined = listing.examine_here().await?;
-        Ok(examined.pin(output, pinned, keep).await?)
+        let task = listing.task(pinned, keep);
+        // The first releases kept any number of files in a job's record.
+        let exceeds_task = pinned.is_some_and(|it| it.inline().len() > Files::MOST_INLINE);
+        match is_busy || exceeds_task {
+            true => listing.survey_here(task, output).await,
+            false => self.delegate(&listing, task, output, fleet, ledger).await,
+        }
     }
 
     /// The folder and the files of `listing`, in a form that workers can read although nothing is
@@ -158,23 +149,37 @@ impl Client {
     /// inline.
     pub(super) async fn files_to_scan(
         &self,
-        mut listing: Listing,
+        listing: Listing,
         output: &Store,
         pinned: Option<&Files>,
         fleet: &Fleet,
         ledger: &mut Ledger,
     ) -> Result<(String, Files)> {
-        if let Some(Files::Stored(list)) = pinned
-            && let Some(task) = listing.task(pinned, false)
-            && output.head(&list.name).await?.is_some()
-            && let Some(survey) = self
-                .delegate(&mut listing, task, output, fleet, ledger)
-                .await?
-            && survey.difference.is_none()
-        {
-            return Ok((survey.folder, survey.files));
+        let lists = pinned.map_or(&[][..], Files::lists);
+        if listing.is_long() && !lists.is_empty() {
+            let stored = output.objects(RECORDS).await?;
+            if lists
+                .iter()
+                .all(|list| stored.iter().any(|it| it.path == list.name))
+            {
+                let task = listing.task(pinned, false);
+                let survey = self.delegate(&listing, task, output, fleet, ledger).await?;
+                if survey.difference.is_none() {
+                    return Ok((survey.folder, survey.files));
+                }
+            }
         }
-        let roster = listing.examine_here().await?.roster;
+        let Listing {
+            stores,
+            inputs,
+            layout,
+            waivers,
+            mut examined,
+        } = listing;
+        if examined.is_none() {
+            examined = Examined::find(&stores, &inputs, &layout, waivers, Capacity::ANY).await?;
+        }
+        let roster = examined.expect("there is no limit to exceed").roster;
         Ok((roster.folder, Files::Inline(roster.files)))
     }
 
@@ -191,67 +196,50 @@ impl Client {
         }
     }
 
-    /// The survey that a worker makes, or nothing if it is left to the driver.
+    /// The survey that workers make.
     ///
-    /// There is no job yet to keep that worker's record in, so its reply is the only sign of it. If
-    /// that is late, the driver starts to list as well, and the first to finish wins.
+    /// There is no job yet to keep their records in, so their replies are the only sign of them. If
+    /// those are late, the driver starts to list as well, and the first to finish wins.
     async fn delegate(
-        &self,
-        listing: &mut Listing,
-        task: SurveyTask,
-        output: &Store,
-        fleet: &Fleet,
-        ledger: &mut Ledger,
-    ) -> Result<Option<Survey>> {
-        let here = async {
-            sleep(self.settings.patience.min(HEAD_START)).await;
-            self.notice(
-                "no worker has listed the input yet, so it is listed from here too".to_owned(),
-            );
-            listing.examine_all().await
-        };
-        let survey = tokio::select! {
-            biased;
-            survey = self.send_surveyor(listing, task, output, fleet, ledger) => survey,
-            examined = here => {
-                listing.examined = Some(examined?);
-                Ok(None)
-            }
-        };
-        if !matches!(survey, Ok(Some(_))) {
-            ledger.end_run();
-        }
-        match survey {
-            Err(error) if matches!(error.kind(), ErrorKind::Outage | ErrorKind::Worker) => {
-                self.notice(format!(
-                    "no worker could list the input, so it is listed from here: {error}"
-                ));
-                Ok(None)
-            }
-            other => other,
-        }
-    }
-
-    /// Nothing if the files are too many for a worker.
-    async fn send_surveyor(
         &self,
         listing: &Listing,
         task: SurveyTask,
         output: &Store,
         fleet: &Fleet,
         ledger: &mut Ledger,
-    ) -> Result<Option<Survey>> {
-        let (mut workflow, steps) = (Surveying::new(task), Surveying::steps());
+    ) -> Result<Survey> {
+        let (mut workflow, steps) = (Surveying::new(task.clone()), Surveying::steps());
+        let news = workflow.news.clone();
+        let here = async {
+            let head_start = self.settings.patience.min(HEAD_START);
+            while timeout(head_start, news.notified()).await.is_ok() {}
+            self.notice(
+                "no worker has listed the input yet, so it is listed from here too".to_owned(),
+            );
+            listing.survey_here(task.clone(), output).await
+        };
         let run = Run {
             waivers: listing.waivers,
             ..self.new_run(fleet, output, Form::default(), &steps, &mut workflow)
         };
-        self.run_once(fleet, run, ledger).await?;
-        let survey = workflow.survey()?;
-        if survey.is_none() {
-            self.notice("the input has more files than a worker has memory to list, so they are listed from here".to_owned());
+        let ran = tokio::select! {
+            biased;
+            ran = self.run_once(fleet, run, ledger) => ran,
+            survey = here => {
+                ledger.end_run();
+                return survey;
+            }
+        };
+        match ran {
+            Ok(_) => listing.conclude(workflow.inquiry).await,
+            Err(error) if matches!(error.kind(), ErrorKind::Outage | ErrorKind::Worker) => {
+                self.notice(format!(
+                    "no worker could list the input, so it is listed from here: {error}"
+                ));
+                listing.survey_here(task, output).await
+            }
+            Err(error) => Err(error),
         }
-        Ok(survey)
     }
 }
 
@@ -271,64 +259,18 @@ impl Comparison {
 
     /// The work of comparing with `pinned`. It also restores a stored list that has been lost.
     pub fn workflow(&self, pinned: &Files) -> Surveying {
-        let task = self.0.task(Some(pinned), true);
-        Surveying::new(task.expect("nothing has been examined"))
+        Surveying::new(self.0.task(Some(pinned), true))
     }
 
     /// Fails unless that work, which is `done`, has found the input of the job in `output` as `pinned`.
     pub async fn judge(&self, done: Surveying, output: &Store, pinned: &Files) -> Result<()> {
-        let survey = match done.survey()? {
-            Some(survey) => survey,
-            None => (self.0.examine_all().await?.pin(output, Some(pinned), true)).await?,
-        };
-        let Some(difference) = survey.difference else {
+        let survey = self.0.conclude(done.inquiry).await?;
+        let Some(difference) = survey.difference.filter(|_| survey.files != *pinned) else {
             return Ok(());
         };
         let url = output.url("");
         let facts = format!("the input is not as the job at {url} found it: {difference}");
         Err(ErrorKind::Input.error(facts).with_remedy(Remedy::Restart))
-    }
-}
-
-/// The one step of a survey by a worker.
-pub(super) struct Surveying {
-    task: SurveyTask,
-    finding: Option<Finding>,
-}
-
-impl Surveying {
-    fn new(task: SurveyTask) -> Self {
-        let finding = None;
-        Self { task, finding }
-    }
-
-    pub fn steps() -> [Step; 1] {
-        [Step::new(Kind::List, 1, 1)]
-    }
-
-    /// What the worker has found, or nothing if the files were too many for it.
-    fn survey(self) -> Result<Option<Survey>> {
-        match self.finding {
-            Some(Finding::Sound(survey)) => Ok(Some(*survey)),
-            Some(Finding::Refused(refusal)) => Err(refusal.into()),
-            Some(Finding::TooMany) => Ok(None),
-            None => {
-                Err(ErrorKind::Worker
-                    .error("the worker that listed the input did not report on it"))
-            }
-        }
-    }
-}
-
-impl Workflow for Surveying {
-    fn work(&self, _: &Span) -> Work {
-        Work::List(self.task.clone())
-    }
-
-    fn handle_report(&mut self, _: StepId, report: &Report) {
-        if self.finding.is_none() {
-            self.finding.clone_from(&report.finding);
-        }
     }
 }
 

@@ -8,7 +8,7 @@ use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{File, Manifest, Overview};
 use skysort_core::formats::session::Session;
-use skysort_core::input::{Files, InputFile};
+use skysort_core::input::InputFile;
 use skysort_core::lifecycle::Command;
 pub use skysort_core::lifecycle::State;
 use skysort_core::names::Generation;
@@ -25,6 +25,7 @@ use super::verify::committed;
 use crate::commit::RECORD_PATIENCE;
 use crate::error::Result;
 use crate::store::Location;
+use crate::worker::list::read_pinned;
 
 /// Listing this many cells takes under a second at 20 Mbit/s. For a job with more, `status` gives
 /// the progress that its last driver saved.
@@ -208,18 +209,9 @@ impl JobHandle<'_> {
 }
 
 async fn first_files(output: &Output, job: &Job) -> Vec<InputFile> {
-    let mut files = match &job.files {
-        Files::Inline(files) => files.clone(),
-        Files::Stored(list) => {
-            let count = FIRST_FILES as u64;
-            let decode = |bytes: &[u8]| list.decode_start(count, bytes);
-            let read = output.store.fetch(&list.name, list.start(count), decode);
-            let files = timeout(RECORD_PATIENCE, read).await;
-            files.into_iter().flatten().flatten().collect()
-        }
-    };
-    files.truncate(FIRST_FILES);
-    files
+    let first = job.files.window(0..FIRST_FILES as u64);
+    let files = timeout(RECORD_PATIENCE, read_pinned(&output.store, "", &first)).await;
+    files.into_iter().flatten().flatten().collect()
 }
 
 /// How far each pass has come, and what the job holds if its cells were listed.

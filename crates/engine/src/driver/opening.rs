@@ -5,7 +5,7 @@ use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::Protocol;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::Request;
-use skysort_core::input::{self, Files, Input, Share, Survey};
+use skysort_core::input::{self, Input, Sample, Share, Skipped, Survey};
 use skysort_core::lifecycle::{Command, State};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
@@ -129,12 +129,28 @@ impl Client {
                 && resumed.is_none_or(|it| same_job.is_some() && it.outcome.is_none()),
             is_busy: self.is_busy(&output, resumed, &fleet.platform).await?,
         };
-        let survey = self.survey(listing, pinning, &fleet, &mut ledger).await?;
+        // No worker may start beside a busy job. The very command that began it resumes as `resume`
+        // does, and has the input compared once it leads.
+        let would_list_here = pinning.is_busy && listing.is_long();
+        let repeated = same_job.filter(|job| {
+            let spec = || job.spec(job.request.as_ref(), &request.spec.sink.output);
+            would_list_here && intent == Intent::Sort && spec() == request.spec
+        });
+        let comparison = repeated.map(|_| Comparison::new(&access.stores, request));
+        let survey = match repeated {
+            Some(job) => recalled_survey(job),
+            None => self.survey(listing, pinning, &fleet, &mut ledger).await?,
+        };
+        let sampled = repeated.and_then(|job| job.sampled);
         self.announce_skipped(&survey);
         let (files, sample) = (Input::from(&survey.files), &survey.sample);
         let problem = Problem {
             workers: self.settings.workers,
-            ..request.problem(&files, sample.sampled(), &request.form(sample))
+            ..request.problem(
+                &files,
+                sampled.unwrap_or(sample.sampled()),
+                &request.form(sample),
+            )
         };
         let input = FoundInput {
             survey,
@@ -169,7 +185,7 @@ impl Client {
             stored,
             is_new,
             previous,
-            comparison: None,
+            comparison,
         };
         if let Err(error) = open.check_same(request, &input) {
             return Err(Box::pin(open.output.reconsider(&open.stored, error)).await);
@@ -209,15 +225,7 @@ impl Client {
         resumed: Option<&StoredJob>,
         platform: &Platform,
     ) -> Result<bool> {
-        let has_list = |it: &StoredJob| {
-            matches!(
-                it.job(),
-                Ok(Job {
-                    files: Files::Stored(_),
-                    ..
-                })
-            )
-        };
+        let has_list = |it: &StoredJob| it.job().is_ok_and(|job| !job.files.lists().is_empty());
         let Some(stored) = resumed.filter(|it| it.outcome.is_none() && has_list(it)) else {
             return Ok(false);
         };
@@ -361,13 +369,11 @@ impl FoundInput {
 
     /// Fails if one file cannot be divided, and no worker could read it in time.
     fn check_largest_file(&self, platform: &Platform) -> Result<()> {
-        let Survey { folder, files, .. } = &self.survey;
-        let (name, bytes) = match files.inline().iter().max_by_key(|file| file.bytes) {
-            Some(file) => (format!("{folder}{}", file.path), file.bytes),
-            // Only workers see a long list.
-            None => (folder.clone(), files.bytes() / files.count().max(1)),
+        let Some(file) = &self.survey.largest else {
+            return Ok(());
         };
-        planner::check_file(&self.problem, platform, bytes)
+        let name = format!("{}{}", self.survey.folder, file.path);
+        planner::check_file(&self.problem, platform, file.bytes)
             .map_err(|error| ErrorKind::Limit.error(format!("{name}: {error}")))
     }
 }
@@ -395,7 +401,7 @@ impl OpenJob {
             let named = input::difference(folder, job.files.inline(), survey.files.inline());
             let is_other = [&job.files, &survey.files]
                 .iter()
-                .any(|files| matches!(files, Files::Stored(_)));
+                .any(|files| !files.lists().is_empty());
             named.or_else(|| is_other.then(|| "its input has other files".to_owned()))
         };
         let form = request.form(&survey.sample);
@@ -453,6 +459,23 @@ impl Estimate {
             ..with_retrieval(prices, job).bill(forecast.usage, input)
         };
         Self { forecast, bill }
+    }
+}
+
+/// The survey that began `job`, as far as its record tells.
+fn recalled_survey(job: &Job) -> Survey {
+    Survey {
+        folder: job.input.clone(),
+        files: job.files.clone(),
+        largest: None,
+        difference: None,
+        shares: Vec::new(),
+        skipped: Skipped::default(),
+        sample: Sample {
+            layout: job.form.layout(),
+            table: job.form.table().cloned(),
+            ..Sample::default()
+        },
     }
 }
 

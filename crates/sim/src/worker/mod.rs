@@ -124,12 +124,13 @@ fn stream_bytes_per_s(invocation: &Invocation, conditions: &Conditions) -> f64 {
 pub fn record_bytes(tenant: &Tenant, task: &Task) -> u64 {
     match &task.work {
         Work::Sort { splits, .. } => {
-            let excerpt = splits.list().and_then(|(name, range)| {
-                let list = tenant.read(&(tenant.output() + name))?;
-                Some(list.slice(range.start as usize..range.end as usize))
+            let listed = splits.excerpts().iter().filter_map(|it| {
+                let list = tenant.read(&(tenant.output() + &it.name))?;
+                it.decode(&list[it.bytes.start as usize..it.bytes.end as usize])
+                    .ok()
             });
-            let pieces = splits.pieces(&task.context.form.layout(), &excerpt.unwrap_or_default());
-            let pieces = pieces.iter().flatten().flatten();
+            let pieces = splits.pieces(&task.context.form.layout(), listed.flatten().collect());
+            let pieces = pieces.iter().flatten();
             pieces.map(|piece| tenant.data.record_bytes_in(piece)).sum()
         }
         Work::Merge(group) => group.bytes / u64::from(group.cells) * task.cells.len() as u64,

@@ -3,7 +3,7 @@
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
-use skysort_core::input::{Files, InputFile};
+use skysort_core::input::InputFile;
 use skysort_core::names::{JobId, MANIFEST};
 use skysort_tables::{lacks_spellings, recall_spellings};
 
@@ -39,12 +39,9 @@ async fn input_of(
     };
     let name = format!("{folder}{}", generation.job());
     let job: Job = store.fetch(&name, 0..END, unseal).await?;
-    Ok(match job.files {
-        _ if job.id != id => None,
-        Files::Inline(files) => Some(files),
-        Files::Stored(list) => {
-            let name = format!("{folder}{}", list.name);
-            Some(store.fetch(&name, 0..END, |it| list.decode(it)).await?)
-        }
-    })
+    if job.id != id {
+        return Ok(None);
+    }
+    let all = job.files.window(0..u64::MAX);
+    Ok(Some(super::read_pinned(store, folder, &all).await?))
 }

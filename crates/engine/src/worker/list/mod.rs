@@ -2,9 +2,11 @@
 //! list.
 //!
 //! The driver does this itself for a few files. For more it sends a worker, whose link is thirty
-//! times as fast as a laptop's and much nearer to the store.
+//! times as fast as a laptop's and much nearer to the store. If that finds very many, it divides them
+//! into stretches, and an [`Inquiry`] has a worker survey each.
 
 mod earlier;
+mod inquiry;
 mod links;
 mod named;
 mod names;
@@ -12,17 +14,20 @@ mod neighbours;
 mod parents;
 mod roster;
 mod sample;
+mod scout;
 mod settle;
+mod stretch;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use futures::{StreamExt, TryStreamExt, stream};
+pub(crate) use inquiry::Inquiry;
 pub(crate) use names::Capacity;
 pub use roster::Inputs;
 use skysort_core::input::{
-    Files, Finding, Piece, Refusal, Roster, Sample, Share, StoredList, Survey, SurveyTask,
-    UNLOAD_HEAD_BYTES, Waivers, check_readable, difference, is_unload_manifest,
+    Files, Finding, InputFile, Piece, Refusal, Roster, Sample, Share, StoredList, Survey,
+    SurveyTask, UNLOAD_HEAD_BYTES, Waivers, Window, check_readable, difference, is_unload_manifest,
     may_be_unload_manifest,
 };
 use skysort_core::records::Layout;
@@ -50,7 +55,58 @@ pub(crate) struct Examined {
     sample: Sample,
 }
 
-/// Does a survey for the driver. It only waits for the store, and needs no computing thread.
+/// Whoever does one task of a survey.
+pub(crate) struct Surveyor<'a> {
+    pub stores: &'a Stores,
+    pub output: &'a Store,
+    pub inputs: &'a Inputs,
+    pub task: &'a SurveyTask,
+    pub waivers: Waivers,
+    pub capacity: Capacity,
+}
+
+impl Surveyor<'_> {
+    /// Does the task.
+    pub async fn find(&self) -> Result<Finding, StoreError> {
+        let found = match &self.task.stretch {
+            Some(stretch) => Box::pin(self.survey_stretch(stretch)).await,
+            None => Box::pin(self.survey_input()).await,
+        };
+        match found {
+            Ok(finding) => Ok(finding),
+            Err(SurveyError::Refused(refusal)) => Ok(Finding::Refused(refusal)),
+            Err(SurveyError::Store(error)) => Err(error),
+        }
+    }
+
+    async fn survey_input(&self) -> Result<Finding, SurveyError> {
+        let SurveyTask {
+            layout,
+            pinned,
+            keep,
+            ..
+        } = self.task;
+        if let Some(Files::Divided { stretches, .. }) = pinned
+            && stretches.last().map(|it| it.inputs.end) == Some(self.inputs.locations.len())
+        {
+            return self.divide_input(Some(stretches)).await;
+        }
+        let examined = Examined::find(
+            self.stores,
+            self.inputs,
+            layout,
+            self.waivers,
+            self.capacity,
+        );
+        let Some(examined) = examined.await? else {
+            return self.divide_input(None).await;
+        };
+        let survey = examined.pin(self.output, pinned.as_ref(), *keep);
+        Ok(Finding::Sound(Box::new(survey.await?)))
+    }
+}
+
+/// Does a task of a survey for the driver. It only waits for the store, and needs no computing thread.
 pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> Result<(), Stop> {
     let locations = task.inputs.iter().map(|url| url.parse());
     let inputs = Inputs {
@@ -58,30 +114,24 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
         filter: task.filter.clone(),
         table: task.table.clone(),
     };
-    let survey = async || {
-        let capacity = Capacity::of_memory(invocation.budget.usable_bytes());
-        let waivers = invocation.task.context.waivers;
-        let examined = Examined::find(&invocation.stores, &inputs, &task.layout, waivers, capacity);
-        let Some(examined) = examined.await? else {
-            return Ok(Finding::TooMany);
-        };
-        let survey = examined.pin(&invocation.output, task.pinned.as_ref(), task.keep);
-        Ok(Finding::Sound(Box::new(survey.await?)))
+    let surveyor = Surveyor {
+        stores: &invocation.stores,
+        output: &invocation.output,
+        inputs: &inputs,
+        task,
+        waivers: invocation.task.context.waivers,
+        capacity: Capacity::of_memory(invocation.budget.usable_bytes()),
     };
-    let mut surveyed = survey().await;
+    let mut found = surveyor.find().await;
     // The first try does not wait for a permission, since it can do without some that it asks for.
-    if matches!(surveyed, Err(SurveyError::Store(StoreError::Refused(..)))) {
+    if matches!(found, Err(StoreError::Refused(..))) {
         invocation.stores.await_permissions();
-        surveyed = survey().await;
+        found = surveyor.find().await;
     }
-    let finding = match surveyed {
-        Ok(finding) => finding,
-        Err(SurveyError::Refused(refusal)) => Finding::Refused(refusal),
-        Err(SurveyError::Store(error)) => return Err(super::input_stop(error)),
-    };
+    let finding = found.map_err(super::input_stop)?;
     invocation.report().finding = Some(finding);
     outbox.send(Cell {
-        number: 0,
+        number: invocation.task.cells.start,
         object: None,
         summary: None,
     })
@@ -134,6 +184,7 @@ impl Examined {
         pinned: Option<&Files>,
         keep: bool,
     ) -> Result<Survey, StoreError> {
+        let largest = self.roster.largest().cloned();
         let Roster {
             folder,
             files: found,
@@ -143,14 +194,9 @@ impl Examined {
         let (mut files, mut list) = Files::pin(&found);
         let mut differs = None;
         if let Some(pinned) = pinned.filter(|&pinned| *pinned != files) {
-            differs = match pinned {
-                Files::Inline(pinned) => difference(&folder, pinned, &found),
-                Files::Stored(pinned) => {
-                    let decode = |bytes: &[u8]| pinned.decode(bytes);
-                    let pinned = output.fetch(&pinned.name, 0..END, decode).await?;
-                    difference(&folder, &pinned, &found)
-                }
-            };
+            // Enough of them to tell a file that has moved from one that is new.
+            let window = pinned.window(0..(2 * found.len() + Files::MOST_INLINE) as u64);
+            differs = difference(&folder, &read_pinned(output, "", &window).await?, &found);
             // A file may have moved to another storage class, which changes the list and not the
             // input.
             if differs.is_none() {
@@ -164,12 +210,34 @@ impl Examined {
         Ok(Survey {
             folder,
             files,
+            largest,
             difference: differs,
             shares: self.shares,
             skipped,
             sample: self.sample,
         })
     }
+}
+
+/// The files in a `window` on those that the job in `folder` of `store` has pinned.
+pub(crate) async fn read_pinned(
+    store: &Store,
+    folder: &str,
+    window: &Window,
+) -> Result<Vec<InputFile>, StoreError> {
+    let mut files = window.files.clone();
+    for (excerpt, wanted) in &window.excerpts {
+        let name = format!("{folder}{}", excerpt.name);
+        let listed = store.fetch(&name, excerpt.bytes.clone(), |bytes| excerpt.decode(bytes));
+        files.extend(
+            listed
+                .await?
+                .into_iter()
+                .take(wanted.end)
+                .skip(wanted.start),
+        );
+    }
+    Ok(files)
 }
 
 /// Refuses the files of `roster` if Redshift's list of them is one.

@@ -1,8 +1,9 @@
 //! Listing folders over many connections at once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use skysort_core::input::{Files, InputFile, KeyRange, ListingAudit, Obstacle};
 use tracing::{debug, info};
@@ -15,35 +16,43 @@ const PAGE_BYTES: u64 = 2 << 20;
 /// full, and what the allocator adds to two strings.
 const FILE_BYTES: u64 = 2 * size_of::<InputFile>() as u64 + 32;
 
+/// So many names that start with a folder's show whether one sorts before its files.
+const NEIGHBOURS_SEEN: u32 = 20;
+/// One surveyor lists this many files in about the time that it takes to start several.
+const UNDIVIDED_FILES: usize = 1 << 17;
+
 /// How large a listing may grow.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Capacity {
-    connections: usize,
+    pub(super) connections: usize,
     pub(super) files: usize,
-    bytes: u64,
+    pub(super) bytes: u64,
 }
 
 impl Capacity {
     /// One page's worth, which may be in several small folders.
-    pub const FEW: Self = Self {
-        connections: 4,
-        files: Files::MOST_INLINE,
-        bytes: u64::MAX,
-    };
+    pub const FEW: Self = Self::of_files(Files::MOST_INLINE);
 
     /// Any number of files, over no more connections than a slow link can serve.
-    pub const ANY: Self = Self {
-        connections: 4,
-        files: usize::MAX,
-        bytes: u64::MAX,
-    };
+    pub const ANY: Self = Self::of_files(usize::MAX);
 
-    /// What fits in `bytes` of memory: a quarter for pages, and half for files, which leaves room
+    /// The files that a surveyor takes without dividing them, over such a link.
+    pub const OVER_SLOW_LINK: Self = Self::of_files(UNDIVIDED_FILES);
+
+    pub(super) const fn of_files(files: usize) -> Self {
+        Self {
+            connections: 4,
+            files,
+            bytes: u64::MAX,
+        }
+    }
+
+    /// As many undivided files as fit in `bytes` of memory: a quarter for pages, and half for files, which leaves room
     /// to encode them.
     pub fn of_memory(bytes: u64) -> Self {
         Self {
             connections: (bytes / 4 / PAGE_BYTES).clamp(1, READS_AT_ONCE as u64) as usize,
-            files: usize::MAX,
+            files: UNDIVIDED_FILES,
             bytes: bytes / 2,
         }
     }
@@ -57,16 +66,21 @@ pub(super) struct Listed {
     pub unreadable: Vec<(String, Obstacle)>,
 }
 
-/// Every file in each of the `folders`, unless they exceed the `capacity`.
+/// Every file with one of these `names` in each of the `folders`, unless they exceed the `capacity`.
 pub(super) async fn list_all(
     folders: &[Store],
+    names: &KeyRange,
     capacity: Capacity,
 ) -> Result<Option<Vec<Listed>>, StoreError> {
-    let Some((listings, audits)) = list(folders, capacity).await? else {
+    let Some((listings, audits)) = list(folders, names, capacity).await? else {
         return Ok(None);
     };
-    let is_sound = |(listed, audit): (&Listed, &ListingAudit)| audit.passes(&listed.files);
-    if listings.iter().zip(&audits).all(is_sound) {
+    let is_sound = |(listed, audit): (&Listed, &ListingAudit)| {
+        audit.passes(&listed.files) && !audit.ends_within(names)
+    };
+    let starts_safely =
+        names.after.is_empty() || !follows_neighbour(&folders[0], names, &listings[0]).await?;
+    if starts_safely && listings.iter().zip(&audits).all(is_sound) {
         return Ok(Some(listings));
     }
     drop(listings);
@@ -75,7 +89,58 @@ pub(super) async fn list_all(
         connections: 1,
         ..capacity
     };
-    Ok(list(folders, serial).await?.map(|(listings, _)| listings))
+    Ok(list(folders, names, serial)
+        .await?
+        .map(|(listings, _)| listings))
+}
+
+/// Whether the `names` start in a folder that has a neighbour of the kind that a [`ListingAudit`] looks
+/// for among the `listed` files.
+async fn follows_neighbour(
+    folder: &Store,
+    names: &KeyRange,
+    listed: &Listed,
+) -> Result<bool, StoreError> {
+    let first = listed.files.first().map(|file| &file.path);
+    let mut stems = BTreeSet::new();
+    for start in first.into_iter().chain([&names.after]) {
+        stems.extend(
+            start
+                .match_indices('/')
+                .map(|(slash, _)| start[..slash].to_owned()),
+        );
+    }
+    let has_neighbour = |prefix: String| async move {
+        let own = format!("{prefix}/");
+        let query = Query {
+            prefix,
+            limit: Some(NEIGHBOURS_SEEN),
+            delimited: true,
+            ..Query::default()
+        };
+        let Page {
+            objects, folders, ..
+        } = first_names(folder, &query).await?;
+        let mut names = objects.into_iter().map(|it| it.path).chain(folders);
+        Ok::<_, StoreError>(names.any(|name| name < own))
+    };
+    let found = try_join_all(Vec::from_iter(stems.into_iter().map(has_neighbour)));
+    Ok(found.await?.contains(&true))
+}
+
+/// What `query` lists in `folder`, until that is as many names as its limit, if it has one.
+pub(super) async fn first_names(folder: &Store, query: &Query) -> Result<Page, StoreError> {
+    let mut all = Page::default();
+    loop {
+        let page = folder.list_page(query, all.next.as_deref()).await?;
+        all.objects.extend(page.objects);
+        all.folders.extend(page.folders);
+        all.next = page.next;
+        let count = all.objects.len() + all.folders.len();
+        if all.next.is_none() || query.limit.is_some_and(|limit| count >= limit as usize) {
+            return Ok(all);
+        }
+    }
 }
 
 /// The next page of a range of a folder.
@@ -89,12 +154,17 @@ struct Request {
 /// With one connection, this only ever follows the store's own tokens.
 async fn list(
     folders: &[Store],
+    names: &KeyRange,
     capacity: Capacity,
 ) -> Result<Option<(Vec<Listed>, Vec<ListingAudit>)>, StoreError> {
+    let (range, prefix) = match capacity.connections {
+        1 => (KeyRange::default(), &names.prefix()),
+        _ => (names.clone(), &String::new()),
+    };
     let mut waiting: VecDeque<_> = (0..folders.len())
         .map(|folder| Request {
             folder,
-            range: KeyRange::default(),
+            range: range.clone(),
             token: None,
         })
         .collect();
@@ -107,7 +177,7 @@ async fn list(
         while running.len() < capacity.connections
             && let Some(request) = waiting.pop_front()
         {
-            running.push(async move { (request.send(folders).await, request) });
+            running.push(async move { (request.send(folders, prefix).await, request) });
         }
         let Some((
             page,
@@ -145,10 +215,13 @@ async fn list(
             }));
         }
         found.truncate(own);
-        files += own;
+        found.retain(|file| names.covers(&file.path));
+        // A first page that is full shows that the files are not few.
+        let promised = usize::from(has_more && files == 0);
+        files += found.len();
         bytes += found.iter().map(memory_bytes).sum::<u64>();
         listed.files.append(&mut found);
-        if files + usize::from(has_more) > capacity.files || bytes > capacity.bytes {
+        if files + promised > capacity.files || bytes > capacity.bytes {
             return Ok(None);
         }
     }
@@ -160,9 +233,10 @@ async fn list(
 }
 
 impl Request {
-    async fn send(&self, folders: &[Store]) -> Result<Page, StoreError> {
+    async fn send(&self, folders: &[Store], prefix: &str) -> Result<Page, StoreError> {
         let after = &self.range.after;
         let query = Query {
+            prefix: prefix.to_owned(),
             after: (self.token.is_none() && !after.is_empty()).then(|| after.clone()),
             ..Query::default()
         };

@@ -3,15 +3,16 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
-    Filter, Inventory, Matcher, Obstacle, Refusal, Roster, Share, TableLogs, Traces, Transactions,
-    check_hive_targets, is_hidden, is_part, possible_marker,
+    Doubts, Filter, Inventory, KeyRange, Matcher, Obstacle, Refusal, Results, Roster, Share,
+    Stretch, TableLogs, Traces, Transactions, check_hive_targets, is_hidden, is_part,
+    marker_witnesses,
 };
 use skysort_core::names::MANIFEST;
 use skysort_core::records::Layout;
 use skysort_core::table;
 
 use super::names::{Capacity, Listed, list_all};
-use super::{SurveyError, earlier, links, named, neighbours, parents};
+use super::{SurveyError, earlier, links, named, neighbours, parents, stretch};
 use crate::store::{Location, READS_AT_ONCE, Store, StoreError, Stores};
 
 /// A manifest can take many megabytes, so only a few are held at once.
@@ -26,6 +27,16 @@ pub struct Inputs {
     pub filter: Filter,
     /// What the user says of them, if they are a table and not fixed-width records.
     pub table: Option<table::Request>,
+}
+
+/// The files that count under some INPUTs.
+pub(super) struct Chosen {
+    /// Those of each.
+    pub rosters: Vec<Roster>,
+    pub doubts: Vec<Doubts>,
+    pub matcher: Matcher,
+    /// The results of the parts that are INPUTs themselves.
+    pub results: Results,
 }
 
 impl From<Location> for Inputs {
@@ -77,47 +88,96 @@ impl Inputs {
         if self.locations.len() > capacity.files {
             return Ok(None);
         }
-        let mut matcher = self.filter.matcher()?;
-        let lookups: Vec<_> = self
-            .locations
-            .iter()
-            .map(|location| named::file(stores, location, self.locations.len() == 1))
+        let Some(mut chosen) = self.choose(stores, layout, capacity, None).await? else {
+            return Ok(None);
+        };
+        let shares = (chosen.rosters.iter().zip(&self.locations))
+            .map(|(roster, location)| roster.share(location.to_string()))
             .collect();
-        let files: Vec<_> = stream::iter(lookups)
+        let mut roster = Roster::join(chosen.rosters)?;
+        roster.check_names()?;
+        roster.results.append(&mut chosen.results);
+        Ok(Some((roster, shares)))
+    }
+
+    /// The URL that the paths of their files are relative to.
+    pub(super) async fn folder(&self, stores: &Stores) -> Result<String, SurveyError> {
+        let of_folder = |location| Roster {
+            folder: stores.open(location).url(""),
+            ..Roster::default()
+        };
+        let files = self.look_up(stores, &self.locations).await?;
+        let all = files.into_iter().zip(&self.locations);
+        let rosters = all.map(|(file, location)| file.unwrap_or_else(|| of_folder(location)));
+        Ok(Roster::folder_of(&Vec::from_iter(rosters)))
+    }
+
+    /// The file at each of some of their `locations` that is not a folder.
+    async fn look_up(
+        &self,
+        stores: &Stores,
+        locations: &[Location],
+    ) -> Result<Vec<Option<Roster>>, SurveyError> {
+        let is_alone = self.locations.len() == 1;
+        let lookups = Vec::from_iter(locations.iter().map(|it| named::file(stores, it, is_alone)));
+        stream::iter(lookups)
             .buffered(READS_AT_ONCE)
             .try_collect()
-            .await?;
-        let folders: Vec<_> = self
-            .locations
+            .await
+    }
+
+    /// The files that count in a `stretch` of them or in all, unless the files exceed the `capacity`.
+    /// The rules about a whole input are not applied to a stretch.
+    pub(super) async fn choose(
+        &self,
+        stores: &Stores,
+        layout: &Layout,
+        capacity: Capacity,
+        stretch: Option<&Stretch>,
+    ) -> Result<Option<Chosen>, SurveyError> {
+        let whole = Stretch::of(0..self.locations.len());
+        let Stretch { inputs, names } = stretch.unwrap_or(&whole);
+        let locations = &self.locations[inputs.clone()];
+        let mut matcher = self.filter.matcher()?;
+        let files = self.look_up(stores, locations).await?;
+        let folders: Vec<_> = locations
             .iter()
             .zip(&files)
             .filter(|(_, file)| file.is_none())
             .map(|(location, _)| stores.open(location))
             .collect();
-        let Some(listings) = list_all(&folders, capacity).await? else {
+        let Some(listings) = list_all(&folders, names, capacity).await? else {
             return Ok(None);
         };
         let mut listings = folders.iter().zip(listings);
         let are_files: Vec<_> = files.iter().map(Option::is_some).collect();
-        let (mut rosters, mut are_results) = (Vec::new(), Vec::new());
-        for (location, file) in self.locations.iter().zip(files) {
-            let (roster, is_result) = match file {
-                Some(file) if matcher.offer(&file.files[0].path) => (file, false),
+        let (mut rosters, mut doubts, mut are_results) = (Vec::new(), Vec::new(), Vec::new());
+        for (location, file) in locations.iter().zip(files) {
+            let (roster, doubted, is_result) = match file {
+                Some(file) if matcher.offer(&file.files[0].path) => {
+                    (file, Doubts::default(), false)
+                }
                 Some(_) => return Err(Refusal::Emptied(location.to_string()).into()),
                 None => {
                     let (store, all) = listings.next().expect("each folder was listed");
-                    folder(stores, store, all, &mut matcher, layout).await?
+                    folder(stores, store, all, names, &mut matcher, layout).await?
                 }
             };
+            if stretch.is_none() {
+                doubted.settle(&roster, &matcher)?;
+            }
             rosters.push(roster);
+            doubts.push(doubted);
             are_results.push(is_result);
         }
-        matcher.finish()?;
+        if stretch.is_none() {
+            matcher.finish()?;
+        }
         let all = (rosters.iter_mut().enumerate())
-            .map(|(at, roster)| (&self.locations[at], are_files[at], roster));
-        let mut results = named::check_parts(stores, all.collect(), layout).await?;
+            .map(|(at, roster)| (&locations[at], are_files[at], roster));
+        let results = named::check_parts(stores, all.collect(), layout).await?;
         let (mut non_results, mut targets, mut apart) = (Vec::new(), Vec::new(), Vec::new());
-        for (at, (location, roster)) in self.locations.iter().zip(&rosters).enumerate() {
+        for (at, (location, roster)) in locations.iter().zip(&rosters).enumerate() {
             // A result's own manifest says which files are current, wherever it lies.
             let is_result = are_results[at] || are_files[at] && roster.files[0].proof.is_some();
             if !is_result && !layout.is_fixed() {
@@ -140,36 +200,38 @@ impl Inputs {
         neighbours::check_hive(stores, urls.collect()).await?;
         apart.extend(targets);
         neighbours::check_markers(stores, &apart).await?;
-        let shares = (rosters.iter().zip(&self.locations))
-            .map(|(roster, location)| roster.share(location.to_string()))
-            .collect();
-        let mut roster = Roster::join(rosters)?;
-        roster.check_names()?;
-        roster.results.append(&mut results);
-        Ok(Some((roster, shares)))
+        Ok(Some(Chosen {
+            rosters,
+            doubts,
+            matcher,
+            results,
+        }))
     }
 }
 
-/// Picks the input out of `all` the files in a folder, and says whether that folder is a result.
+/// Picks the input out of `all` the files with these `names` in a folder, and says
+/// whether that folder is a result.
 async fn folder(
     stores: &Stores,
     store: &Store,
-    all: Listed,
+    mut all: Listed,
+    names: &KeyRange,
     matcher: &mut Matcher,
     layout: &Layout,
-) -> Result<(Roster, bool), SurveyError> {
+) -> Result<(Roster, Doubts, bool), SurveyError> {
     check_obstacles(store, &all.unreadable, matcher)?;
-    if store.hides_below_objects()
-        && let Some(marker) = possible_marker(&all.files, matcher)
-    {
-        return Err(Refusal::Marker(store.url(&marker.path)).into());
-    }
+    let markers = match store.hides_below_objects() {
+        true => marker_witnesses(&all.files, matcher),
+        false => Vec::new(),
+    };
     // A log shows its table although it cannot be opened.
     let closed = Vec::from_iter(all.unreadable.iter().map(|(path, _)| format!("{path}/*")));
     let paths = all.files.iter().map(|file| &file.path).chain(&closed);
     let logs = TableLogs::find(store.url(""), paths.map(String::as_str));
+    all.files.extend(stretch::signs_beyond(store, names).await?);
+    all.files.sort_by(|a, b| a.path.cmp(&b.path));
     let transactions = Transactions::find(&all.files);
-    let mut inventory = Inventory::new(store.url(""), all.files, matcher);
+    let mut inventory = Inventory::new(store.url(""), all.files, names, matcher);
     let reads: Vec<_> = inventory
         .possible_results()
         .into_iter()
@@ -182,10 +244,19 @@ async fn folder(
         }
     }
     let is_result = inventory.is_result();
-    let roster = inventory.divide()?;
+    let (roster, lack) = inventory.divide();
     logs.check_files(&roster.files)?;
     neighbours::check_transactions(stores, transactions, &roster).await?;
-    Ok((roster, is_result))
+    let logs = logs.into_paths();
+    Ok((
+        roster,
+        Doubts {
+            lack,
+            logs,
+            markers,
+        },
+        is_result,
+    ))
 }
 
 /// Refuses the folder `store` if any of its `unreadable` entries is input, or may hide some.

@@ -1,5 +1,7 @@
 //! Surveys of a store that answers in ways the stand-in cloud cannot.
 
+mod divided;
+
 use std::collections::BTreeMap;
 use std::io::Cursor;
 use std::ops::{Bound, Range};

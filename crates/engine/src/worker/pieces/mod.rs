@@ -113,17 +113,19 @@ pub async fn resolve(
     invocation: &Invocation,
     selection: &Selection,
 ) -> Result<Vec<Vec<Piece>>, Stop> {
-    let parse = |list: &[u8]| selection.pieces(&invocation.layout, list);
-    let Some((name, bytes)) = selection.list() else {
-        return parse(&[]).map_err(|damage| Stop::Abort(damage.to_string()));
-    };
-    let fetched = invocation.output.fetch(name, bytes, parse).await;
-    fetched.map_err(|error| match error {
+    let mut reads = Vec::new();
+    for excerpt in selection.excerpts() {
+        let decode = |bytes: &[u8]| excerpt.decode(bytes);
+        reads.push((invocation.output).fetch(&excerpt.name, excerpt.bytes.clone(), decode));
+    }
+    let listed = futures::future::try_join_all(reads).await;
+    let listed = listed.map_err(|error| match error {
         StoreError::Missing(_) | StoreError::Damaged(..) => Stop::Halt(format!(
             "{error}; it is the list of input files, which resuming the job makes again"
         )),
         _ => store_stop(error),
-    })
+    })?;
+    Ok(selection.pieces(&invocation.layout, listed.into_iter().flatten().collect()))
 }
 
 /// Starts to download `selection`, and goes on until the handle is dropped. It returns once the
