@@ -54,6 +54,13 @@ fn a_file_that_outlasts_its_workers_leaves_the_job_resumable() {
     assert!(world.run("cat @out/").ok().out == expected);
 }
 
+#[test]
+fn a_compressed_file_is_given_up_once_its_rate_is_known() {
+    let line = "simulate --size 300GB --input-file-size 300GB --format jsonl --compress gzip";
+    let words = ["a second) cannot be divided", "split it into smaller files"];
+    World::cloud("").run(line).fails(1, &words);
+}
+
 /// These lines are well formed both inside quotes and outside, so only the file's end shows where a
 /// record starts. At this link no worker gets there.
 fn world_with_no_splits_in_reach() -> (World, &'static str) {

@@ -3,6 +3,7 @@
 
 mod flag;
 mod late;
+mod outlasting;
 mod purse;
 mod rehearsal;
 #[cfg(test)]
@@ -65,6 +66,8 @@ pub struct Invocation {
     written: Mutex<Vec<String>>,
     /// The CRCs of the objects that its rehearsal made, if it had one.
     rehearsed: OnceLock<Vec<u32>>,
+    /// The large files of its input that cannot be divided.
+    whole_files: OnceLock<Vec<outlasting::WholeFile>>,
     /// Whether the job had an outcome when this invocation began.
     had_ended: OnceCell<bool>,
     /// The manifest, if the job has committed and its parts are being made again.
@@ -101,6 +104,7 @@ impl Invocation {
             meter: Arc::default(),
             written: Mutex::default(),
             rehearsed: OnceLock::new(),
+            whole_files: OnceLock::new(),
             had_ended: OnceCell::new(),
             manifest: OnceCell::new(),
             opened: CancellationToken::new(),
@@ -307,7 +311,7 @@ impl Invocation {
                 Some(file) => Stop::Outlasted(file),
             });
         };
-        futures::future::join(ended, late).await;
+        futures::future::join3(ended, late, self.watch_whole_files(time_left)).await;
         std::future::pending().await
     }
 

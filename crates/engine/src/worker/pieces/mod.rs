@@ -125,7 +125,9 @@ pub async fn resolve(
         )),
         _ => store_stop(error),
     })?;
-    Ok(selection.pieces(&invocation.layout, listed.into_iter().flatten().collect()))
+    let splits = selection.pieces(&invocation.layout, listed.into_iter().flatten().collect());
+    invocation.note_splits(&selection.folder, &splits);
+    Ok(splits)
 }
 
 /// Starts to download `selection`, and goes on until the handle is dropped. It returns once the
