@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Sorts a million small files on the stand-in, with real workers of which some are killed, and verifies the result.
 
-The bucket serves 5,500 reads a second, so the sort takes at least 182 s. It needs about 5 GB and a million inodes in --dir.
+The bucket serves 5,500 reads a second, so the sort takes at least 182 s.
+It needs about 5 GB and a million inodes in --dir.
 """
 
 import argparse

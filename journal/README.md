@@ -402,6 +402,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A wheel, and a Python package that only runs the program](a-wheel.md)
 - [A worker keeps to its own allowance](a-workers-allowance.md)
 - [Why small workers ran out of memory](a-workers-memory.md)
+- [Admitting sorters at the rate of the input's bucket](admitting-readers.md)
 - [Across machines](across-machines.md)
 - [Measuring the new driver against 11ae44f](against-the-last-release.md)
 - [When a table's splits are aligned](aligning-splits.md)

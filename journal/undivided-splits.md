@@ -30,3 +30,8 @@ date, and a split has only so many spills, so a job still ends.
 A worker must live long enough to decode as far as the first missing spill. The first test killed workers at half of all their uploads, and failed on
 a busy machine. Its request log showed the last 16 workers dying as they stored their records, before they had reached a new spill, so the job was right
 to stop. The test now kills every worker at its first run.
+
+## Giving up early
+
+At 2133117a one gzip file of 300 GB of text stopped its job after 12,992 s (simulated). A worker now takes its best rate over periods of 20 s, and stops after two if the file would take 1.25 times
+its life. Three must say so, since one may be slow. The job stops after 124 s, and names the file and the rate. The margin is for later attempts, which do not make stored runs again.
