@@ -417,6 +417,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A repair is a new edition, and a result is its receipts](editions-of-a-part.md)
 - [The store checks its parts, by copying them](the-store-checks-its-parts.md)
 - [The end of a large job: slim replies, and the tally beside the reading](the-end-of-a-job.md)
+- [A tally in ranges, and parts that are read while the last pass runs](a-tally-in-ranges.md)
+- [An index of the manifest](an-index-of-the-manifest.md)
 - [Choosing the files of an input](choosing-files.md)
 - [Two codecs, and test data that does not flatter them](codecs.md)
 - [Compressing intermediates](compression.md)
