@@ -5,8 +5,11 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use skysort_core::cuts::rank;
 use skysort_core::input::CrcKind;
+use skysort_core::tuning::CHECKS_AT_ONCE;
 use tokio::sync::OnceCell;
 
 use super::policy::Op;
@@ -43,11 +46,19 @@ impl Copier {
     }
 
     /// The CRC-64/NVME that the store computes as it copies the object `name`, which must have
-    /// `etag`, over the last copy with this `number`.
+    /// `etag` and so many `bytes`, in `pieces` side by side. They replace the last copy in this
+    /// `place`, which is under [`CHECKS_AT_ONCE`].
     ///
     /// It makes one try, with no time limit, since the caller can read the object instead. It makes
     /// none if the store has just refused a write, since a copy counts as one.
-    pub async fn crc64(&self, number: u16, name: &str, etag: &str) -> Option<u64> {
+    pub async fn crc64(
+        &self,
+        place: usize,
+        name: &str,
+        etag: &str,
+        bytes: u64,
+        pieces: u32,
+    ) -> Option<u64> {
         let refused_writes = self.store.stores.traffic().refused_writes;
         let is_throttled = self.refused_writes.swap(refused_writes, Relaxed) < refused_writes;
         if is_throttled || self.is_useless.load(Relaxed) {
@@ -55,25 +66,29 @@ impl Copier {
         }
         let (stripe, upload) = self.store.home_of_copies()?;
         let source = &self.store.url(name).parse().ok()?;
-        let copy = async {
+        let copy = async |piece: u32| {
+            let (start, end) = (rank(bytes, pieces, piece), rank(bytes, pieces, piece + 1));
             let id = self.id.get_or_try_init(|| self.open(stripe, &upload));
             let part = PartCopy {
-                number,
+                number: (1 + place + piece as usize * CHECKS_AT_ONCE) as u16,
                 source,
                 etag,
+                piece: (pieces > 1).then(|| (start, end - 1)),
             };
             let copy = stripe.backend.copy_part(&upload, id.await?, part);
             let crc = self.store.policy().counted(Op::Put, copy).await?;
             let fresh = crc.filter(|crc| crc.kind == CrcKind::Crc64Nvme);
-            fresh.ok_or_else(|| Fault::Refused("a copy has no checksum".to_owned()))
+            let fresh = fresh.ok_or_else(|| Fault::Refused("a copy has no checksum".to_owned()))?;
+            Ok((fresh.value, end - start))
         };
-        let copied = copy.await.inspect_err(|fault| {
+        let copied = try_join_all((0..pieces).map(copy)).await;
+        let copied = copied.inspect_err(|fault| {
             tracing::debug!(name, ?fault, "the store has not checked a part");
             if let Fault::Denied(_) | Fault::Refused(_) | Fault::NoBucket = fault {
                 self.is_useless.store(true, Relaxed);
             }
         });
-        copied.ok().map(|crc| crc.value)
+        copied.ok().map(|crcs| CrcKind::Crc64Nvme.join(crcs))
     }
 
     /// Opens the upload, unless it could not be aborted.

@@ -13,7 +13,7 @@ pub struct Copies {
     id: String,
 }
 
-/// One request to copy a whole object, of at most 5 GiB.
+/// One request to copy at most 5 GiB of an object.
 #[derive(Clone, Copy, Debug)]
 pub struct PartCopy<'a> {
     /// From 1 to 10,000. A copy replaces any earlier one of the same number.
@@ -22,6 +22,8 @@ pub struct PartCopy<'a> {
     pub source: &'a Location,
     /// The ETag that it must have.
     pub etag: &'a str,
+    /// The first and the last byte to copy, unless all are. S3 allows this for objects of over 5 MB.
+    pub piece: Option<(u64, u64)>,
 }
 
 impl Store {

@@ -50,6 +50,7 @@ fn a_copy_gives_the_crc_of_its_source_at_the_stores_pace_and_leaves_nothing() {
             number: 1,
             source: &store.url(name).parse().unwrap(),
             etag: &etag,
+            piece: None,
         };
         let copies = store.open_copies("copies").await.unwrap();
         let started = Instant::now();
@@ -111,6 +112,30 @@ fn the_store_checks_each_part_and_the_bill_has_the_copies() {
     let writes = requests.iter().filter(is_workers_put).count() + copies;
     assert!(figures["requests"]["put"].as_u64().unwrap() > writes as u64);
     assert_eq!(open_uploads(&world, "skysort-scratch-0"), 0);
+}
+
+#[test]
+fn a_large_last_part_is_copied_in_pieces_whose_checksums_still_find_damage() {
+    for (faults, name) in [
+        ("", "00000000.dat"),
+        (
+            "--corrupt-object 100% --damage-keys 00000000.dat",
+            "00000000-1.dat",
+        ),
+    ] {
+        let world = World::cloud("--link 16MiB");
+        let expected = world.input(330_000);
+        world.set_faults(faults);
+        world.run("sort @in/ @out/ --passes 1").ok();
+        let is_whole_read = |it: &Value| {
+            it["key"].as_str().unwrap().starts_with("out/part-") && it["bytes"] == 33_000_000
+        };
+        let gets = world.requests().into_iter().filter(|it| it["op"] == "get");
+        assert_eq!(gets.filter(is_whole_read).count() > 0, !faults.is_empty());
+        assert!(served(&world, "copy-part").len() >= 2);
+        let manifest = world.assert_result("out", &expected);
+        assert!(manifest.files[0].path.ends_with(name));
+    }
 }
 
 /// The second store takes a minute over a copy, and the third fails each.

@@ -91,6 +91,7 @@ impl<'a> Gauge<'a> {
                 .parse()
                 .map_err(|it: String| ErrorKind::Usage.error(it))?,
             etag: &head.etag,
+            piece: None,
         };
         let copies = self.store.open_copies(&self.sink).await?;
         let started = Instant::now();

@@ -39,6 +39,7 @@ pub(super) async fn open(request: Request) -> Result<String, Fault> {
 }
 
 /// Copies an object into the upload `id`. Its CRC-32 stands for the CRC-64 of the bytes that were sent.
+/// Of its pieces the last has that, and the others zero, so that they join to it.
 pub(super) async fn copy(request: Request, id: &str, part: PartCopy<'_>) -> Result<Crc, Fault> {
     request.admit(Op::Put).await?;
     sleep(request.delay()).await;
@@ -52,14 +53,20 @@ pub(super) async fn copy(request: Request, id: &str, part: PartCopy<'_>) -> Resu
         Some(source) if !source.has_etag(part.etag) => Err(Fault::Condition),
         Some(source) => {
             let rate = machine.world().conditions().copy_rate;
-            sleep(Duration::from_secs_f64(source.bytes as f64 / rate)).await;
+            let bytes = part
+                .piece
+                .map_or(source.bytes, |(first, last)| last + 1 - first);
+            sleep(Duration::from_secs_f64(bytes as f64 / rate)).await;
             Ok(source)
         }
     };
     request.acknowledge().await?;
-    source.map(|source| Crc {
+    let source = source?;
+    let whole = u64::from(source.crc32.unwrap_or_default()) ^ u64::from(source.is_corrupt);
+    let is_last = part.piece.is_none_or(|(_, last)| last + 1 == source.bytes);
+    Ok(Crc {
         kind: CrcKind::Crc64Nvme,
-        value: u64::from(source.crc32.unwrap_or_default()) ^ u64::from(source.is_corrupt),
+        value: if is_last { whole } else { 0 },
     })
 }
 

@@ -47,6 +47,9 @@ impl S3 {
             .part_number(part.number.into())
             .copy_source(format!("{bucket}/{key}"))
             .copy_source_if_match(part.etag)
+            .set_copy_source_range(
+                (part.piece).map(|(first, last)| format!("bytes={first}-{last}")),
+            )
             .request_payer(RequestPayer::Requester)
             .set_expected_bucket_owner(self.owner())
             .send()

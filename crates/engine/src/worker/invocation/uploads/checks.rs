@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use skysort_core::records::Summary;
-use skysort_core::tuning::CHECKS_AT_ONCE;
+use skysort_core::tuning::{CHECKS_AT_ONCE, copy_pieces};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -70,7 +70,7 @@ impl Invocation {
                     sleep(HEAD_START).await;
                     awaited.cancelled().await;
                 };
-                let place = (number % CHECKS_AT_ONCE) as u16 + 1;
+                let place = number % CHECKS_AT_ONCE;
                 let kept = Box::pin(self.check(copier, place, &part, is_awaited));
                 // A part that is left unchecked is as that of a killed worker.
                 match self.revoked.run_until_cancelled(kept).await {
@@ -94,15 +94,18 @@ impl Invocation {
     async fn check(
         &self,
         copier: &Copier,
-        place: u16,
+        place: usize,
         part: &Unchecked,
         is_awaited: impl Future,
     ) -> Result<Kept, StoreError> {
         let Unchecked { name, payload, .. } = part;
+        let bytes = part.summary.file_bytes(&self.layout);
+        let is_last = part.cell + 1 == self.task.cells.end;
+        let pieces = if is_last { copy_pieces(bytes) } else { 1 };
         let has_no_copy = Notify::new();
         let copy = async {
             if let (Written::Stored { etag }, Some(crc64)) = (&part.written, payload.crc64)
-                && copier.crc64(place, name, etag).await == Some(crc64)
+                && copier.crc64(place, name, etag, bytes, pieces).await == Some(crc64)
             {
                 return Kept::Whole(etag.clone());
             }
