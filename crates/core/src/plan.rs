@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::formats::frame::Codec;
+use crate::input::Contour;
 use crate::records::Ties;
+use crate::step::Edges;
 
 /// Among fewer workers than this, most passes meet no fault.
 const LEAST_BACKED_UP_RUNS: u32 = 50;
@@ -18,6 +20,9 @@ pub struct Plan {
     pub memory_bytes: u64,
     /// How many splits the first pass divides the input into.
     pub runs: u32,
+    /// How their sizes differ.
+    #[serde(default, skip_serializing_if = "Contour::is_even")]
+    pub contour: Contour,
     /// The size of run at which a split spills. Without one, every split is one run.
     pub run_bytes: Option<u64>,
     /// The passes after the first.
@@ -29,6 +34,9 @@ pub struct Plan {
     /// speed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub speeds: Vec<u32>,
+    /// How the spans of each pass are expected to start and end.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub edges: Vec<Edges>,
 }
 
 /// One pass that merges groups of what the pass before it made.
@@ -89,6 +97,11 @@ impl Plan {
     pub fn speedup(&self, pass: usize) -> f64 {
         let percent = self.speeds.get(pass).or(self.speeds.last());
         percent.map_or(1.0, |&percent| f64::from(percent.max(1)) / 100.0)
+    }
+
+    /// The edges of the spans of `pass`.
+    pub fn edges_of(&self, pass: usize) -> Edges {
+        self.edges.get(pass).copied().unwrap_or(Edges::WHOLE)
     }
 
     /// How many runs or merged groups `pass` is expected to make. Passes count from 0.

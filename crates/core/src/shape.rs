@@ -62,7 +62,7 @@ struct MergedGroup {
 impl Shape {
     /// The first pass of the sort of `input` by `plan`. An empty input has no steps.
     pub fn new(layout: Layout, input: Input, plan: &Plan) -> Self {
-        let splits = input.splits(&layout, plan.runs);
+        let splits = input.splits_with(&layout, plan.runs, plan.contour);
         let count = splits.count();
         let mut batch_size = plan.merges.first().map_or(1, |merge| merge.fan_in);
         if matches!(layout, Layout::Rows { rows } if rows.whole_files) {
@@ -360,16 +360,17 @@ impl Shape {
     }
 
     fn sort_step(&self, batch: StepId) -> Step {
-        let splits = self.splits.count();
-        let split_weight = self.input.weight() / u64::from(splits);
+        let (splits, cells) = (self.splits.count(), self.batches[batch].len() as u32);
+        let split_weight = self.splits.weight(&self.batches[batch]) / u64::from(cells);
         let step = Step {
             series: Some(self.sort_target(batch).series),
             // A split reads each file that starts in it, and the one that it starts in.
             cell_reads: self.input.files() as f64 / f64::from(splits) + 1.0,
             memory_bytes: Some(self.plan.memory_bytes),
             speedup: self.plan.speedup(0),
+            edges: self.plan.edges_of(0),
             is_backed_up: self.plan.backs_up_first_pass(),
-            ..Step::new(Kind::Sort, self.batches[batch].len() as u32, split_weight)
+            ..Step::new(Kind::Sort, cells, split_weight)
         };
         let budget = Budget::new(self.layout, self.plan.memory_bytes);
         (step.naming_input()).spanning(budget.span_cells(SplitFacts::MAX_BYTES, 0))
@@ -421,6 +422,7 @@ impl Shape {
         let source_objects: u32 = sorted.iter().map(|&source| self.steps[source].cells).sum();
         let merge = Step {
             speedup: self.plan.speedup(group.id.pass.into()),
+            edges: self.plan.edges_of(group.id.pass.into()),
             opens: fan_in,
             // A merged source is many objects, and each is opened as a stream runs into it.
             cell_reads: if is_first {

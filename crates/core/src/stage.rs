@@ -475,6 +475,8 @@ mod tests {
             merges: fan_ins.iter().map(merge).collect(),
             ties: Ties::default(),
             speeds: Vec::new(),
+            edges: Vec::new(),
+            contour: Default::default(),
         }
     }
 

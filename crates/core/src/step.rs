@@ -50,6 +50,23 @@ impl Kind {
     }
 }
 
+/// How the start and the end of a span differ from its middle, in percent of the time for one more cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edges {
+    /// The time to make its first cell, which waits for no upload.
+    pub making_percent: u8,
+    /// What it takes longer because that making, and its last cell's upload, overlap nothing.
+    pub unshared_percent: u8,
+}
+
+impl Edges {
+    /// Those of cells that take as long to upload as to make.
+    pub const WHOLE: Self = Self {
+        making_percent: 100,
+        unshared_percent: 100,
+    };
+}
+
 /// Cells of one kind and about one size, which can all start once the steps that they need are
 /// complete.
 #[derive(Clone, Debug, PartialEq)]
@@ -66,6 +83,8 @@ pub struct Step {
     pub cell_bytes: u64,
     /// How many times as fast as its link a worker is expected to get through that.
     pub speedup: f64,
+    /// How its spans are expected to start and end.
+    pub edges: Edges,
     /// How many reads an invocation makes before it gets going, however many cells it has.
     pub opens: u32,
     /// How many more reads it makes for each cell, on average.
@@ -95,6 +114,7 @@ impl Step {
             cells,
             cell_bytes,
             speedup: 1.0,
+            edges: Edges::WHOLE,
             opens: 1,
             cell_reads: 0.0,
             overread_bytes: 0,

@@ -68,7 +68,7 @@ const INPUT_FILE_S: f64 = 10e-6;
 const PART_BYTES: f64 = 800.0;
 /// What it takes to have a worker check them: more round trips, and some time for each.
 const DELEGATION_ROUND_TRIPS: f64 = 4.5;
-const PART_S: f64 = 25e-6;
+const PART_S: f64 = 5e-6;
 
 /// What a plan is expected to take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -160,10 +160,17 @@ impl Model<'_> {
             true => reading_s.hypot(spans.share_s),
             false => reading_s,
         };
+        // Workers' records go to the scratch buckets, if there are any, and the result's files do not.
+        let has_own_bucket = later.is_empty() && self.platform.scratch_buckets > 0;
+        let writes = if has_own_bucket {
+            pass.objects
+        } else {
+            spans.writes
+        };
         let working_s = paced_s(spans.share_s, spans.starting_s)
             .max(spans.share_s + delay_s)
             .max(throttled_s)
-            .max(spans.writes / (WRITE_USE * pass.writes_per_s));
+            .max(writes / (WRITE_USE * pass.writes_per_s));
         // On average a slot is free no sooner than the pass before has left it.
         let mean_s = (start_s + working_s).max(before.mean_s + pass.preparing_s + spans.share_s)
             + spans.waves * (pass.overhead_s + spans.lag_s);

@@ -1,12 +1,14 @@
 //! Choosing a plan: rate the sensible ones against a model of the platform, and keep the best.
 //!
 //! - [`search`] walks over the choices: passes, workers, memory sizes, codec, runs and fan-ins.
-//! - [`sizing`] turns one set of choices into a plan whose every part fits its worker.
+//! - [`sizing`] turns one set of choices into a plan whose every part fits its worker, and
+//!   [`contour`] makes its splits unequal where that pays.
 //! - [`pass`] says how much work each pass of a plan is, from the [`speed`] of a worker and the
 //!   [`encoding`] of what it reads and writes, and [`cutting`] how long it waits for its cuts.
 //! - [`forecast`] lays those passes out in time, with the function's [`scale_up`], and adds up
 //!   their bill.
 
+mod contour;
 mod cutting;
 mod encoding;
 mod forecast;
@@ -18,9 +20,11 @@ mod speed;
 
 pub use encoding::{Encoding, Ratios};
 pub use forecast::Forecast;
+pub(crate) use search::x;
 use serde::{Deserialize, Serialize};
 use skysort_units as units;
 
+use self::pass::Pass;
 use crate::budget::Budget;
 use crate::form::Form;
 use crate::input::Input;
@@ -225,7 +229,15 @@ impl Problem {
 pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
     let plan = search::best(problem, platform).ok_or_else(|| obstacle(problem, platform))?;
     let speeds = pass::speeds(problem, platform, &plan);
-    Ok(Plan { speeds, ..plan })
+    let edges = pass::passes(problem, platform, &plan)
+        .iter()
+        .map(Pass::edges)
+        .collect();
+    Ok(Plan {
+        speeds,
+        edges,
+        ..plan
+    })
 }
 
 /// Fails if a file of `file_bytes` cannot be divided, and would take a worker far too long.
@@ -375,7 +387,7 @@ fn round_sizes_below(bytes: u64) -> impl Iterator<Item = u64> {
 /// How many cells of at most `most_cell_bytes` to divide one reading or writing of `bytes` into: how test data
 /// is made, and input is read for `verify`.
 pub fn even_cells(platform: &Platform, bytes: u64, most_cell_bytes: u64) -> u32 {
-    let cell_bytes = sizing::part_bytes(platform, bytes, platform.concurrency, 0)
+    let cell_bytes = sizing::part_bytes(platform, bytes, platform.concurrency, 1.0, 0)
         .max(sizing::smallest_cell_bytes(platform));
     bytes.div_ceil(cell_bytes.min(most_cell_bytes).max(1)) as u32
 }

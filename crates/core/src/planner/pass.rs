@@ -8,7 +8,8 @@ use crate::budget::Budget;
 use crate::formats::digest::Digest;
 use crate::plan::Plan;
 use crate::platform::Platform;
-use crate::tuning::READS_AT_ONCE;
+use crate::step::Edges;
+use crate::tuning::{READS_AT_ONCE, copy_pieces};
 
 /// The requests that any invocation makes one after another.
 const REQUESTS_IN_A_ROW: f64 = 3.0;
@@ -33,6 +34,10 @@ pub(super) struct Pass {
     /// What a span takes beyond that: its openings, and the time that only one of its links is
     /// busy.
     pub overhead_s: f64,
+    /// The second part of that alone.
+    unshared_s: f64,
+    /// The time to make a cell, while no upload holds the worker back.
+    making_s: f64,
     /// The reads before a span can start.
     pub opens: f64,
     /// The reads that do not depend on the number of spans.
@@ -48,6 +53,21 @@ pub(super) struct Pass {
     pub preparing_s: f64,
     /// The workers that place its cuts meanwhile, and the reads of each.
     pub cutters: (f64, f64),
+}
+
+impl Pass {
+    /// What the scheduler is told of its spans' ends. Runs that a split spills are not its cells.
+    pub fn edges(&self) -> Edges {
+        if self.objects > self.cells || super::x("NOEDGE").is_some() {
+            return Edges::WHOLE;
+        }
+        let percent =
+            |seconds: f64| (100.0 * seconds / self.cell_s).round().clamp(20.0, 100.0) as u8;
+        Edges {
+            making_percent: percent(self.making_s),
+            unshared_percent: percent(self.unshared_s),
+        }
+    }
 }
 
 /// The passes of `plan`, in order.
@@ -143,7 +163,8 @@ impl Terms<'_> {
         let run_s = (making_s + wait_s.max(0.0)).max(link_s);
         let copying_s = self.copying_s(flow, run_bytes);
         let checking_s = copying_s.unwrap_or(run_bytes / speed.checking);
-        let alone_s = making_s + finishing_s + uploading_s + checking_s;
+        let leaving_s = (finishing_s + uploading_s + checking_s) * plan.contour.last_factor();
+        let alone_s = making_s + leaving_s;
         Pass {
             sorts: true,
             billed_bytes: platform.billed_bytes(plan.memory_bytes),
@@ -153,6 +174,8 @@ impl Terms<'_> {
             cells: splits,
             cell_s: run_s * runs / splits,
             overhead_s: invocation_s(platform, 1.0, 0.0) + aligning_s + (alone_s - run_s).max(0.0),
+            unshared_s: alone_s - run_s,
+            making_s: making_s * runs / splits,
             opens: 1.0,
             reads,
             read_backs: runs * f64::from(self.is_checked(flow) && copying_s.is_none()),
@@ -190,6 +213,8 @@ impl Terms<'_> {
             cells,
             cell_s: cell_bytes / speed.steady(),
             overhead_s: invocation_s(platform, opens, 0.0) + overread_s + alone_s,
+            unshared_s: alone_s,
+            making_s: cell_bytes / speed.making,
             opens,
             // A merged source is many objects, and each is opened as a stream runs into it.
             reads: if before.sorts { 0.0 } else { before.objects },
@@ -214,6 +239,7 @@ impl Terms<'_> {
         let is_copied = flow.is_last && self.platform.copies(bytes);
         let copy = self.platform.copy_bytes_per_s.filter(|_| is_copied)?;
         let link = self.platform.link(flow.memory_bytes);
+        let copy = copy * f64::from(copy_pieces(bytes as u64));
         Some(bytes / copy.max(link.one_download.min(link.download)))
     }
 

@@ -16,6 +16,10 @@ use crate::platform::Platform;
 /// much may be 9% slower, and when cost is preferred, one that is twice as fast may cost 15% more.
 const COST_WEIGHT: f64 = 0.12;
 const TIME_WEIGHT: f64 = 0.2;
+/// Nobody would wait to save cents. But the power of a cost that is far over so many dollars is
+/// greater by this weight, so that half the cost is then worth a quarter more time.
+const DEAR_DOLLARS: f64 = 1.0;
+const DEAR_WEIGHT: f64 = 0.2;
 /// The link's speed is a guess. So a plan's time on a link that is several times slower counts a
 /// little too, against plans that leave most workers unused because the store is the limit.
 const SLOW_LINK_FACTOR: f64 = 4.0;
@@ -26,6 +30,8 @@ const MOST_NARROWING: u8 = 10;
 /// Files are enlarged for the commit's sake up to this many times the smallest useful cell. More
 /// gains little, and costs much on a slow link.
 const MOST_PART_FACTOR: u64 = 4;
+const CELL_FACTORS: [f64; 8] = [1.0, 1.2, 1.45, 1.75, 2.1, 2.5, 3.0, 4.0];
+const BLOCK_FACTORS: [f64; 7] = [0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 3.0];
 
 /// All that is free to choose in a plan of two or more passes.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +49,13 @@ pub(super) struct Choice {
     pub least_part_bytes: u64,
     /// How many times fewer workers place the cuts than would be quickest, to save their requests.
     pub shard_thrift: u32,
+    /// How many times their usual size merged cells are, and files. Larger ones save requests.
+    pub cell_factor: f64,
+    pub part_factor: f64,
+    /// The same for the blocks of runs, and of merged cells. Larger ones are cut sooner, and smaller
+    /// ones leave a merge more memory for its cells.
+    pub run_block_factor: f64,
+    pub merged_block_factor: f64,
     pub sort_memory: u64,
     pub middle_memory: u64,
     pub last_memory: u64,
@@ -116,6 +129,10 @@ impl Search<'_> {
             has_backups: false,
             least_part_bytes: 0,
             shard_thrift: 1,
+            cell_factor: 1.0,
+            part_factor: 1.0,
+            run_block_factor: 1.0,
+            merged_block_factor: 1.0,
             sort_memory: largest,
             middle_memory: largest,
             last_memory: largest,
@@ -126,8 +143,10 @@ impl Search<'_> {
             for moves in [
                 Self::vary_workers,
                 Self::vary_fan_ins,
+                Self::vary_cells,
                 Self::vary_merge_memory,
                 Self::vary_sort_memory,
+                Self::vary_blocks,
                 Self::vary_parts,
                 Self::vary_shards,
             ] {
@@ -140,7 +159,7 @@ impl Search<'_> {
                 }
             }
             if best_rank == before {
-                return sizing::plan(self.problem, self.platform, &best);
+                return sizing::plan(self.problem, self.platform, &forced(best));
             }
         }
     }
@@ -211,6 +230,24 @@ impl Search<'_> {
             .collect()
     }
 
+    fn vary_cells(&self, choice: Choice) -> Vec<Choice> {
+        let with_factors = |(cell_factor, part_factor)| Choice {
+            cell_factor,
+            part_factor,
+            ..choice
+        };
+        pairs(&CELL_FACTORS).map(with_factors).collect()
+    }
+
+    fn vary_blocks(&self, choice: Choice) -> Vec<Choice> {
+        let with_factors = |(run_block_factor, merged_block_factor)| Choice {
+            run_block_factor,
+            merged_block_factor,
+            ..choice
+        };
+        pairs(&BLOCK_FACTORS).map(with_factors).collect()
+    }
+
     fn vary_parts(&self, choice: Choice) -> Vec<Choice> {
         let smallest = sizing::smallest_cell_bytes(self.platform);
         let sizes = ladder(smallest, MOST_PART_FACTOR * smallest);
@@ -231,7 +268,7 @@ impl Search<'_> {
     }
 
     fn rank_choice(&self, choice: &Choice) -> f64 {
-        let plan = sizing::plan(self.problem, self.platform, choice);
+        let plan = sizing::plan(self.problem, self.platform, &forced(*choice));
         plan.map_or(f64::INFINITY, |plan| self.rank(&plan))
     }
 
@@ -246,12 +283,49 @@ impl Search<'_> {
         let seconds = seconds * (slow_s / seconds).powf(SLOW_LINK_WEIGHT);
         let dollars = Prices::lambda(self.platform.architecture).dollars(&usage);
         match self.problem.prefer {
-            Prefer::Time => seconds * dollars.powf(COST_WEIGHT),
+            Prefer::Time => {
+                let dearness = 1.0 + dollars / DEAR_DOLLARS;
+                seconds
+                    * dollars.powf(COST_WEIGHT)
+                    * dearness.powf(x("DEAR").unwrap_or(DEAR_WEIGHT))
+            }
             Prefer::Cost => dollars * seconds.powf(TIME_WEIGHT),
         }
     }
 }
 
+fn pairs(values: &[f64]) -> impl Iterator<Item = (f64, f64)> {
+    (values.iter()).flat_map(move |&first| values.iter().map(move |&second| (first, second)))
+}
+
 fn with_each_run_size(choice: Choice) -> impl Iterator<Item = Choice> {
     (0..RUN_RUNGS).map(move |run_rung| Choice { run_rung, ..choice })
+}
+
+/// An experiment's switch.
+pub(crate) fn x(name: &str) -> Option<f64> {
+    static ALL: std::sync::LazyLock<std::collections::BTreeMap<String, f64>> =
+        std::sync::LazyLock::new(|| {
+            let parse = |(k, v): (String, String)| {
+                Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))
+            };
+            std::env::vars().filter_map(parse).collect()
+        });
+    ALL.get(name).copied()
+}
+
+fn forced(choice: Choice) -> Choice {
+    let mib = |name, usual| x(name).map_or(usual, |it| (it as u64) << 20);
+    Choice {
+        sort_memory: mib("SORT", choice.sort_memory),
+        middle_memory: mib("MID", choice.middle_memory),
+        last_memory: mib("LAST", choice.last_memory),
+        cell_factor: x("CF").unwrap_or(choice.cell_factor),
+        part_factor: x("CF").unwrap_or(choice.part_factor),
+        run_block_factor: x("BF").unwrap_or(choice.run_block_factor),
+        merged_block_factor: x("BF").unwrap_or(choice.merged_block_factor),
+        run_rung: x("RUNG").map_or(choice.run_rung, |it| it as usize),
+        narrowing: x("NARROW").map_or(choice.narrowing, |it| it as u8),
+        ..choice
+    }
 }

@@ -1,6 +1,7 @@
 //! The sizes of runs, blocks and cells. Whatever comes out fits a worker's memory, descriptors
 //! and time.
 
+use super::contour::contour;
 use super::cutting::Cutting;
 use super::search::Choice;
 use super::speed::Flow;
@@ -8,7 +9,7 @@ use super::{Problem, longest_file_s};
 use crate::budget::Budget;
 use crate::formats::frame::Codec;
 use crate::formats::index::Index;
-use crate::input::MAX_TASK_WEIGHT;
+use crate::input::{Contour, MAX_TASK_WEIGHT};
 use crate::plan::{Blocks, MergePass, Plan};
 use crate::platform::Platform;
 
@@ -55,10 +56,12 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
         workers: 1,
         memory_bytes,
         runs: 1,
+        contour: Contour::EVEN,
         run_bytes: None,
         merges: Vec::new(),
         ties: problem.ties,
         speeds: Vec::new(),
+        edges: Vec::new(),
     })
 }
 
@@ -82,11 +85,14 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
         workers: choice.workers * if choice.has_backups { 2 } else { 1 },
         memory_bytes: choice.sort_memory,
         runs,
+        contour: Contour::EVEN,
         run_bytes: Some(problem.layout.floor(largest_run)),
         merges: merges(problem, platform, choice, runs, &fan_ins)?,
         ties: problem.ties,
         speeds: Vec::new(),
+        edges: Vec::new(),
     };
+    plan.contour = fitting_contour(problem, platform, choice, &plan);
     for pass in 1..plan.passes() {
         let cutting = Cutting::new(problem, platform, &plan, pass);
         plan.merges[pass - 1].shards = cutting
@@ -101,22 +107,49 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
     (may_back_up || !choice.has_backups).then_some(plan)
 }
 
+/// The contour of `plan`, unless its largest splits would not fit.
+fn fitting_contour(
+    problem: &Problem,
+    platform: &Platform,
+    choice: &Choice,
+    plan: &Plan,
+) -> Contour {
+    let flow = problem.sort_flow(problem.ratios.encoding(choice.codec), choice.sort_memory);
+    let runs = f64::from(plan.runs);
+    let contour = contour(platform, plan, flow, problem.bytes as f64 / runs);
+    let largest_bytes = problem.weight as f64 / runs * contour.largest_factor();
+    let fits =
+        largest_bytes <= split_sizes(problem, choice).1 as f64 * super::x("OVER").unwrap_or(1.0);
+    let divides_files = problem.most_splits() == u64::MAX;
+    match fits && divides_files {
+        true => contour,
+        false => Contour::EVEN,
+    }
+}
+
 /// Below this, a cell's requests take longer than its bytes.
 pub(super) fn smallest_cell_bytes(platform: &Platform) -> u64 {
     ((platform.link_bytes_per_s * platform.latency_s.max(0.002)) as u64).max(64 << 10)
 }
 
 /// The size of the result's files, or of other plain cells, in a pass over `bytes` on `workers`.
-/// It is under `least_bytes` only if each worker's share is.
-pub(super) fn part_bytes(platform: &Platform, bytes: u64, workers: u32, least_bytes: u64) -> u64 {
-    let fee_bytes = PART_S * platform.link_bytes_per_s;
+/// It is about `factor` times the usual, and under `least_bytes` only if each worker's share is.
+pub(super) fn part_bytes(
+    platform: &Platform,
+    bytes: u64,
+    workers: u32,
+    factor: f64,
+    least_bytes: u64,
+) -> u64 {
+    let fee_bytes = PART_S * platform.link_bytes_per_s * factor.powi(2);
     even_cell_bytes(platform, bytes, workers, fee_bytes, least_bytes)
 }
 
-/// The size of merged cells, if each of `workers` makes them at `bytes_per_s`.
-fn merged_cell_bytes(platform: &Platform, bytes: u64, workers: u32, bytes_per_s: f64) -> u64 {
+/// The size of merged cells, if each worker makes them at `bytes_per_s`.
+fn merged_cell_bytes(platform: &Platform, bytes: u64, choice: &Choice, bytes_per_s: f64) -> u64 {
     let fee_s = MERGED_CELL_S + READS_PER_MERGED_CELL / platform.intermediate_reads_per_s();
-    even_cell_bytes(platform, bytes, workers, fee_s * bytes_per_s, 0)
+    let fee_bytes = fee_s * bytes_per_s * choice.cell_factor.powi(2);
+    even_cell_bytes(platform, bytes, choice.workers, fee_bytes, 0)
 }
 
 /// A size of cell that divides a pass over `bytes` evenly among `workers`.
@@ -246,11 +279,17 @@ fn merges(
     let merged_bytes = merged_cell_bytes(
         platform,
         problem.bytes,
-        choice.workers,
+        choice,
         middle.speed(platform).steady(),
     );
     let least_bytes = problem.least_part_bytes.max(choice.least_part_bytes);
-    let part_bytes = part_bytes(platform, problem.bytes, choice.workers, least_bytes);
+    let part_bytes = part_bytes(
+        platform,
+        problem.bytes,
+        choice.workers,
+        choice.part_factor,
+        least_bytes,
+    );
     let mut source_bytes = (problem.weight / u64::from(runs)).min(problem.bytes);
     let mut writer_memory = choice.sort_memory;
     let mut merges = Vec::new();
@@ -274,6 +313,8 @@ fn merges(
         let speed = flow.speed(platform);
         let timely_bytes = speed.cell_bytes(platform.longest_span_s());
         let usual_bytes = if is_last { part_bytes } else { merged_bytes };
+        let forced = super::search::x(if is_last { "PART" } else { "CELL" });
+        let usual_bytes = forced.map_or(usual_bytes, |it| (it * 1e6) as u64);
         let cell_bytes = file_bytes.unwrap_or(usual_bytes.min(timely_bytes));
         if cell_bytes.min(problem.bytes) > speed.cell_bytes(longest_file_s(platform)) {
             return None;
@@ -295,6 +336,10 @@ fn merges(
             },
             index_readers: if number == 0 { 1 } else { DIGEST_READERS },
             cell_bytes,
+            factor: match number {
+                0 => choice.run_block_factor,
+                _ => choice.merged_block_factor,
+            },
         };
         let block_bytes = blocks.size()?;
         let budget = Budget::new(layout, memory_bytes);
@@ -336,7 +381,7 @@ fn merges(
 
 /// The size of cell of which two leave a merge the memory to keep its waiting streams open.
 fn room_beside_sips(budget: Budget, fan_in: u32, block_bytes: u64) -> u64 {
-    let sips = u64::from(fan_in) * SIPS_PER_STREAM;
+    let sips = u64::from(fan_in) * super::search::x("SIPS").map_or(SIPS_PER_STREAM, |it| it as u64);
     let sip_bytes = sips * budget.merge_buffers(fan_in).held_bytes();
     let pool_bytes = budget.merge_pool_bytes(fan_in, block_bytes);
     pool_bytes.saturating_sub(sip_bytes) / 2 / 16 * 15
@@ -353,6 +398,8 @@ struct BlockNeeds<'a> {
     /// How many times less a byte of index delays the merge than if one worker read it all.
     index_readers: u64,
     cell_bytes: u64,
+    /// How many times the usual size is wanted.
+    factor: f64,
 }
 
 impl BlockNeeds<'_> {
@@ -375,10 +422,10 @@ impl BlockNeeds<'_> {
         let best = (entry_bytes * self.source_bytes / self.index_readers).isqrt();
         let most = budget
             .largest_block_bytes()
-            .min(budget.usable_bytes() / 10 / fan_in);
-        let bytes = layout
-            .fit(best.min(most).min(self.cell_bytes / fan_in))
-            .max(least);
+            .min(budget.usable_bytes() / 10 / fan_in)
+            .min(self.cell_bytes / fan_in);
+        let wanted = (best.min(most) as f64 * self.factor) as u64;
+        let bytes = layout.fit(wanted.min(most)).max(least);
         let fits = bytes <= budget.largest_block_bytes()
             && Index::size_hint(&layout, indexed_bytes, bytes) <= budget.index_bytes();
         fits.then_some(bytes)

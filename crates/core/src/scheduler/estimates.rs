@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::speeds::{Basis, Speeds, is_reading, read_bytes, work_bytes};
+use super::speeds::{Basis, Speeds, is_reading, read_bytes, saved_bytes, work_bytes};
 use crate::attempts::Attempt;
 use crate::report::Phase;
 use crate::step::Step;
@@ -39,7 +39,8 @@ impl Attempt {
             .count()
             .saturating_sub(self.report.done.len() as u32);
         // The upload that is under way may be nearly done.
-        let left = unread.max(u64::from(unstored.saturating_sub(1)) * step.cell_bytes);
+        let unsent = u64::from(unstored.saturating_sub(1)) * step.cell_bytes;
+        let left = unread.max(unsent.saturating_sub(saved_bytes(step)));
         let has_only_uploads =
             step.kind.is_bulk() && !is_reading(step, self.span.count(), &self.report);
         let left = match has_only_uploads {

@@ -12,6 +12,9 @@ use super::{Ticket, Tuning};
 use crate::step::Step;
 use crate::task::Trial;
 
+/// Every worker has the memory for this many cells.
+const HELD_CELLS: f64 = 2.0;
+
 #[derive(Debug)]
 pub(super) struct Flags {
     tuning: Tuning,
@@ -59,6 +62,9 @@ impl Flags {
         let length = (speeds.cell_time(step) * cells).mul_f64(trial_share);
         let length = length.max(shortest_trial);
         let usual_cells = length.div_duration_f64(speeds.cell_time(step));
+        // The first cells are made faster than they are uploaded, until they fill the memory.
+        let unhindered_cells = usual_cells * 100.0 / f64::from(step.edges.making_percent);
+        let usual_cells = usual_cells.max(unhindered_cells.min(HELD_CELLS));
         // Cells vary in size, so no worker is asked for nearly all its records.
         let least_cells = (usual_cells / trial_tolerance).min(f64::from(cells) / 2.0);
         let record_bytes = (least_cells * step.cell_bytes as f64) as u64;

@@ -9,6 +9,8 @@ use crate::step::Step;
 
 /// A fault holds up a group if it strikes in so many of a span's last cells.
 const LATE_CELLS: f64 = 3.0;
+/// About the share of spans that meet a fault, counting their repairs' own.
+const FAULT_SHARE: f64 = 0.03;
 
 /// The slots, as a pass finds them.
 pub(super) struct Slots {
@@ -41,7 +43,9 @@ impl Slots {
         }
         let mut free_at = [warm, cold].concat();
         free_at.sort_unstable();
-        let idle = (awaited_share * (free_at.len() - 1) as f64) as usize;
+        let idle = (crate::planner::x("AWAIT").unwrap_or(1.0)
+            * awaited_share
+            * (free_at.len() - 1) as f64) as usize;
         let ready_at = ready_at(now, step, inputs);
         for free in free_at.iter_mut().rev().take(idle) {
             *free = ready_at.max(*free);
@@ -74,7 +78,10 @@ fn ready_at(now: Duration, step: &Step, inputs: &Inputs<'_>) -> Duration {
         match awaited.pass.cmp(&step.pass) {
             Ordering::Less => {
                 let late_share = (LATE_CELLS / f64::from(attempt.span.count())).min(1.0);
-                let repair = inputs.speeds.span_time(awaited, 1).mul_f64(late_share);
+                let spans = f64::from(awaited.cells) / f64::from(attempt.span.count());
+                let chance = (spans * crate::planner::x("FAULT").unwrap_or(FAULT_SHARE)).min(1.0)
+                    * late_share;
+                let repair = inputs.speeds.span_time(awaited, 1).mul_f64(chance);
                 Some(free_at(now, attempt, inputs) + repair + cutting)
             }
             Ordering::Equal if !awaited.kind.is_bulk() => Some(free_at(now, attempt, inputs)),

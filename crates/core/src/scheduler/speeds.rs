@@ -167,9 +167,14 @@ impl Speeds {
 }
 
 /// The bytes whose transfers come one after another in a span. The first cell's download and the
-/// last one's upload overlap nothing, so they count as one cell more.
+/// last one's upload overlap nothing, so they count as up to one cell more.
 pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
-    bytes_until_stored(step, cells, cells)
+    bytes_until_stored(step, cells, cells) - saved_bytes(step)
+}
+
+/// By how much those count as less than a cell, because one of them is quicker than the other.
+pub(super) fn saved_bytes(step: &Step) -> u64 {
+    step.cell_bytes * 100_u64.saturating_sub(step.edges.unshared_percent.into()) / 100
 }
 
 /// How much of the [`work_bytes`] of so many `cells` lies behind a worker that has `stored` some.

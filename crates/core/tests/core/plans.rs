@@ -69,7 +69,7 @@ proptest! {
 
         prop_assert!(plan.most_memory_bytes() <= platform.memory_bytes);
 
-        let splits = input.splits(&layout, plan.runs);
+        let splits = input.splits_with(&layout, plan.runs, plan.contour);
         let facts = |split| {
             let bytes = splits.bytes(split..split + 1);
             SplitFacts { bytes, stored_bytes: bytes, ..SplitFacts::default() }

@@ -80,6 +80,8 @@ pub fn job() -> Job {
         plan: Plan {
             ties: Default::default(),
             speeds: Vec::new(),
+            edges: Vec::new(),
+            contour: Default::default(),
             run_bytes: None,
             workers: 2,
             memory_bytes: 1 << 27,
