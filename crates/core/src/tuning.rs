@@ -36,9 +36,6 @@ pub fn renewal_pause(period: Duration, elapsed: Duration) -> Duration {
 /// In how many pieces, side by side, the store copies a span's last part of so many `bytes`. Its worker
 /// waits for that, and one more piece is worth its fee if it saves a tenth of a second at 80 MB/s.
 pub fn copy_pieces(bytes: u64) -> u32 {
-    if crate::planner::x("WHOLE").is_some() {
-        return 1;
-    }
     (bytes / 8_000_000).isqrt().clamp(1, 8) as u32
 }
 

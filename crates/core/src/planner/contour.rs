@@ -34,15 +34,13 @@ pub(super) fn contour(platform: &Platform, plan: &Plan, flow: Flow, run_bytes: f
         && fan_in.is_multiple_of(share_splits)
         && share_s + spread_s <= platform.longest_span_s()
         && spread_s <= MOST_SPREAD_RUNS * run_s;
-    if super::x("EVEN").is_some() || !is_worthwhile || !spans_are_shares {
+    if !is_worthwhile || !spans_are_shares {
         return Contour::EVEN;
     }
     // A last run that is any smaller would wait for the upload of the one before it.
     let finishing_s = flow.finishing_s(platform, run_bytes);
     let last_share =
         (finishing_s + run_bytes / speed.uploading_one) / (finishing_s + run_bytes / speed.making);
-    let last_share = super::search::x("TAPER").unwrap_or(last_share);
-    let spread_s = spread_s * super::search::x("RAMP").unwrap_or(1.0);
     Contour {
         share_splits,
         last_percent: (100.0 * last_share.clamp(LEAST_LAST_SHARE, 1.0)) as u8,

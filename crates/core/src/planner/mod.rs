@@ -20,7 +20,6 @@ mod speed;
 
 pub use encoding::{Encoding, Ratios};
 pub use forecast::Forecast;
-pub(crate) use search::x;
 use serde::{Deserialize, Serialize};
 use skysort_units as units;
 

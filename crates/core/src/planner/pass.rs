@@ -58,7 +58,7 @@ pub(super) struct Pass {
 impl Pass {
     /// What the scheduler is told of its spans' ends. Runs that a split spills are not its cells.
     pub fn edges(&self) -> Edges {
-        if self.objects > self.cells || super::x("NOEDGE").is_some() {
+        if self.objects > self.cells {
             return Edges::WHOLE;
         }
         let percent =

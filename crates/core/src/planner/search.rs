@@ -159,7 +159,7 @@ impl Search<'_> {
                 }
             }
             if best_rank == before {
-                return sizing::plan(self.problem, self.platform, &forced(best));
+                return sizing::plan(self.problem, self.platform, &best);
             }
         }
     }
@@ -268,7 +268,7 @@ impl Search<'_> {
     }
 
     fn rank_choice(&self, choice: &Choice) -> f64 {
-        let plan = sizing::plan(self.problem, self.platform, &forced(*choice));
+        let plan = sizing::plan(self.problem, self.platform, choice);
         plan.map_or(f64::INFINITY, |plan| self.rank(&plan))
     }
 
@@ -285,9 +285,7 @@ impl Search<'_> {
         match self.problem.prefer {
             Prefer::Time => {
                 let dearness = 1.0 + dollars / DEAR_DOLLARS;
-                seconds
-                    * dollars.powf(COST_WEIGHT)
-                    * dearness.powf(x("DEAR").unwrap_or(DEAR_WEIGHT))
+                seconds * dollars.powf(COST_WEIGHT) * dearness.powf(DEAR_WEIGHT)
             }
             Prefer::Cost => dollars * seconds.powf(TIME_WEIGHT),
         }
@@ -300,32 +298,4 @@ fn pairs(values: &[f64]) -> impl Iterator<Item = (f64, f64)> {
 
 fn with_each_run_size(choice: Choice) -> impl Iterator<Item = Choice> {
     (0..RUN_RUNGS).map(move |run_rung| Choice { run_rung, ..choice })
-}
-
-/// An experiment's switch.
-pub(crate) fn x(name: &str) -> Option<f64> {
-    static ALL: std::sync::LazyLock<std::collections::BTreeMap<String, f64>> =
-        std::sync::LazyLock::new(|| {
-            let parse = |(k, v): (String, String)| {
-                Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))
-            };
-            std::env::vars().filter_map(parse).collect()
-        });
-    ALL.get(name).copied()
-}
-
-fn forced(choice: Choice) -> Choice {
-    let mib = |name, usual| x(name).map_or(usual, |it| (it as u64) << 20);
-    Choice {
-        sort_memory: mib("SORT", choice.sort_memory),
-        middle_memory: mib("MID", choice.middle_memory),
-        last_memory: mib("LAST", choice.last_memory),
-        cell_factor: x("CF").unwrap_or(choice.cell_factor),
-        part_factor: x("CF").unwrap_or(choice.part_factor),
-        run_block_factor: x("BF").unwrap_or(choice.run_block_factor),
-        merged_block_factor: x("BF").unwrap_or(choice.merged_block_factor),
-        run_rung: x("RUNG").map_or(choice.run_rung, |it| it as usize),
-        narrowing: x("NARROW").map_or(choice.narrowing, |it| it as u8),
-        ..choice
-    }
 }

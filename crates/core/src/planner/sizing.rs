@@ -118,8 +118,7 @@ fn fitting_contour(
     let runs = f64::from(plan.runs);
     let contour = contour(platform, plan, flow, problem.bytes as f64 / runs);
     let largest_bytes = problem.weight as f64 / runs * contour.largest_factor();
-    let fits =
-        largest_bytes <= split_sizes(problem, choice).1 as f64 * super::x("OVER").unwrap_or(1.0);
+    let fits = largest_bytes <= split_sizes(problem, choice).1 as f64;
     let divides_files = problem.most_splits() == u64::MAX;
     match fits && divides_files {
         true => contour,
@@ -313,8 +312,6 @@ fn merges(
         let speed = flow.speed(platform);
         let timely_bytes = speed.cell_bytes(platform.longest_span_s());
         let usual_bytes = if is_last { part_bytes } else { merged_bytes };
-        let forced = super::search::x(if is_last { "PART" } else { "CELL" });
-        let usual_bytes = forced.map_or(usual_bytes, |it| (it * 1e6) as u64);
         let cell_bytes = file_bytes.unwrap_or(usual_bytes.min(timely_bytes));
         if cell_bytes.min(problem.bytes) > speed.cell_bytes(longest_file_s(platform)) {
             return None;
@@ -381,7 +378,7 @@ fn merges(
 
 /// The size of cell of which two leave a merge the memory to keep its waiting streams open.
 fn room_beside_sips(budget: Budget, fan_in: u32, block_bytes: u64) -> u64 {
-    let sips = u64::from(fan_in) * super::search::x("SIPS").map_or(SIPS_PER_STREAM, |it| it as u64);
+    let sips = u64::from(fan_in) * SIPS_PER_STREAM;
     let sip_bytes = sips * budget.merge_buffers(fan_in).held_bytes();
     let pool_bytes = budget.merge_pool_bytes(fan_in, block_bytes);
     pool_bytes.saturating_sub(sip_bytes) / 2 / 16 * 15

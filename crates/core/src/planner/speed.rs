@@ -65,9 +65,7 @@ impl Flow {
         };
         let seconds =
             (self.processor_s(platform) / platform.processors(self.memory_bytes)).max(serial_s);
-        let computing =
-            super::search::x("LOAD").unwrap_or(PROCESSOR_LOAD) * 1e9 * platform.processor_speed
-                / seconds;
+        let computing = PROCESSOR_LOAD * 1e9 * platform.processor_speed / seconds;
         let link = platform.link(self.memory_bytes);
         let read_back_share = f64::from(self.reads_back(platform)) / self.to.ratio;
         let download_share = self.source_share() + read_back_share;

@@ -43,9 +43,7 @@ impl Slots {
         }
         let mut free_at = [warm, cold].concat();
         free_at.sort_unstable();
-        let idle = (crate::planner::x("AWAIT").unwrap_or(1.0)
-            * awaited_share
-            * (free_at.len() - 1) as f64) as usize;
+        let idle = (awaited_share * (free_at.len() - 1) as f64) as usize;
         let ready_at = ready_at(now, step, inputs);
         for free in free_at.iter_mut().rev().take(idle) {
             *free = ready_at.max(*free);
@@ -79,8 +77,7 @@ fn ready_at(now: Duration, step: &Step, inputs: &Inputs<'_>) -> Duration {
             Ordering::Less => {
                 let late_share = (LATE_CELLS / f64::from(attempt.span.count())).min(1.0);
                 let spans = f64::from(awaited.cells) / f64::from(attempt.span.count());
-                let chance = (spans * crate::planner::x("FAULT").unwrap_or(FAULT_SHARE)).min(1.0)
-                    * late_share;
+                let chance = (spans * FAULT_SHARE).min(1.0) * late_share;
                 let repair = inputs.speeds.span_time(awaited, 1).mul_f64(chance);
                 Some(free_at(now, attempt, inputs) + repair + cutting)
             }
