@@ -5,6 +5,7 @@ No small job has such a plan, so this writes the tasks itself. One warm worker d
 """
 
 import json
+import math
 import subprocess
 import time
 from dataclasses import dataclass
@@ -14,7 +15,8 @@ from .product import QUICKLY, Json, Skysort
 
 FAN_IN = 160
 BLOCK_BYTES = 100_000
-CELL_BYTES = 100_000_000
+# A cell's share of memory: about the most that a plan gives it.
+CELL_SHARE = 0.32
 # A run's share of memory: a little less than two plain runs allow, or than one and its compressed form do.
 RUN_SHARE = {"uniform": 0.36, "clickstream": 0.5}
 PACKED_RUN_SHARE = 1
@@ -39,7 +41,7 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
         rig.prepare(rig.sort([[piece] for piece in pieces], batch=0), FAN_IN)
         rig.delete("in/")
 
-        cells = size // CELL_BYTES
+        cells = math.ceil(size / (CELL_SHARE * rig.memory_bytes))
         group = {
             "id": {"pass": 1, "number": 0},
             "sources": {"runs": {"batch": 0, "cells": {"start": 0, "end": FAN_IN}, "spills": []}},
