@@ -11,7 +11,7 @@ use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Files, Input, InputFile};
 use skysort_core::measured::{Link, Measured, Size};
 use skysort_core::names::Series;
-use skysort_core::planner::{self, Forecast, PlanError, Problem};
+use skysort_core::planner::{self, Forecast, PlanError, Problem, Ratios};
 use skysort_core::platform::{MemorySizes, Platform};
 use skysort_core::records::{Layout, RowEstimate};
 use skysort_core::shape::Shape;
@@ -242,6 +242,36 @@ fn only_a_short_first_pass_on_a_function_with_workers_to_spare_is_backed_up() {
         Platform::processes(2000, 2 << 30)
     ));
     assert!(!is_backed_up(1_000_000_000_000, None, lambda()));
+}
+
+#[test]
+fn splits_are_unequal_only_where_all_sorters_start_together() {
+    let input = Input::new(&[InputFile::new("a", 10_000_000_000_000, "e")]);
+    let ratios = Ratios {
+        packed: 3.5,
+        held: 2.9,
+        ..Ratios::NONE
+    };
+    let problem = Problem {
+        ratios,
+        ..Problem::new(Layout::default(), &input)
+    };
+    let platform = Platform {
+        scratch_buckets: 16,
+        ..lambda()
+    };
+    let plan = |functions| planner::plan(&problem, &platform.on_functions(functions)).unwrap();
+    assert!(plan(1).contour.is_even());
+
+    let plan = plan(4);
+    let splits = input.splits_with(&problem.layout, plan.runs, plan.contour);
+    let bytes = |split| splits.bytes(split..split + 1);
+    let largest = bytes(plan.runs - 2);
+    assert!(2 * bytes(plan.runs - 1) < bytes(0) && bytes(0) < largest);
+    let budget = Budget::new(problem.layout, plan.memory_bytes);
+    assert!(largest <= budget.packed_split_bytes(ratios.held));
+    // A packed run leaves sooner than it came, and a plain file is made sooner than it leaves.
+    assert!(plan.edges_of(0).unshared_percent < 50 && plan.edges_of(2).making_percent < 100);
 }
 
 #[test]
