@@ -41,6 +41,8 @@ pub(super) fn contour(platform: &Platform, plan: &Plan, flow: Flow, run_bytes: f
     let finishing_s = flow.finishing_s(platform, run_bytes);
     let last_share =
         (finishing_s + run_bytes / speed.uploading_one) / (finishing_s + run_bytes / speed.making);
+    // The link may be slower than the guess, and then the processor does not count.
+    let last_share = last_share.max(flow.upload_ratio());
     Contour {
         share_splits,
         last_percent: (100.0 * last_share.clamp(LEAST_LAST_SHARE, 1.0)) as u8,

@@ -38,6 +38,8 @@ pub(super) struct Pass {
     unshared_s: f64,
     /// The time to make a cell, while no upload holds the worker back.
     making_s: f64,
+    /// How many bytes it uploads for each that it downloads.
+    upload_ratio: f64,
     /// The reads before a span can start.
     pub opens: f64,
     /// The reads that do not depend on the number of spans.
@@ -57,15 +59,20 @@ pub(super) struct Pass {
 
 impl Pass {
     /// What the scheduler is told of its spans' ends. Runs that a split spills are not its cells.
+    /// Neither edge is shorter than it would be on a link that is far slower than the guess.
     pub fn edges(&self) -> Edges {
         if self.objects > self.cells {
             return Edges::WHOLE;
         }
-        let percent =
-            |seconds: f64| (100.0 * seconds / self.cell_s).round().clamp(20.0, 100.0) as u8;
+        let percent = |seconds: f64, on_slow_link: f64| {
+            (100.0 * on_slow_link.max(seconds / self.cell_s))
+                .round()
+                .clamp(20.0, 100.0) as u8
+        };
+        let download_ratio = self.upload_ratio.recip();
         Edges {
-            making_percent: percent(self.making_s),
-            unshared_percent: percent(self.unshared_s),
+            making_percent: percent(self.making_s, download_ratio),
+            unshared_percent: percent(self.unshared_s, download_ratio.min(self.upload_ratio)),
         }
     }
 }
@@ -176,6 +183,7 @@ impl Terms<'_> {
             overhead_s: invocation_s(platform, 1.0, 0.0) + aligning_s + (alone_s - run_s).max(0.0),
             unshared_s: alone_s - run_s,
             making_s: making_s * runs / splits,
+            upload_ratio: flow.upload_ratio(),
             opens: 1.0,
             reads,
             read_backs: runs * f64::from(self.is_checked(flow) && copying_s.is_none()),
@@ -215,6 +223,7 @@ impl Terms<'_> {
             overhead_s: invocation_s(platform, opens, 0.0) + overread_s + alone_s,
             unshared_s: alone_s,
             making_s: cell_bytes / speed.making,
+            upload_ratio: flow.upload_ratio(),
             opens,
             // A merged source is many objects, and each is opened as a stream runs into it.
             reads: if before.sorts { 0.0 } else { before.objects },

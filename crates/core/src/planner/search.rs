@@ -30,6 +30,9 @@ const MOST_NARROWING: u8 = 10;
 /// Files are enlarged for the commit's sake up to this many times the smallest useful cell. More
 /// gains little, and costs much on a slow link.
 const MOST_PART_FACTOR: u64 = 4;
+/// A job that costs less keeps the usual sizes of cells and blocks. Larger cells would save it a cent,
+/// and cost it 5% more time on a link of 10 MiB/s (journal/where-the-cents-go.md).
+const LEAST_THRIFTY_DOLLARS: f64 = 0.1;
 const CELL_FACTORS: [f64; 8] = [1.0, 1.2, 1.45, 1.75, 2.1, 2.5, 3.0, 4.0];
 const BLOCK_FACTORS: [f64; 7] = [0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 3.0];
 
@@ -236,7 +239,9 @@ impl Search<'_> {
             part_factor,
             ..choice
         };
-        pairs(&CELL_FACTORS).map(with_factors).collect()
+        self.factor_pairs(&choice, &CELL_FACTORS)
+            .map(with_factors)
+            .collect()
     }
 
     fn vary_blocks(&self, choice: Choice) -> Vec<Choice> {
@@ -245,7 +250,23 @@ impl Search<'_> {
             merged_block_factor,
             ..choice
         };
-        pairs(&BLOCK_FACTORS).map(with_factors).collect()
+        self.factor_pairs(&choice, &BLOCK_FACTORS)
+            .map(with_factors)
+            .collect()
+    }
+
+    /// Every pair of `factors`, or none if `choice` is cheap as it is.
+    fn factor_pairs(
+        &self,
+        choice: &Choice,
+        factors: &'static [f64],
+    ) -> impl Iterator<Item = (f64, f64)> {
+        let is_thrifty = sizing::plan(self.problem, self.platform, choice).is_some_and(|plan| {
+            let usage = Forecast::new(self.problem, self.platform, &plan).usage;
+            Prices::lambda(self.platform.architecture).dollars(&usage) >= LEAST_THRIFTY_DOLLARS
+        });
+        let firsts = factors.iter().filter(move |_| is_thrifty);
+        firsts.flat_map(move |&first| factors.iter().map(move |&second| (first, second)))
     }
 
     fn vary_parts(&self, choice: Choice) -> Vec<Choice> {
@@ -290,10 +311,6 @@ impl Search<'_> {
             Prefer::Cost => dollars * seconds.powf(TIME_WEIGHT),
         }
     }
-}
-
-fn pairs(values: &[f64]) -> impl Iterator<Item = (f64, f64)> {
-    (values.iter()).flat_map(move |&first| values.iter().map(move |&second| (first, second)))
 }
 
 fn with_each_run_size(choice: Choice) -> impl Iterator<Item = Choice> {

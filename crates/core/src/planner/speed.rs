@@ -84,6 +84,11 @@ impl Flow {
         self.is_last && platform.reads_back
     }
 
+    /// How many bytes it uploads for each that it downloads.
+    pub fn upload_ratio(self) -> f64 {
+        1.0 / self.to.ratio / self.source_share()
+    }
+
     /// The bytes of its sources that it downloads for each byte of records.
     fn source_share(self) -> f64 {
         (1.0 + self.reread_share) / self.from.ratio
