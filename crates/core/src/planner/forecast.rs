@@ -32,6 +32,12 @@ const FLAGGED_SPAN_S: f64 = 3.0;
 /// stay under the limit, and most writes come in the second half of a short pass.
 const READ_USE: f64 = 0.9;
 const WRITE_USE: f64 = 0.55;
+/// The share of the writes that a pass nears as its spans grow beyond so many cells.
+const STEADY_WRITE_USE: f64 = 0.8;
+const SHORT_SPAN_CELLS: f64 = 8.0;
+/// A sorter reads a large split over three connections, and opens one again where a file ends.
+const SPLIT_READS: f64 = 3.3;
+const LARGE_SPLIT_S: f64 = 0.6;
 /// The share of several buckets' reads that openings are planned to get. A fit gives 0.8, but the
 /// wide merges that this allows were slower than their forecasts.
 const SCRATCH_READ_USE: f64 = 0.6;
@@ -157,7 +163,11 @@ impl Model<'_> {
         let reading_s = spans.reads / (READ_USE * pass.reads_per_s);
         // Sorters that read many files are started only as fast as earlier ones leave reads unused.
         let throttled_s = match pass.sorts {
-            true => reading_s.hypot(spans.share_s),
+            true => {
+                let split_reads = SPLIT_READS * (pass.cell_s / LARGE_SPLIT_S).min(1.0);
+                let lanes_s = split_reads * pass.cells / (READ_USE * pass.reads_per_s);
+                reading_s.hypot(spans.share_s).max(lanes_s)
+            }
             false => reading_s,
         };
         // Workers' records go to the scratch buckets, if there are any, and the result's files do not.
@@ -167,10 +177,12 @@ impl Model<'_> {
         } else {
             spans.writes
         };
+        let steady_share = (1.0 - SHORT_SPAN_CELLS * pass.cell_s / spans.share_s).max(0.0);
+        let write_use = WRITE_USE + (STEADY_WRITE_USE - WRITE_USE) * steady_share;
         let working_s = paced_s(spans.share_s, spans.starting_s)
             .max(spans.share_s + delay_s)
             .max(throttled_s)
-            .max(writes / (WRITE_USE * pass.writes_per_s));
+            .max(writes / (write_use * pass.writes_per_s));
         // On average a slot is free no sooner than the pass before has left it.
         let mean_s = (start_s + working_s).max(before.mean_s + pass.preparing_s + spans.share_s)
             + spans.waves * (pass.overhead_s + spans.lag_s);
