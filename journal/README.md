@@ -410,6 +410,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [The empty minute between two merges](between-the-merges.md)
 - [Buckets that are not plain](bucket-settings.md)
 - [Cell and run sizes](cell-and-run-sizes.md)
+- [Where the cents go, and larger cells](where-the-cents-go.md)
+- [Unequal runs, and the edges of spans](unequal-runs.md)
 - [Checking the rules for input with other inputs](checking-the-rules-for-input.md)
 - [Checking what was read of the input](checking-the-input.md)
 - [Checking the parts around the commit](checking-the-parts.md)
