@@ -168,6 +168,11 @@ def test_folders_that_fail_the_condition_are_not_read(place):
     assert place.manifest["filtered"] == 1
 
 
+def test_a_condition_takes_a_word_for_null_among_numbers_that_are_padded(place):
+    place.put("a.csv", "id, price\n1, NA\n2, 2.5\n")
+    assert place.text("--by id --where", "price IS NULL") == "id, price\n1, NA\n"
+
+
 def test_a_files_own_column_is_compared_in_place_of_its_folders(place):
     place.put("day=1/a.jsonl", [{"id": 1, "day": 2}])
     place.put("day=2/a.jsonl", [{"id": 2, "day": 1}])
@@ -212,6 +217,11 @@ def test_a_lost_file_of_bad_rows_is_made_again(place, tmp_path):
     next(tmp_path.glob("out/_rejected/*")).unlink()
     place.sort("--by id --max-bad-rows 1")
     assert place.rejected("text") == [("2",)]
+
+
+def test_a_record_with_a_name_twice_is_set_aside_in_a_conversion(place):
+    place.put("a.jsonl", '{"id":2,"v":1,"v":2}\n{"id":1,"v":3}\n')
+    assert place.table("--by id --to parquet --max-bad-rows 1").to_pylist() == [{"id": 1, "v": 3}]
 
 
 def test_a_string_of_parquet_that_does_not_fit_its_key_is_set_aside(place):

@@ -242,7 +242,16 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
 /// The rows that the job with this `manifest` filtered, and those that it set aside under `output`.
 pub fn print_sifted(output: &Location, manifest: &Manifest) {
     if let Some(filtered) = manifest.filtered {
-        println!("--where left out {}.", human::count(filtered, "row"));
+        let prunes = (manifest.form.table()).is_some_and(|it| !it.guesses.pruning.is_empty());
+        let unread = if prunes {
+            ", and any files that their folders rule out"
+        } else {
+            ""
+        };
+        println!(
+            "--where left out {}{unread}.",
+            human::count(filtered, "row")
+        );
     }
     let Rejected {
         records, cut_files, ..

@@ -17,6 +17,7 @@ use super::results::{check_record_size, find_listed};
 use super::{
     InputFile, KeyRange, Matcher, Refusal, Results, Roster, StorageClass, is_hidden, is_part,
 };
+use crate::facts::Rejected;
 use crate::formats::manifest::{File, Manifest};
 use crate::names::{Generation, MANIFEST, MANIFEST_INDEX, PART, RECORDS, WORK, without_extension};
 use crate::records::Layout;
@@ -344,6 +345,7 @@ fn is_record_of_result(results: &BTreeSet<String>, path: &str) -> bool {
         results.contains(folder)
             && (matches!(name, MANIFEST | MANIFEST_INDEX)
                 || name.starts_with(RECORDS)
+                || Rejected::is_name(name)
                 || name.starts_with(WORK))
     })
 }

@@ -463,7 +463,7 @@ impl<'a> Committer<'a> {
         let streams = self.fleet.platform.streams;
         let generation = self.stored.generation;
         Stages::new(&self.output.store, generation, self.job, streams)
-            .asking(self.ledger.asked_keys())
+            .asking(self.ledger.asked_spec())
     }
 
     fn expect_result_of(&mut self, stages: &Stages<'_>) -> Result<()> {

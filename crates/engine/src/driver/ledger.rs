@@ -153,7 +153,7 @@ impl Ledger {
     }
 
     /// What the command which has joined a job asked for.
-    pub fn asked_keys(&self) -> Option<&JobSpec> {
+    pub fn asked_spec(&self) -> Option<&JobSpec> {
         self.recorder.session.request.as_ref()?.asked.spec()
     }
 

@@ -1,5 +1,6 @@
 //! Turning a stretch of a file of text into rows.
 
+use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,10 +13,10 @@ use super::csv::{Syntax, header, title};
 use super::fault::{Stop, count_lines};
 use super::folders::top;
 use super::keys::RowMaker;
-use super::lines;
 use super::scanner::{Bad, Record, Scanner};
 use super::source::{self, BOM, StoredText};
 use super::window::Window;
+use super::{json, lines};
 use crate::census::Counter;
 use crate::listing::job_of;
 use crate::parquet::Profiler;
@@ -172,7 +173,7 @@ impl Decoder {
                 if let Some(profiler) = profiler {
                     let place = || format!("{name}, {}", window.place(offset, record.start()));
                     row.payload = (profiler.observe(row.payload, place))
-                        .map_err(|what| Stop::fault(record.start(), what))?;
+                        .map_err(|what| unconvertible(table, &record, what))?;
                 }
                 Ok(take(row)?)
             };
@@ -226,6 +227,18 @@ impl Decoder {
             }
         }
         Error::Input(format!("{}, after byte {offset}: {what}", file.name()))
+    }
+}
+
+/// The fault of a `record` that Parquet cannot hold, for `what` reason. A name that it has twice is its own
+/// fault. Any other reason depends on the rows before it.
+#[cold]
+fn unconvertible(table: &Table, record: &Record<'_>, what: String) -> Stop {
+    let mut names = HashSet::new();
+    let mut members = json::members(record.bytes());
+    match table.format == Format::Jsonl && members.any(|(name, _)| !names.insert(name)) {
+        true => Stop::row(record.start(), what),
+        false => Stop::fault(record.start(), what),
     }
 }
 

@@ -119,10 +119,10 @@ pub fn infer(
         }
     }
     name_edits(&mut table, request, &known, heads)?;
-    // The first rows of a file may all fail a condition. They still show the types and sizes of the others.
     let has_kept_rows = has_rows(&table, heads)?;
-    if !has_kept_rows && table.edits.condition.take().is_some() {
-        table.edits.sets_aside = true;
+    if !has_kept_rows {
+        // The rows that fail a condition still show the types of the others.
+        table = unfiltered(&table);
     }
     guess_types(&mut table, &asked, listing, heads)?;
     guess_stored_keys(&mut table, listing, heads)?;
@@ -130,7 +130,11 @@ pub fn infer(
         table.guesses.leads = sample_leads(&table, heads);
     }
     let mut counter = Counter::new(&table);
-    let (rows, expansion) = sample_rows(&table, heads, &mut counter)?;
+    let (mut rows, mut expansion) = sample_rows(&table, heads, &mut counter)?;
+    if table.edits.condition.is_some() {
+        // The first rows of a file say little of how many satisfy it, and all must be decoded.
+        (rows, expansion) = sample_rows(&unfiltered(&table), heads, &mut Counter::default())?;
+    }
     if has_kept_rows {
         judge_sample(&mut table, &counter.take(), listing, heads)?;
     }
@@ -142,6 +146,13 @@ pub fn infer(
         expansion,
         is_compressed,
     })
+}
+
+/// `table` without its condition. No row that only the condition would leave out is then a fault.
+fn unfiltered(table: &Table) -> Table {
+    let mut table = table.clone();
+    (table.edits.condition, table.edits.sets_aside) = (None, true);
+    table
 }
 
 /// Whether `table` keeps any record of `heads`.

@@ -182,7 +182,11 @@ fn compared_text(table: &Table, heads: &[Head<'_>]) -> Result<Vec<String>, Error
         let (place, mut values, mut words) = (Place::new(table, name), 0, 0);
         for head in heads {
             head.scan(&unedited, |record: Record<'_>| {
-                let value = Value::new(place.find(table, record.bytes()), table, KeyType::Number);
+                let value = Value::new(
+                    place.find(table, record.bytes()).trim_ascii(),
+                    table,
+                    KeyType::Number,
+                );
                 values += usize::from(!matches!(value, Value::Null) && !value.is_null_word());
                 words += usize::from(value.fitting(Types::OF_COLUMN) == Types::TEXT);
                 Ok(())
