@@ -479,6 +479,9 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [How summaries reach the commit](summaries-and-the-commit.md)
 - [One state machine for a job](one-state-machine.md)
 - [A job's description, `resume` and the library](a-jobs-description.md)
+- [One transform between decoder and sorter](one-transform.md)
+- [Files whose columns drift](widening-types.md)
+- [The size of Parquet files](the-size-of-parquet-files.md)
 - [Judging tables from outside](tables-from-outside.md)
 - [Proving where a record starts](text-boundaries.md)
 - [Scanners for CSV and JSON, and the level of gzip](text-scanners.md)
