@@ -11,6 +11,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::names::JobId;
+use crate::relay::reserved_slots;
 
 /// The folder of the entries, in the first scratch bucket.
 pub const QUEUE: &str = "_queue/";
@@ -42,6 +43,9 @@ pub struct Need {
     pub wanted: u32,
     /// How many it has.
     pub running: u32,
+    /// Whether its drivers take slots too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_relay: bool,
 }
 
 /// What the queue leaves one job.
@@ -83,8 +87,10 @@ impl QueueEntry {
         let sum = |entries: &[&Self], count: fn(&Need) -> u32| {
             (entries.iter().map(|it| count(&it.need))).fold(0, u32::saturating_add)
         };
+        let relays = others.iter().chain([&self]).filter(|it| it.need.has_relay);
+        let for_workers = (quota.saturating_sub(reserved_slots(relays.count() as u32))).max(1);
         Turn {
-            slots: quota.saturating_sub(sum(ahead, |need| need.wanted)),
+            slots: for_workers.saturating_sub(sum(ahead, |need| need.wanted)),
             taken: sum(&others, |need| need.running),
             ahead: ahead.iter().map(|it| it.output.clone()).collect(),
         }
@@ -108,13 +114,21 @@ mod tests {
             need: Need {
                 work_s,
                 wanted,
-                running: 0,
+                ..Need::default()
             },
         }
     }
 
     fn slots(entries: &[QueueEntry]) -> Vec<u32> {
         (entries.iter().map(|it| it.turn(entries, QUOTA).slots)).collect()
+    }
+
+    #[test]
+    fn every_job_leaves_room_for_all_relays_and_for_the_next_driver() {
+        let mut entries = [0, 1, 2].map(|number| entry(number, number.into(), 1.0, 60));
+        assert_eq!(slots(&entries), [100, 40, 0]);
+        (entries[1].need.has_relay, entries[2].need.has_relay) = (true, true);
+        assert_eq!(slots(&entries), [95, 35, 0]);
     }
 
     #[test]

@@ -13,6 +13,8 @@ use crate::functions::DRIVER_MEMORY_MIB;
 pub const DRIVER_SLOTS: u32 = 2;
 /// Under a smaller quota those slots would slow a job by more than an eighth.
 pub const LEAST_QUOTA: u32 = 16;
+/// Under a smaller quota, a few dozen relays would crowd out their own workers.
+pub const ROOMY_QUOTA: u32 = 256;
 /// How long a relay lasts at most.
 pub const LONGEST_LIFE: Duration = Duration::from_secs(12 * 3600);
 
@@ -138,6 +140,12 @@ impl Silence {
             length: age,
         }
     }
+}
+
+/// The slots that workers must leave to so many `relays`. One more lets the next job's driver start,
+/// and so join the queue.
+pub fn reserved_slots(relays: u32) -> u32 {
+    relays * DRIVER_SLOTS + relays.min(1)
 }
 
 /// What a relay is expected to use in so many `seconds`, beyond what any driver does.

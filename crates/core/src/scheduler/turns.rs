@@ -38,6 +38,7 @@ impl Scheduler<'_> {
             work_s: bytes as f64 / bytes_per_s,
             wanted: wanted.unwrap_or_default().min(most),
             running,
+            has_relay: self.platform.driver_slots > 0,
         }
     }
 

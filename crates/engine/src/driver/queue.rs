@@ -226,6 +226,13 @@ pub(super) async fn read(store: &Store, name: &str) -> Result<QueueEntry, StoreE
     store.fetch(name, 0..END, unseal).await
 }
 
+/// How many jobs have drivers at work, or 0 if that cannot be seen.
+pub(super) async fn count(store: &Store) -> u32 {
+    let entries = briefly(store.aside().objects(QUEUE)).await;
+    let ages = entries.into_iter().flatten().filter_map(|it| it.age);
+    ages.filter(|age| *age < ABANDONED).count() as u32
+}
+
 /// The OUTPUT on the entry of `job`, if that can be read.
 pub(super) async fn output_of(store: &Store, job: JobId) -> Option<String> {
     let entry = briefly(read(store, &QueueEntry::name(job))).await?;

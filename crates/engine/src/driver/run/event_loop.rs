@@ -214,7 +214,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
 
     fn take_turn(&mut self) {
         self.note_lead();
-        let quota = self.fleet.platform.concurrency;
+        let quota = self.fleet.platform.quota();
         let is_refused = self.scheduler.limit() == Some(Limit::Quota);
         if let Some(queue) = &mut self.queue
             && let Some(turn) = queue.turn(self.scheduler.need(), quota, is_refused)
