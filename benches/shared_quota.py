@@ -51,7 +51,7 @@ def main() -> None:
                 print(f"{size} from {at} s: {job.result():.1f} s", flush=True)
 
             for mishap in (signal.SIGKILL, signal.SIGSTOP):
-                words = [str(client.binary), *command("large", f"head-{mishap.name}").split()]
+                words = [str(client.binary), *command("large", f"head-{mishap.name}").split(), "--driver", "laptop"]
                 with subprocess.Popen(words, env=client.env, stderr=subprocess.DEVNULL) as head:
                     try:
                         behind = pool.submit(sort, "large", f"behind-{mishap.name}", 1)

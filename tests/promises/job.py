@@ -33,6 +33,8 @@ class Run:
         self.home = Path(tempfile.mkdtemp(prefix="home-", dir=job.folder))
         env = {"PATH": os.environ["PATH"], "HOME": str(self.home), "TMPDIR": str(self.home), **job.env}
         env["AWS_EC2_METADATA_DISABLED"] = "true"
+        # Scenarios strike the driver through this process and its gate, unless they ask for one in the cloud.
+        env.setdefault("SKYSORT_DRIVER", "laptop")
         self.gate = Gate(env["AWS_ENDPOINT_URL"], job.cloud.tasks, trap, rewrite) if job.cloud and job.gated else None
         if self.gate:
             env["AWS_ENDPOINT_URL"] = self.gate.url

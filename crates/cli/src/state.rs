@@ -40,9 +40,7 @@ pub fn explanation(status: &Status) -> Option<String> {
             Some("a driver is at work on it, in the cloud".to_owned())
         }
         (State::Running, ..) => Some("a driver is at work on it".to_owned()),
-        (State::Abandoned, ..) if has_lost_drivers(status) => {
-            Some("all its cloud drivers are lost".to_owned())
-        }
+        _ if has_lost_drivers(status) => Some("all its cloud drivers are lost".to_owned()),
         (State::Abandoned, _, None) => Some("its driver has stopped".to_owned()),
         (State::Abandoned, _, Some(silence)) => {
             Some(format!("its driver was last heard from {silence} ago"))

@@ -5,9 +5,9 @@ use serde_json::Value;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::formats::session::Session;
 
-use crate::world::{Running, World, until};
+use crate::world::{DATA, Running, World, until};
 
-const SORT: &str = "sort @in/ @out/ --workers 4 --memory 32MiB --passes 2 --driver cloud";
+const SORT: &str = "sort @in/ @out/ --workers 4 --memory 32MiB --passes 2";
 
 fn cloud(options: &str) -> World {
     World::cloud(&format!("--concurrency 16 {options}"))
@@ -63,7 +63,7 @@ fn the_laptop_says_what_it_would_as_the_driver_and_leaves_no_record_of_the_relay
     let world = cloud("");
     let expected = world.input(10_000);
     world.put("in/_hidden", b"x");
-    let [there, here] = ["out/ --driver cloud", "own/ --driver laptop"]
+    let [there, here] = ["out/ --log sort.log", "own/ --driver laptop"]
         .map(|rest| world.run(&format!("sort @in/ @{rest} --json")).ok());
     world.assert_result("out", &expected);
     let said = |err: &str| {
@@ -77,6 +77,8 @@ fn the_laptop_says_what_it_would_as_the_driver_and_leaves_no_record_of_the_relay
     for field in ["records", "bytes", "checksum", "skipped"] {
         assert_eq!(there.json()[field], here.json()[field], "{field}");
     }
+    let log = std::fs::read_to_string(world.path("sort.log")).unwrap();
+    assert!(log.contains("offered the job's outcome"), "{log}");
     until(|| !drivers(&world).is_empty() && world.names("relay-").is_empty());
 }
 
@@ -145,9 +147,7 @@ fn ctrl_c_stops_every_driver_of_the_job_and_leaves_it_to_resume() {
         .run("wait @out/")
         .fails(1, &["its driver has stopped"]);
     assert_eq!(status(&world)["running"], false);
-    world
-        .run("resume @out/ --driver cloud")
-        .fails(0, &["resuming the job"]);
+    world.run("resume @out/").fails(0, &["resuming the job"]);
     world.assert_result("out", &expected);
 }
 
@@ -194,6 +194,32 @@ fn cancel_ends_a_detached_job_and_its_drivers() {
 }
 
 #[test]
+fn drivers_that_only_wait_end_at_the_cost_limit() {
+    let world = cloud("");
+    world.input(1000);
+    world.set_faults("--internal-error 100% --fault-keys .stage-");
+    let ran = world.run(&format!("{SORT} --max-cost 0.002"));
+    ran.fails(1, &["was stopped", "--max-cost"]);
+    world.set_faults("");
+    world.settle();
+    assert!(status(&world)["dollars"].as_f64().unwrap() <= 0.002);
+}
+
+#[test]
+fn a_job_starts_while_another_fills_the_quota() {
+    let world = cloud("--link 50kB --scratch-buckets 2");
+    world.input(200_000);
+    let expected = DATA.sorted(&DATA.records(100));
+    world.put("few/a", &DATA.records(100));
+    world
+        .run("sort @in/ @out/ --memory 32MiB --worker-link 50kB --detach")
+        .ok();
+    world.run("sort @few/ @small/").ok();
+    world.assert_result("small", &expected);
+    assert_eq!(status(&world)["cloud_drivers"], "running");
+}
+
+#[test]
 fn a_relay_ends_when_its_drivers_run_out_of_time_with_no_progress() {
     let world = cloud("--timeout 6s");
     world.input(1000);
@@ -216,7 +242,7 @@ fn the_laptop_drives_where_no_function_can_and_then_cannot_detach() {
             .run(&format!("{SORT} {flags} --detach"))
             .fails(code, &[cause]);
         assert!(world.names("out/").is_empty());
-        let ran = world.run(&format!("{SORT} {flags}"));
+        let ran = world.run(&format!("{SORT} {flags} --driver cloud"));
         ran.fails(0, &["the driver runs on this machine", cause]);
         world.assert_result("out", &expected);
         assert!(drivers(&world).is_empty());

@@ -100,8 +100,8 @@ pub struct Settings {
     pub function: Option<String>,
     /// Whether to use processes on this machine even for data in S3.
     pub local: bool,
-    /// Where a sort's driver is to run. It runs here wherever it cannot run in the cloud, and a
-    /// notice says why if that was asked for.
+    /// Where a sort's driver is to run: by default here, and with `None` in the cloud. It runs here
+    /// wherever it cannot run there, and a notice says why if the cloud was asked for.
     pub driver: Option<Driver>,
     /// The most workers to run at once.
     pub workers: Option<u32>,
@@ -129,7 +129,7 @@ impl Default for Settings {
             outwaits_quota: true,
             function: None,
             local: false,
-            driver: None,
+            driver: Some(Driver::Laptop),
             workers: None,
             memory_bytes: None,
             link_bytes_per_s: None,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skysort_core::cost::Usage;
-use skysort_core::relay::STANDBY_BEAT;
+use skysort_core::relay::{BEAT, STANDBY_BEAT};
 use tokio::time::Instant;
 
 use super::records::Standby;
@@ -111,7 +111,8 @@ impl Meter {
             seen,
         ) = self.standbys[&driver];
         if !has_left {
-            let since = seen.elapsed().min(STANDBY_BEAT);
+            let since = (seen.elapsed() + BEAT / 2).min(STANDBY_BEAT);
+            usage.requests.get += (2.0 * since.div_duration_f64(BEAT)) as u64;
             usage.add_time(self.tenure.memory_bytes, since.as_secs_f64());
         }
         usage

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use skysort_core::cost::Usage;
-use skysort_core::relay::{BEAT, LEAST_QUOTA, SILENT};
+use skysort_core::cost::{InputReads, Prices, Usage};
+use skysort_core::relay::{BEAT, DRIVER_SLOTS, LEAST_QUOTA, ROOMY_QUOTA, SILENT};
 use skysort_core::scheduler::Reply;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,7 +13,7 @@ use super::records::{Answer, Brief, JobName, Relay};
 use super::watching::{Until, Watcher};
 use crate::driver::opening::occupant;
 use crate::driver::output::StoredJob;
-use crate::driver::{Access, Client, Fleet, Settings, SortOptions, SortRequest, Sorted};
+use crate::driver::{Access, Client, Fleet, Settings, SortOptions, SortRequest, Sorted, queue};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::invoker::Drivers;
 use crate::invoker::offer::TIMEOUT_SECONDS;
@@ -123,7 +123,7 @@ impl Client {
         let cause = match &self.settings {
             Settings { local: true, .. } => "a cloud driver cannot use workers on this machine",
             Settings {
-                driver: None | Some(Driver::Laptop),
+                driver: Some(Driver::Laptop),
                 ..
             } => "only a cloud driver goes on without this machine",
             _ => return Ok(()),
@@ -158,7 +158,11 @@ impl Client {
                 _ => Ok(()),
             }
         };
-        let drivers = async { self.drivers(&self.fleet(&access).await?) };
+        let drivers = async {
+            let fleet = self.fleet(&access).await?;
+            let drivers = self.drivers(&fleet)?;
+            check_room(&access, &fleet).await.map(|()| drivers)
+        };
         let (drivers, latest, ()) = tokio::try_join!(drivers, latest, surroundings)?;
         let is_over = |it: &StoredJob| it.is_committed() || !request.options.restart;
         if latest
@@ -196,6 +200,7 @@ impl Client {
             mut brief,
             drivers,
         } = commission;
+        let billed = brief.spent;
         loop {
             let relay = Relay {
                 store: access.output().store,
@@ -220,7 +225,14 @@ impl Client {
                 .as_ref()
                 .is_err_and(|it| it.kind() == ErrorKind::Interrupted);
             if !was_stopped || self.interrupt.is_cancelled() {
-                return end.map(Some);
+                let watching = access.stores.usage().without(billed);
+                let watching = Prices::s3().bill(watching, InputReads::default());
+                return end.map(|sorted| {
+                    Some(Sorted {
+                        bill: [sorted.bill, watching].into_iter().sum(),
+                        ..sorted
+                    })
+                });
             }
             // Another command has stopped the relay, and a new one finds out what is left to do.
             brief.job = watcher.job().or(brief.job);
@@ -294,6 +306,22 @@ impl JobName {
     pub fn of(stored: &StoredJob) -> Option<Self> {
         let generation = stored.generation;
         stored.id().map(|id| Self { generation, id })
+    }
+}
+
+/// Fails if so many jobs share a small quota that one more relay would leave their workers under half.
+async fn check_room(access: &Access, fleet: &Fleet) -> Result<()> {
+    let quota = fleet.platform.quota();
+    let entries = access.output().store.first_of(&fleet.scratch);
+    let jobs = match entries.filter(|_| quota < ROOMY_QUOTA) {
+        Some(entries) => queue::count(&entries).await,
+        None => 0,
+    };
+    match (jobs + 1) * DRIVER_SLOTS > quota / 2 {
+        true => Err(ErrorKind::Limit.error(format!(
+            "a Lambda quota of {quota} has no room for cloud drivers beside {jobs} other jobs"
+        ))),
+        false => Ok(()),
     }
 }
 
