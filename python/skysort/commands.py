@@ -39,6 +39,7 @@ def sort(
     *,
     by: str | Sequence[str] | None = ...,
     dry_run: Literal[True],
+    detach: Literal[False] = ...,
     progress: OnProgress = ...,
     **options: object,
 ) -> Plan: ...
