@@ -166,6 +166,7 @@ def test_folders_that_fail_the_condition_are_not_read(place):
     place.put("day=02/a.csv", "id\n2\n1\n")
     assert place.text("--by id --where", "day >= 2 AND id = 1") == "id,day\n1,02\n"
     assert place.manifest["filtered"] == 1
+    assert "in 1 file\n" in place.run("sort", "in", "other", "--by=id", "--where=day=2", "--dry-run")
 
 
 def test_a_condition_takes_a_word_for_null_among_numbers_that_are_padded(place):

@@ -71,7 +71,7 @@ impl Decoder {
         body: &mut dyn BufRead,
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
-        // A job does not list such a file, but `verify` may.
+        // `verify` lists such files, and so does a survey that is divided among workers.
         if self.pruner.skips(file.path()) {
             return Ok(io::copy(body, &mut io::sink()).map(drop)?);
         }

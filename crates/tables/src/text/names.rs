@@ -40,9 +40,7 @@ pub fn known_columns(
     let has_all_rows = listing.files <= heads.len() && heads.iter().all(|head| head.is_last);
     let is_whole = match &table.dialect {
         _ if listing.is_mixed => false,
-        Some(dialect) => {
-            dialect.header.is_none() || listing.files <= heads.len() + listing.starts.len()
-        }
+        Some(dialect) => dialect.header.is_none() || listing.files <= heads.len(),
         None if table.format == Format::Jsonl => has_all_rows && !paths.is_empty(),
         None => true,
     };

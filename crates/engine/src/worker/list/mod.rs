@@ -165,6 +165,7 @@ impl Examined {
             reread_share,
             ..sample
         };
+        table::prune(&mut roster.files, &sample);
         info!(
             files = roster.files.len(),
             sample.lz4_ratio, sample.zstd_ratio, "examined the input"

@@ -112,6 +112,24 @@ fn spread(count: usize, files: usize) -> BTreeSet<usize> {
     places.filter(|&at| at < files).collect()
 }
 
+/// Removes those of `files` that the table of `sample` has no need to read. One stays, since a job has input.
+pub(super) fn prune(files: &mut Vec<InputFile>, sample: &Sample) {
+    let Some(mut pruner) = sample.table.as_ref().map(Pruner::new) else {
+        return;
+    };
+    let smallest = files
+        .iter()
+        .filter(|it| it.bytes > 0)
+        .min_by_key(|it| it.bytes)
+        .cloned();
+    files.retain(|file| !pruner.skips(&file.path));
+    if files.iter().all(|it| it.bytes == 0)
+        && let Some(file) = smallest
+    {
+        *files = vec![file];
+    }
+}
+
 async fn sample(
     origin: &Origin,
     file: &InputFile,
