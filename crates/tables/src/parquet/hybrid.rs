@@ -93,7 +93,13 @@ pub(super) fn write<T: Copy + Eq + Into<u16>>(mut values: &[T], width: u32, out:
     };
     while let Some(&first) = values.first() {
         let count = if starts_run(values) {
-            let count = values.iter().take_while(|&&value| value == first).count();
+            let runs = values.as_chunks().0.iter();
+            let whole = MIN_RUN * runs.take_while(|&&run| run == [first; MIN_RUN]).count();
+            let count = whole
+                + values[whole..]
+                    .iter()
+                    .take_while(|&&it| it == first)
+                    .count();
             put_varint(count as u64 * 2, out);
             out.extend_from_slice(&first.into().to_le_bytes()[..width.div_ceil(8) as usize]);
             count
@@ -111,10 +117,19 @@ pub(super) fn write<T: Copy + Eq + Into<u16>>(mut values: &[T], width: u32, out:
 
 /// Appends `values` in `width` bits each, with zeros to fill the last group.
 pub(super) fn pack<T: Copy + Into<u16>>(values: &[T], width: u32, out: &mut Vec<u8>) {
-    for group in values.chunks(GROUP) {
-        let add = |bits: u128, &value: &T| bits << width | u128::from(value.into());
+    let mut put = |group: [u16; GROUP]| {
+        let half = |half: &[u16]| (half.iter()).rfold(0, |bits, &it| bits << width | u64::from(it));
+        let (low, high) = group.split_at(GROUP / 2);
+        let bits = u128::from(half(high)) << (4 * width) | u128::from(half(low));
         let end = out.len() + width as usize;
-        out.extend_from_slice(&group.iter().rfold(0, add).to_le_bytes());
+        out.extend_from_slice(&bits.to_le_bytes());
         out.truncate(end);
+    };
+    let (groups, rest) = values.as_chunks();
+    groups.iter().for_each(|group| put(group.map(T::into)));
+    if !rest.is_empty() {
+        put(std::array::from_fn(|at| {
+            rest.get(at).map_or(0, |&it| it.into())
+        }));
     }
 }

@@ -13,7 +13,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
-use super::codec::Codec;
+use super::codec::{Codec, Search};
 use super::dictionary::Dictionary;
 use super::page::{Page, with_values};
 use super::statistics::Bounds;
@@ -66,12 +66,22 @@ impl Chunk {
         }
     }
 
-    pub fn add(&mut self, page: &Page, tools: &mut Tools) -> Result<()> {
-        self.bounds.add(page);
+    pub fn add(&mut self, page: &mut Page, tools: &mut Tools) -> Result<()> {
         self.entry_count += page.entry_count();
         let encoding = self.encode(page, tools)?;
+        let search = match (&self.dictionary, encoding) {
+            (Some(dictionary), Encoding::RLE_DICTIONARY) => {
+                let distinct = dictionary.distinct(&tools.indices);
+                self.bounds.add(page, distinct);
+                &mut Search::thorough()
+            }
+            _ => {
+                with_values!(page, values => self.bounds.add(page, values));
+                &mut page.search
+            }
+        };
         let stored = StoredPage::DataPage {
-            buf: tools.codec.compress(&tools.encoded)?,
+            buf: tools.codec.compress(&tools.encoded, search)?,
             num_values: page.entry_count() as u32,
             encoding,
             def_level_encoding: Encoding::RLE,
@@ -115,7 +125,9 @@ impl Chunk {
             return Ok(());
         };
         let stored = StoredPage::DictionaryPage {
-            buf: tools.codec.compress(dictionary.plain())?,
+            buf: tools
+                .codec
+                .compress(dictionary.plain(), &mut Search::thorough())?,
             num_values: dictionary.len() as u32,
             encoding: Encoding::PLAIN,
             is_sorted: false,

@@ -6,15 +6,39 @@ use bytes::Bytes;
 use parquet::basic::CompressionCodec;
 use sirocco::deflate::Level;
 use skysort_core::table::Compression;
+use zstd::zstd_safe::CParameter;
 
 /// The default of pyarrow and of the parquet crate. Pages are already encoded column by column, and
 /// level 3 makes them little smaller.
 const ZSTD_LEVEL: i32 = 1;
 
+/// So much of one page in so many is compressed both ways, to choose a column's [`Search`].
+const TRIAL_BYTES: usize = 64 << 10;
+const PAGES_PER_TRIAL: u32 = 32;
+
+/// How hard zstd looks for repeats in the pages of one column. In numbers and random ids it finds only
+/// short ones, which take time and leave the page larger than its entropy code alone would.
+#[derive(Default)]
+pub(super) struct Search {
+    is_brief: bool,
+    /// How many pages are left before the next trial.
+    pages_left: u32,
+}
+
 pub(super) enum Codec {
     None,
     Gzip,
     Zstd(zstd::bulk::Compressor<'static>, Vec<u8>),
+}
+
+impl Search {
+    /// For a dictionary or its indices, which are too small to be worth a trial.
+    pub fn thorough() -> Self {
+        Self {
+            is_brief: false,
+            pages_left: 1,
+        }
+    }
 }
 
 impl Codec {
@@ -35,14 +59,27 @@ impl Codec {
         }
     }
 
-    pub fn compress(&mut self, page: &[u8]) -> io::Result<Bytes> {
+    pub fn compress(&mut self, page: &[u8], search: &mut Search) -> io::Result<Bytes> {
         match self {
             Self::None => Ok(Bytes::copy_from_slice(page)),
             Self::Gzip => Ok(sirocco::compress(sirocco::Format::Gzip, Level::DEFAULT, page).into()),
             Self::Zstd(compressor, buffer) => {
-                buffer.clear();
-                buffer.reserve_exact(zstd::zstd_safe::compress_bound(page.len()));
-                compressor.compress_to_buffer(page, buffer)?;
+                let mut compress = |bytes: &[u8], is_brief| {
+                    // Zeros leave the level's own.
+                    let (least_bytes, table_bits) = if is_brief { (7, 8) } else { (0, 0) };
+                    compressor.set_parameter(CParameter::MinMatch(least_bytes))?;
+                    compressor.set_parameter(CParameter::HashLog(table_bits))?;
+                    buffer.clear();
+                    buffer.reserve_exact(zstd::zstd_safe::compress_bound(bytes.len()));
+                    compressor.compress_to_buffer(bytes, buffer)
+                };
+                if search.pages_left == 0 && page.len() >= TRIAL_BYTES {
+                    let trial = &page[page.len() - TRIAL_BYTES..];
+                    search.is_brief = compress(trial, true)? <= compress(trial, false)?;
+                    search.pages_left = PAGES_PER_TRIAL;
+                }
+                search.pages_left = search.pages_left.saturating_sub(1);
+                compress(page, search.is_brief && page.len() >= TRIAL_BYTES)?;
                 Ok(Bytes::copy_from_slice(buffer))
             }
         }

@@ -3,6 +3,7 @@
 use parquet::basic::Type as Physical;
 use parquet::schema::types::ColumnDescriptor;
 
+use super::codec::Search;
 use crate::parquet::datum::{Entry, Leaf, append, leading_number, number_bytes};
 use crate::parquet::hybrid;
 
@@ -26,6 +27,8 @@ pub(super) struct Page {
     definitions: Vec<u8>,
     /// The values in their plain encoding.
     pub plain: Vec<u8>,
+    /// It lasts from one page of the column to the next.
+    pub search: Search,
 }
 
 /// Evaluates `$body` with the plain values of `$page`. It is compiled once for each usual width, so
@@ -82,6 +85,7 @@ impl Page {
             repetitions: Vec::new(),
             definitions: Vec::new(),
             plain: Vec::new(),
+            search: Search::default(),
         }
     }
 
@@ -119,28 +123,29 @@ impl Page {
     fn take_with(&mut self, rows: &mut [&[u8]], put: impl Fn(&mut Vec<u8>, &[u8], usize)) {
         let leaf = self.leaf;
         self.rows += rows.len();
-        for row in rows {
-            let (mut rest, mut repetition) = (*row, Some(0));
-            while let Some(level) = repetition {
-                if leaf.depth > 0 {
-                    self.repetitions.push(level);
-                }
-                match leaf.take_entry(&mut rest) {
-                    Entry::Null(level) => self.definitions.push(level),
-                    Entry::Value(value) => {
-                        self.definitions.push(leaf.defined);
-                        self.value_count += 1;
-                        put(
-                            &mut self.plain,
-                            &row[row.len() - rest.len() - value.len()..],
-                            value.len(),
-                        );
-                    }
-                }
-                repetition = leaf.take_repetition(&mut rest);
+        // Its size can then stay in a register.
+        let mut plain = std::mem::take(&mut self.plain);
+        let first = self.definitions.len();
+        if leaf.depth == 0 {
+            self.definitions.resize(first + rows.len(), 0);
+            for (row, level) in rows.iter_mut().zip(&mut self.definitions[first..]) {
+                *level = take_entry(leaf, row, &mut plain, &put);
             }
-            *row = rest;
+        } else {
+            for row in rows {
+                let mut repetition = Some(0);
+                while let Some(level) = repetition {
+                    self.repetitions.push(level);
+                    self.definitions
+                        .push(take_entry(leaf, row, &mut plain, &put));
+                    repetition = leaf.take_repetition(row);
+                }
+            }
         }
+        self.value_count += (self.definitions[first..].iter())
+            .filter(|&&level| level == leaf.defined)
+            .count();
+        self.plain = plain;
     }
 
     /// The values, each with its size in front, if they are [`Width::Sized`].
@@ -181,6 +186,31 @@ impl Page {
             if was_huge {
                 buffer.shrink_to(usual_bytes);
             }
+        }
+    }
+}
+
+/// Takes the next entry of `row`, has any value `put` among the `plain` ones, and gives its definition
+/// level.
+#[inline(always)]
+fn take_entry(
+    leaf: Leaf,
+    row: &mut &[u8],
+    plain: &mut Vec<u8>,
+    put: &impl Fn(&mut Vec<u8>, &[u8], usize),
+) -> u8 {
+    let (whole, mut rest) = (*row, *row);
+    let entry = leaf.take_entry(&mut rest);
+    *row = rest;
+    match entry {
+        Entry::Null(level) => level,
+        Entry::Value(value) => {
+            put(
+                plain,
+                &whole[whole.len() - rest.len() - value.len()..],
+                value.len(),
+            );
+            leaf.defined
         }
     }
 }

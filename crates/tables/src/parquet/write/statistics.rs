@@ -10,8 +10,8 @@ use parquet::file::page_index::column_index::ColumnIndexMetaData;
 use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::page::{Page, with_values};
-use crate::parquet::datum::number;
+use super::page::Page;
+use crate::parquet::datum::{leading_number, number};
 use crate::parquet::meaning::{Meaning, sign_extended};
 
 /// A longer bound is cut. This leaves room for keys with long common prefixes, such as URLs.
@@ -56,30 +56,25 @@ impl Bounds {
         }
     }
 
-    pub fn add(&mut self, page: &Page) {
+    /// Adds `page`, which has these plain `values`. Any that repeat may be left out.
+    pub fn add<'a>(&mut self, page: &Page, values: impl Iterator<Item = &'a [u8]>) {
         let mut bounds = None;
         if self.are_known && page.value_count > 0 {
-            bounds = self.of_page(page);
+            bounds = self.of_values(values);
             self.are_known = bounds.is_some();
         }
         self.pages.push((page.null_count(), bounds));
     }
 
-    fn of_page(&self, page: &Page) -> Option<[Bound; 2]> {
+    fn of_values<'a>(&self, values: impl Iterator<Item = &'a [u8]>) -> Option<[Bound; 2]> {
         let [least, greatest] = match (self.meaning, self.physical) {
-            (Meaning::Bytes, Physical::BYTE_ARRAY) => {
-                extreme_strings(page.sized_values().map(|v| &v[4..]))
-            }
+            (Meaning::Bytes, Physical::BYTE_ARRAY) => extreme_strings(values.map(|v| &v[4..])),
             (Meaning::Decimal { .. }, Physical::BYTE_ARRAY) => {
-                extremes(page.sized_values().map(|v| &v[4..]), decimal_rank)
+                extremes(values.map(|v| &v[4..]), decimal_rank)
             }
-            (Meaning::Bytes, _) => with_values!(page, values => extreme_strings(values)),
-            (Meaning::Decimal { .. }, _) => {
-                with_values!(page, values => extremes(values, decimal_rank))
-            }
-            (meaning, _) => {
-                with_values!(page, values => extremes(values, |v| number_rank(meaning, v)))
-            }
+            (Meaning::Bytes, _) => extreme_strings(values),
+            (Meaning::Decimal { .. }, _) => extremes(values, decimal_rank),
+            (meaning, _) => extremes(values, |v| number_rank(meaning, v)),
         }?;
         if let Meaning::Float { .. } = self.meaning {
             return Some([float_bound(least, true)?, float_bound(greatest, false)?]);
@@ -221,9 +216,10 @@ fn extreme_strings<'a>(values: impl Iterator<Item = &'a [u8]>) -> Option<[&'a [u
 /// Orders the plain values of one numeric column. Floats are in IEEE 754's total order.
 #[inline(always)]
 fn number_rank(meaning: Meaning, value: &[u8]) -> i64 {
-    let signed = sign_extended(number(value), value.len());
+    let bits = leading_number(value, value.len());
+    let signed = sign_extended(bits, value.len());
     match meaning {
-        Meaning::Unsigned => number(value) as i64 ^ i64::MIN,
+        Meaning::Unsigned => bits as i64 ^ i64::MIN,
         Meaning::Float { .. } if signed < 0 => signed ^ i64::MAX,
         _ => signed,
     }
