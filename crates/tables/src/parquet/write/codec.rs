@@ -85,3 +85,26 @@ impl Codec {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// The size of a page of such numbers after a trial, over its size without one.
+    fn share(mut number: impl FnMut(&mut StdRng) -> u64) -> f64 {
+        let rng = &mut StdRng::seed_from_u64(0);
+        let page = Vec::from_iter((0..20_000).flat_map(|_| number(rng).to_le_bytes()));
+        let mut codec = Codec::new(Compression::Zstd).unwrap();
+        let mut size = |mut search| codec.compress(&page, &mut search).unwrap().len() as f64;
+        size(Search::default()) / size(Search::thorough())
+    }
+
+    #[test]
+    fn a_search_is_brief_only_where_that_makes_pages_smaller() {
+        assert!(share(|rng| rng.random_range(0..600_000)) < 0.95);
+        let ids = |rng: &mut StdRng| rng.random_range(0..3000u64).wrapping_mul(u64::MAX / 7919);
+        assert_eq!(share(ids), 1.0);
+    }
+}

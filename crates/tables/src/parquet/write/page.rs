@@ -111,10 +111,14 @@ impl Page {
                 plain.truncate(end);
             }),
             Width::Fixed(_) => self.take_with(rows, append),
-            Width::Sized => self.take_with(rows, |plain, from, size| {
-                plain.extend_from_slice(&(size as u32).to_le_bytes());
-                append(plain, from, size);
-            }),
+            Width::Sized => self.take_with(
+                rows,
+                #[inline(always)]
+                |plain, from, size| {
+                    plain.extend_from_slice(&(size as u32).to_le_bytes());
+                    append(plain, from, size);
+                },
+            ),
         }
     }
 
