@@ -300,9 +300,9 @@ impl BlockDecoder {
             return Ok(Decoded::End);
         }
         let record_bytes = expander.expand(header.kind, buffer, header.payload_bytes)?;
-        // Expanding packed records has shown them to be whole.
-        let are_whole =
-            header.kind == FrameKind::Packed || self.layout.are_whole(&buffer[..record_bytes]);
+        // Expanding packed records or sheets has shown them to be whole.
+        let are_whole = matches!(header.kind, FrameKind::Packed | FrameKind::Sheets)
+            || self.layout.are_whole(&buffer[..record_bytes]);
         if record_bytes == 0 || !are_whole {
             return Err(Damage::new(format!(
                 "a block holds {record_bytes} bytes, and not one or more whole records"

@@ -193,6 +193,11 @@ impl Parser<'_> {
                     self.contents(start + 1, inner + Container::from(is_array), depth + 1)
                 }
                 b'"' => self.string(column, start),
+                first @ (b'n' | b't' | b'f') => {
+                    let end = start + if first == b'f' { "false" } else { "true" }.len();
+                    value::put(column, kind::WRITTEN, text, start..end, self.row);
+                    end
+                }
                 _ => {
                     let end = skip_value(text, start).expect(WELL_FORMED);
                     value::put_bare(column, text, start..end, self.row);
