@@ -7,12 +7,12 @@ use super::frame::{Codec, FrameKind};
 use super::{Damage, packed_block, sheet};
 use crate::records::{Packed, Packer};
 
-/// Level 3 takes a third more time, and makes blocks of clicks no smaller.
+/// Level 3 takes a third more time, and makes neither blocks of clicks nor pages of Parquet much smaller.
 const ZSTD_LEVEL: i32 = 1;
 
 /// Each stretch of a sheet is compressed by itself, so that it has an entropy code of its own. One that
 /// is smaller than this would not pay for that, and joins the next.
-const MIN_STRETCH_BYTES: usize = 1500;
+const MIN_STRETCH_BYTES: usize = 3000;
 
 /// The most memory that zstd's tables take, for a [`Compressor`] and an [`Expander`] together.
 pub const TABLE_BYTES: u64 = 1 << 20;
@@ -57,7 +57,7 @@ impl Compressor {
     }
 
     fn zstd(&mut self, records: &[u8]) -> usize {
-        zstd_frame(&mut self.zstd, records, &mut self.payload, 0)
+        zstd_frame(tuned(&mut self.zstd, false), records, &mut self.payload, 0)
     }
 
     /// Nothing unless `records` are typed rows.
@@ -65,11 +65,12 @@ impl Compressor {
         let (block_bytes, mut end) = (records.len(), 0);
         while !records.is_empty() {
             let (sheet, stretch_ends) = self.sheets.take(&mut records, block_bytes)?;
+            let zstd = tuned(&mut self.zstd, true);
             let (size_at, mut start) = (end..end + size_of::<u32>(), 0);
             end = size_at.end;
             for &next in stretch_ends {
                 if next >= sheet.len().min(start + MIN_STRETCH_BYTES) && next > start {
-                    end += zstd_frame(&mut self.zstd, &sheet[start..next], &mut self.payload, end);
+                    end += zstd_frame(zstd, &sheet[start..next], &mut self.payload, end);
                     start = next;
                 }
             }
@@ -80,16 +81,35 @@ impl Compressor {
     }
 }
 
+/// The compressor in `slot`, which is made if there is none. If its search `is_brief`, it finds only
+/// long repeats that are near, and leaves the rest to its entropy code.
+pub fn tuned<'a>(
+    slot: &'a mut Option<zstd::bulk::Compressor<'static>>,
+    is_brief: bool,
+) -> &'a mut zstd::bulk::Compressor<'static> {
+    use zstd::zstd_safe::CParameter::{CompressionLevel, HashLog, MinMatch};
+    let zstd = slot.get_or_insert_default();
+    // Zeros leave the level's own.
+    let (least_bytes, table_bits) = if is_brief { (7, 8) } else { (0, 0) };
+    for setting in [
+        CompressionLevel(ZSTD_LEVEL),
+        MinMatch(least_bytes),
+        HashLog(table_bits),
+    ] {
+        zstd.set_parameter(setting).expect("the setting is valid");
+    }
+    zstd
+}
+
 /// Puts a frame of zstd that holds `plain` `at` some place in `payload`, and returns its size.
 fn zstd_frame(
-    zstd: &mut Option<zstd::bulk::Compressor<'static>>,
+    zstd: &mut zstd::bulk::Compressor<'_>,
     plain: &[u8],
     payload: &mut Vec<u8>,
     at: usize,
 ) -> usize {
     let room = room(payload, at, zstd::zstd_safe::compress_bound(plain.len()));
-    zstd.get_or_insert_with(|| zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"))
-        .compress_to_buffer(plain, room)
+    zstd.compress_to_buffer(plain, room)
         .expect("there is room for the worst case")
 }
 

@@ -5,12 +5,8 @@ use std::io;
 use bytes::Bytes;
 use parquet::basic::CompressionCodec;
 use sirocco::deflate::Level;
+use skysort_core::formats::compression::tuned;
 use skysort_core::table::Compression;
-use zstd::zstd_safe::CParameter;
-
-/// The default of pyarrow and of the parquet crate. Pages are already encoded column by column, and
-/// level 3 makes them little smaller.
-const ZSTD_LEVEL: i32 = 1;
 
 /// So much of one page in so many is compressed both ways, to choose a column's [`Search`].
 const TRIAL_BYTES: usize = 64 << 10;
@@ -28,7 +24,7 @@ pub(super) struct Search {
 pub(super) enum Codec {
     None,
     Gzip,
-    Zstd(zstd::bulk::Compressor<'static>, Vec<u8>),
+    Zstd(Option<zstd::bulk::Compressor<'static>>, Vec<u8>),
 }
 
 impl Search {
@@ -46,7 +42,7 @@ impl Codec {
         Ok(match compression {
             Compression::None => Self::None,
             Compression::Gzip => Self::Gzip,
-            Compression::Zstd => Self::Zstd(zstd::bulk::Compressor::new(ZSTD_LEVEL)?, Vec::new()),
+            Compression::Zstd => Self::Zstd(None, Vec::new()),
         })
     }
 
@@ -65,13 +61,9 @@ impl Codec {
             Self::Gzip => Ok(sirocco::compress(sirocco::Format::Gzip, Level::DEFAULT, page).into()),
             Self::Zstd(compressor, buffer) => {
                 let mut compress = |bytes: &[u8], is_brief| {
-                    // Zeros leave the level's own.
-                    let (least_bytes, table_bits) = if is_brief { (7, 8) } else { (0, 0) };
-                    compressor.set_parameter(CParameter::MinMatch(least_bytes))?;
-                    compressor.set_parameter(CParameter::HashLog(table_bits))?;
                     buffer.clear();
                     buffer.reserve_exact(zstd::zstd_safe::compress_bound(bytes.len()));
-                    compressor.compress_to_buffer(bytes, buffer)
+                    tuned(compressor, is_brief).compress_to_buffer(bytes, buffer)
                 };
                 if search.pages_left == 0 && page.len() >= TRIAL_BYTES {
                     let trial = &page[page.len() - TRIAL_BYTES..];
