@@ -38,16 +38,15 @@ const PARSE_S: f64 = 0.15;
 const INFLATE_S: f64 = 0.55;
 /// To decode Parquet, apart from its rows.
 const READ_PARQUET_S: f64 = 1.3;
-/// To find the types of text's columns.
-const PROFILE_S: f64 = 0.9;
-const PROFILE_JSON_S: f64 = 1.9;
-/// To convert text's fields to those types.
-const CONVERT_S: f64 = 1.6;
+/// To make typed rows of text, and find the types of its columns.
+const TYPE_S: f64 = 0.9;
+/// JSON is half as large again as its typed rows, and this includes expanding and scanning that half.
+const TYPE_JSON_S: f64 = 3.2;
+/// To give typed rows the result's types, with what their blocks take to read beyond others.
+const CONVERT_S: f64 = 1.5;
 const WRITE_TEXT_S: f64 = 0.2;
 const WRITE_GZIP_S: f64 = 3.5;
 const WRITE_PARQUET_S: f64 = 3.7;
-/// A row of JSON is half names, which Parquet does not get.
-const WRITE_JSON_AS_PARQUET_S: f64 = 2.4;
 
 /// To write blocks under `codec`, and to read them. Packed records stay packed in both.
 pub fn blocks_s(codec: Codec) -> (f64, f64) {
@@ -66,8 +65,8 @@ pub fn decode_s(format: Format, is_compressed: bool, output: Format, row_bytes: 
     rows_s
         + match (format, output) {
             (Format::Parquet, _) => READ_PARQUET_S,
-            (Format::Jsonl, Format::Parquet) => inflate_s + PARSE_S + PROFILE_JSON_S,
-            (_, Format::Parquet) => inflate_s + PARSE_S + PROFILE_S,
+            (Format::Jsonl, Format::Parquet) => inflate_s + PARSE_S + TYPE_JSON_S,
+            (_, Format::Parquet) => inflate_s + PARSE_S + TYPE_S,
             _ => inflate_s + PARSE_S,
         }
 }
@@ -76,7 +75,6 @@ pub fn decode_s(format: Format, is_compressed: bool, output: Format, row_bytes: 
 pub fn encode_s(format: Format, output: Format, compression: Compression) -> f64 {
     match (format, output, compression) {
         (Format::Parquet, ..) => WRITE_PARQUET_S,
-        (Format::Jsonl, Format::Parquet, _) => CONVERT_S + WRITE_JSON_AS_PARQUET_S,
         (_, Format::Parquet, _) => CONVERT_S + WRITE_PARQUET_S,
         (.., Compression::None) => WRITE_TEXT_S,
         (.., Compression::Gzip) => WRITE_GZIP_S,
