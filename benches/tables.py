@@ -6,6 +6,7 @@ least and most seconds. It needs the packages in benches/requirements.txt, and f
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
 import os
@@ -75,7 +76,9 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", choices=data.CASES, metavar="CASE", help="one of %(choices)s")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
-    parser.add_argument("--gigabytes", type=float, default=2, help="the input's size as CSV [default: %(default)s]")
+    parser.add_argument(
+        "--gigabytes", type=float, nargs="+", default=[0.02, 2], help="the inputs' sizes as CSV [default: %(default)s]"
+    )
     parser.add_argument("--cores", type=int, default=16, help="[default: %(default)s]")
     parser.add_argument("--memory-gb", type=float, default=16, help="for each engine in all [default: %(default)s]")
     parser.add_argument("--engines", nargs="+", choices=ENGINES, default=list(ENGINES))
@@ -83,7 +86,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, help="for the data [default: a new one for each case]")
     args = parser.parse_args()
 
-    for case in args.cases:
+    for case, gigabytes in itertools.product(args.cases, args.gigabytes):
         shape, form = case.split("-", 1)
         seed = random.randrange(10**6) if args.seed is None else args.seed
         with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
@@ -98,8 +101,9 @@ def main() -> None:
                 memory_bytes=round(args.memory_gb * 1e9),
                 binary=args.binary.resolve(),
             )
-            data.write_files(job.source, job.source_extension, job.shape, args.gigabytes, seed, job.cores)
-            print(case, json.dumps({"seed": seed} | compare(job, args.engines, args.repeats)), flush=True)
+            data.write_files(job.source, job.source_extension, job.shape, gigabytes, seed, job.cores)
+            figures = compare(job, args.engines, args.repeats)
+            print(case, json.dumps({"gigabytes": gigabytes, "seed": seed} | figures), flush=True)
 
 
 if __name__ == "__main__":
