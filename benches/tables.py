@@ -102,7 +102,9 @@ def main() -> None:
                 binary=args.binary.resolve(),
             )
             data.write_files(job.source, job.source_extension, job.shape, gigabytes, seed, job.cores)
-            figures = compare(job, args.engines, args.repeats)
+            # The other two engines are not told nested types.
+            engines = [it for it in args.engines if shape != "nested" or it in ("skysort", "duckdb")]
+            figures = compare(job, engines, args.repeats)
             print(case, json.dumps({"gigabytes": gigabytes, "seed": seed} | figures), flush=True)
 
 

@@ -5,7 +5,7 @@
 | change | outcome |
 | --- | --- |
 | a brief search in every page: matches of 7 bytes or more, and a table of 256 | clicks 7% smaller, but nested events 10% larger, since their doubles repeat from far back |
-| **a trial of both searches on 64 kB of every 32nd page** | never the larger of the two, in these cases |
+| **a trial of both searches on 64 kB of every 32nd page** | as small as the better of the two, or smaller, to within 0.2% |
 | **bounds from a page's distinct values**, and runs of levels found 16 at a time | not timed apart |
 | a hash table of our own ("Try a hash table of its own for a result's dictionaries") | all four together took 0 to 15% off encoding, and the table's share of the profile did not fall, so it was taken out |
 
