@@ -453,6 +453,9 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Overlapping the passes](overlapping-passes.md)
 - [A middle pass that does not recompress](packed-records.md)
 - [Parquet: the form of a row, and how much of the library to use](parquet-rows.md)
+- [Typed rows: parsing text once on its way to Parquet](typed-rows.md)
+- [Blocks by column](blocks-by-column.md)
+- [The result's pages, short rows and wide ones](result-pages.md)
 - [The planner: each lever's gain, and the forecast](planner.md)
 - [How one client slows down when the store refuses its reads](read-window.md)
 - [Reading the input](reading-the-input.md)
