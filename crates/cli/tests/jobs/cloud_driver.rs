@@ -220,6 +220,16 @@ fn a_job_starts_while_another_fills_the_quota() {
 }
 
 #[test]
+fn a_file_that_outlasts_workers_is_named_although_they_outlast_their_drivers() {
+    let world = cloud("--link 64KiB --timeout 4s");
+    world
+        .run("gen @in/ --size 2MB --file-size 2MB --format csv --compress gzip --local")
+        .ok();
+    let ran = world.run("sort @in/ @out/ --by user_id --patience 60s");
+    ran.fails(1, &[".csv.gz", "time limit"]);
+}
+
+#[test]
 fn a_relay_ends_when_its_drivers_run_out_of_time_with_no_progress() {
     let world = cloud("--timeout 6s");
     world.input(1000);

@@ -251,9 +251,16 @@ impl Patience {
         }
     }
 
-    /// Takes in that a cell has outlasted an attempt that had all its time for it.
-    pub fn on_timeout(&mut self, step: StepId, cell: u32, stop: Stop) -> Result<(), Stop> {
-        if count(&mut self.timeouts, step, cell) < self.tuning.most_timeouts {
+    /// Takes in that a cell has outlasted an attempt that had all its time for it. So many failures there
+    /// are `known` from earlier drivers too.
+    pub fn on_timeout(
+        &mut self,
+        step: StepId,
+        cell: u32,
+        stop: Stop,
+        known: u32,
+    ) -> Result<(), Stop> {
+        if count(&mut self.timeouts, step, cell).max(known) < self.tuning.most_timeouts {
             return Ok(());
         }
         Err(stop)

@@ -158,6 +158,18 @@ impl Scheduler<'_> {
             .is_some()
     }
 
+    /// How many workers have failed at `cell` under any driver, if this one runs in a function. Such a
+    /// driver lives no longer than a worker, so it never sees two in a row run out of time.
+    fn failures_in_relay(&self, step: StepId, cell: u32) -> u32 {
+        let has_failed = |it: &AttemptEntry| {
+            (it.step as StepId, it.first_cell, it.fate) == (step, cell, Fate::Failed)
+        };
+        match self.platform.driver_slots {
+            0 => 0,
+            _ => self.table.tickets(has_failed).len() as u32,
+        }
+    }
+
     fn recover(&mut self, leftover: Leftover) -> Result<(), Stop> {
         let Leftover {
             span,
@@ -195,7 +207,10 @@ impl Scheduler<'_> {
                 Ok(())
             }
             Stop::Yield | Stop::Retry(_) | Stop::Outlasted(_) if cell > span.cells.start => Ok(()),
-            Stop::Outlasted(_) => self.patience.on_timeout(span.step, cell, stop),
+            Stop::Outlasted(_) => {
+                let known = self.failures_in_relay(span.step, cell);
+                self.patience.on_timeout(span.step, cell, stop, known)
+            }
             Stop::Retry(error) if has_died => self.patience.on_death(span.step, cell, &error),
             Stop::Yield | Stop::Retry(_) => {
                 self.patience.on_failure(span.step, cell, &stop.to_string())
