@@ -1,13 +1,14 @@
 //! `skysort simulate`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::{Args, value_parser};
 use serde::Serialize;
 use skysort_engine::cost::{InputReads, Prices};
 use skysort_engine::plan::{Plan, Prefer, Tuning};
 use skysort_engine::spec::{Compression, Format, Keys};
-use skysort_engine::{Error, ErrorKind};
+use skysort_engine::{Driver, Error, ErrorKind};
 use skysort_local_cloud::Conditions;
 use skysort_sim::{Arrival, Clicks, PassFigures, Scenario};
 
@@ -60,6 +61,12 @@ pub struct Simulate {
     /// The most workers that run at once [default: the planner chooses]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     workers: Option<u32>,
+    /// Where the driver runs [default: as `sort` chooses]
+    #[arg(long, value_name = "WHERE", value_parser = flags::driver())]
+    driver: Option<Driver>,
+    /// Close the laptop this long after its command, and leave the job to the cloud
+    #[arg(long, value_name = "TIME", value_parser = skysort_engine::units::parse_time)]
+    laptop_gone_after: Option<Duration>,
     /// How many times every record is read and written
     #[arg(long, value_name = "auto|N", default_value = "auto")]
     passes: Passes,
@@ -100,6 +107,8 @@ struct Simulated<'a> {
     forecast_seconds: f64,
     forecast_dollars: f64,
     longest_invocation_seconds: f64,
+    /// What crossed the laptop's link, both ways together.
+    laptop_bytes: u64,
     /// From each job's own command to its manifest, if there are several.
     #[serde(skip_serializing_if = "Option::is_none")]
     job_seconds: Option<&'a [f64]>,
@@ -130,6 +139,8 @@ impl Simulate {
             keys: self.keys,
             jobs: self.jobs,
             also: self.also,
+            driver: self.driver,
+            laptop_gone_after: self.laptop_gone_after,
             workers: self.workers,
             passes: self.passes.0,
             file_bytes: self.file_size,
@@ -163,6 +174,7 @@ impl Simulate {
                 forecast_seconds: run.forecast.seconds,
                 forecast_dollars: prices.dollars(&run.forecast.usage),
                 longest_invocation_seconds: run.longest_invocation_s,
+                laptop_bytes: run.laptop_bytes,
                 job_seconds,
                 plan,
             });

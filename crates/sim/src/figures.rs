@@ -33,6 +33,8 @@ pub struct Figures {
     pub reported_usage: Usage,
     /// The length of the longest invocation.
     pub longest_invocation_s: f64,
+    /// What crossed the first job's laptop's link, both ways together.
+    pub laptop_bytes: u64,
     /// The first job's passes.
     pub passes: Vec<PassFigures>,
     /// The first job's OUTPUT and what `status` says of it afterwards, if the scenario asks for it.

@@ -1,47 +1,30 @@
 //! The engine's driver on a laptop, with its link between it and the cloud.
 
 #[cfg(test)]
+mod relay_tests;
+#[cfg(test)]
 mod tests;
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use async_trait::async_trait;
 use parking_lot::Mutex;
-use rand::Rng;
-use skysort_core::functions::Spread;
-use skysort_core::names::Scratch;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
-use skysort_core::platform::{MemorySizes, Platform};
 use skysort_core::records::Layout;
-use skysort_core::scheduler::{Reply, Tuning};
 use skysort_core::spec::JobSpec;
-use skysort_core::task::Stop;
-use skysort_engine::invoker::Invoker;
-use skysort_engine::store::{Notify, Stores};
-use skysort_engine::{
-    Client, Environment, Fleet, Location, Result, Settings, SortOptions, Sorted, Status,
-};
-use skysort_local_cloud::Function;
+use skysort_engine::{Client, Location, Result, Settings, SortOptions, Sorted, Status};
 use tokio_util::sync::CancellationToken;
 
-use crate::functions::{self, Call, Version};
+use crate::environment::Surroundings;
 use crate::machine::Machine;
-use crate::tenant::{CommandId, Event, Tenant};
+use crate::tenant::{Event, Tenant};
 use crate::time::{sleep, within};
-
-const SCRATCH_PREFIX: &str = "skysort-scratch";
-/// When every simulation begins, in Unix time.
-const START: Duration = Duration::from_secs(1_800_000_000);
-/// The headers of an Invoke request, and those of its reply. Assumed.
-const INVOKE_HEADER_BYTES: (u64, u64) = (1500, 400);
-/// How long after its function's timeout the engine's Lambda client gives up on a reply.
-const REPLY_GRACE: Duration = Duration::from_secs(30);
 
 /// One run of the program. Dropping it kills it.
 pub struct Command {
-    laptop: Laptop,
+    laptop: Surroundings,
     client: Client,
     interrupt: CancellationToken,
     planned: Arc<Mutex<Option<(Plan, Forecast)>>>,
@@ -49,22 +32,12 @@ pub struct Command {
     pub max_dollars: Option<f64>,
 }
 
-#[derive(Clone)]
-struct Laptop {
-    machine: Arc<Machine>,
-    command: CommandId,
-    spread: Arc<Spread>,
-}
-
 impl Command {
     pub fn new(tenant: &Arc<Tenant>) -> Self {
         let scenario = &tenant.world.scenario;
-        let laptop = Laptop {
-            machine: Machine::laptop(tenant),
-            command: tenant.begin_command(),
-            spread: Spread::new(scenario.conditions.functions.worker_functions()).into(),
-        };
+        let laptop = Surroundings::new(Machine::laptop(tenant));
         let settings = Settings {
+            driver: scenario.driver,
             workers: scenario.workers,
             link_bytes_per_s: scenario.worker_link,
             ..Settings::default()
@@ -88,6 +61,45 @@ impl Command {
     }
 
     pub async fn sort(&self, restart: bool) -> Result<Sorted> {
+        let (spec, options) = self.request(restart);
+        Box::pin(self.client.sort(&spec, options)).await
+    }
+
+    /// Sorts from the time `at`. If the laptop is `gone_after` some time, it sleeps from then until
+    /// nothing runs in the cloud, and gives nothing if the job has not finished without it.
+    pub async fn sort_at(
+        &self,
+        at: Duration,
+        gone_after: Option<Duration>,
+    ) -> Option<Result<Sorted>> {
+        sleep(at).await;
+        let mut sort = pin!(self.sort(false));
+        let Some(gone_after) = gone_after else {
+            return Some(sort.await);
+        };
+        if let Some(result) = within(gone_after, &mut sort).await {
+            return Some(result);
+        }
+        self.tenant().await_drivers().await;
+        let seconds = (self.tenant().committed_at()? - at).as_secs_f64();
+        Some(sort.await.map(|sorted| Sorted { seconds, ..sorted }))
+    }
+
+    pub async fn detach(&self) -> Result<()> {
+        let (spec, options) = self.request(false);
+        Box::pin(self.client.detach(&spec, options)).await
+    }
+
+    pub async fn wait(&self) -> Result<Sorted> {
+        self.client.wait(&self.output()).await
+    }
+
+    /// The bytes that have crossed its link, both ways together.
+    pub fn traffic(&self) -> u64 {
+        self.laptop.machine.up.carried() + self.laptop.machine.down.carried()
+    }
+
+    fn request(&self, restart: bool) -> (JobSpec, SortOptions) {
         let tenant = self.tenant();
         let scenario = &tenant.world.scenario;
         let mut spec = JobSpec::new([location(&tenant.input())], self.output());
@@ -106,7 +118,7 @@ impl Command {
             restart,
             max_dollars: self.max_dollars,
         };
-        Box::pin(self.client.sort(&spec, options)).await
+        (spec, options)
     }
 
     pub async fn cancel(&self) -> Result<()> {
@@ -153,104 +165,4 @@ fn location(key: &str) -> Location {
     format!("s3://{key}")
         .parse()
         .expect("a key with its bucket is a location")
-}
-
-#[async_trait]
-impl Environment for Laptop {
-    async fn stores(&self, _: &Location, patience: Duration, notify: Notify) -> Result<Stores> {
-        Ok(self.machine.stores(patience, notify))
-    }
-
-    /// The driver learns the function's settings and the quota, and guesses the rest.
-    async fn fleet(&self, _: &Location, _: &Settings) -> Result<Fleet> {
-        sleep(self.machine.round_trip).await;
-        let conditions = self.machine.world().conditions();
-        let function = &conditions.functions;
-        let timeout_s = function.timeout.as_secs_f64();
-        Ok(Fleet {
-            invoker: Arc::new(self.clone()),
-            platform: Platform {
-                smaller_sizes: MemorySizes::below(function.memory_bytes),
-                architecture: function.arch.unwrap_or_default(),
-                scratch_buckets: conditions.scratch_buckets,
-                ..Platform::lambda(function.concurrency, function.memory_bytes, timeout_s)
-                    .on_functions(function.worker_functions())
-            },
-            scratch: Scratch {
-                prefix: SCRATCH_PREFIX.to_owned(),
-                count: conditions.scratch_buckets,
-                owner: None,
-            },
-        })
-    }
-
-    fn now(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + START + self.machine.world().elapsed()
-    }
-
-    fn uptime(&self) -> Duration {
-        self.machine.world().elapsed()
-    }
-
-    fn random(&self) -> u64 {
-        self.machine.world().dice().random()
-    }
-
-    fn tuning(&self) -> Tuning {
-        self.machine.world().scenario.tuning
-    }
-}
-
-#[async_trait]
-impl Invoker for Laptop {
-    async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
-        let patience = self.machine.world().conditions().functions.timeout + REPLY_GRACE;
-        let never = || Ok(Reply::Died("the worker never replied".to_owned()));
-        let pick = self.spread.pick(memory_bytes);
-        let version = Version {
-            function: Function::Workers(pick.function),
-            memory_bytes,
-        };
-        let reply = within(patience, self.exchange(version, task)).await;
-        reply.unwrap_or_else(never).inspect(|it| pick.settle(it))
-    }
-}
-
-impl Laptop {
-    /// Sends `task`, and waits for a reply that may never come.
-    async fn exchange(&self, version: Version, task: Vec<u8>) -> Result<Reply, Stop> {
-        let machine = &self.machine;
-        let world = machine.world();
-        let (request_bytes, reply_bytes) = INVOKE_HEADER_BYTES;
-        machine.up.pass(request_bytes + task.len() as u64).await;
-        sleep(machine.round_trip / 2).await;
-        let faults = world.faults();
-        if faults.store.expired_credentials {
-            return Err(Stop::Halt("the AWS credentials have expired".to_owned()));
-        }
-        let call = Call {
-            tenant: machine.tenant.clone(),
-            command: Some(self.command),
-            task: serde_json::from_slice(&task).expect("the driver's tasks parse"),
-            version,
-        };
-        let reply = match functions::start(call) {
-            None => Reply::Refused,
-            Some(running) if world.chance(faults.store.cut_invoke) => {
-                within(faults.store.cut_invoke_after, running).await;
-                Reply::Lost("the connection was closed".to_owned())
-            }
-            Some(running) => match running.await.expect("a worker does not panic") {
-                Some(reply) if !world.chance(faults.store.swallow_reply) => reply,
-                _ => std::future::pending().await,
-            },
-        };
-        let body_bytes = match &reply {
-            Reply::Reported(report) => serde_json::to_vec(report).map_or(0, |body| body.len()),
-            _ => 0,
-        };
-        sleep(machine.round_trip / 2).await;
-        machine.down.pass(reply_bytes + body_bytes as u64).await;
-        Ok(reply)
-    }
 }

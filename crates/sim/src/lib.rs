@@ -8,12 +8,14 @@
 //! - `store` and `functions` model the cloud, under the same
 //!   [`Conditions`](skysort_local_cloud::Conditions) as the stand-in.
 //! - `data` is what is sorted: records of a fixed width, or a table.
-//! - `laptop` joins the driver to that cloud, and `worker` models the computing part of a worker.
+//! - `environment` joins a driver to that cloud, on a `laptop` or in a function.
+//! - `worker` models the computing part of a worker.
 //! - [`simulate`] times one [`Scenario`].
 //! - [`lottery`] draws jobs and clouds from a seed, and checks that none is slow.
 //! - [`history`] draws faults from a seed, and checks the promises against all that happens.
 
 mod data;
+mod environment;
 mod figures;
 mod functions;
 pub mod history;

@@ -1,5 +1,6 @@
 //! Links and processors: things that take time in proportion to the work that they are given.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,6 +40,7 @@ impl Queue {
 pub struct Link {
     bytes_per_s: f64,
     queues: Mutex<Queues>,
+    carried: AtomicU64,
 }
 
 struct Queues {
@@ -51,11 +53,17 @@ impl Link {
     pub fn new(bytes_per_s: f64) -> Self {
         Self {
             bytes_per_s,
+            carried: 0.into(),
             queues: Mutex::new(Queues {
                 all: Queue::new(),
                 ahead: Queue::new(),
             }),
         }
+    }
+
+    /// All the bytes that it has been given.
+    pub fn carried(&self) -> u64 {
+        self.carried.load(Relaxed)
     }
 
     /// How long `bytes` take when nothing else passes.
@@ -71,6 +79,7 @@ impl Link {
     /// Queues `bytes` whose connections carry at most `bytes_per_s` together, and returns the time
     /// until they have passed.
     pub fn book(&self, bytes: u64, bytes_per_s: f64) -> Duration {
+        self.carried.fetch_add(bytes, Relaxed);
         let queued = self
             .queues
             .lock()
@@ -81,6 +90,7 @@ impl Link {
 
     /// Likewise, for a short transfer, which gets its share of the link at once.
     pub fn book_ahead(&self, bytes: u64) -> Duration {
+        self.carried.fetch_add(bytes, Relaxed);
         let work = self.time_for(bytes);
         if work < NEGLIGIBLE {
             return Duration::ZERO;

@@ -1,4 +1,4 @@
-//! A laptop or a worker, as the network sees it.
+//! A laptop or a function, as the network sees it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +15,17 @@ use crate::store::{Folder, Object};
 use crate::tenant::Tenant;
 use crate::world::World;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Laptop,
+    /// A driver in a function.
+    Driver,
+    Worker,
+}
+
 /// A client of the cloud, with its link.
 pub struct Machine {
+    pub kind: Kind,
     pub tenant: Arc<Tenant>,
     pub down: Arc<Link>,
     pub up: Arc<Link>,
@@ -25,7 +34,7 @@ pub struct Machine {
     pub next_upload_latency: Mutex<Duration>,
     /// By their keys, the parts that the store loses only once this machine has read them back.
     pub lost_later: Mutex<BTreeMap<String, Object>>,
-    /// Cancelling this kills a worker. A laptop has none.
+    /// Cancelling this kills a worker. Others have none.
     pub kill_switch: Option<CancellationToken>,
 }
 
@@ -41,6 +50,7 @@ impl Machine {
         let link = || Arc::new(Link::new(conditions.link_of(memory_bytes) * speed));
         let down = link();
         Arc::new(Self {
+            kind: Kind::Worker,
             tenant: tenant.clone(),
             up: if conditions.shared_link {
                 down.clone()
@@ -57,11 +67,27 @@ impl Machine {
 
     pub fn laptop(tenant: &Arc<Tenant>) -> Arc<Self> {
         let conditions = tenant.world.conditions();
+        Self::of_command(
+            Kind::Laptop,
+            tenant,
+            conditions.client_link,
+            conditions.client_round_trip,
+        )
+    }
+
+    pub fn driver(tenant: &Arc<Tenant>) -> Arc<Self> {
+        let conditions = tenant.world.conditions();
+        let link = conditions.functions.drivers.driver_link;
+        Self::of_command(Kind::Driver, tenant, link, conditions.round_trip)
+    }
+
+    fn of_command(kind: Kind, tenant: &Arc<Tenant>, link: f64, round_trip: Duration) -> Arc<Self> {
         Arc::new(Self {
+            kind,
             tenant: tenant.clone(),
-            down: Arc::new(Link::new(conditions.client_link)),
-            up: Arc::new(Link::new(conditions.client_link)),
-            round_trip: conditions.client_round_trip,
+            down: Arc::new(Link::new(link)),
+            up: Arc::new(Link::new(link)),
+            round_trip,
             next_upload_latency: Mutex::new(tenant.world.latency()),
             lost_later: Mutex::default(),
             kill_switch: None,
@@ -73,7 +99,7 @@ impl Machine {
     }
 
     pub fn is_worker(&self) -> bool {
-        self.kill_switch.is_some()
+        self.kind == Kind::Worker
     }
 
     /// The engine's client of the store, over this machine's link.

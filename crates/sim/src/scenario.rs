@@ -9,7 +9,7 @@ use skysort_core::planner::Prefer;
 use skysort_core::records::{Generator, Keys, Layout};
 use skysort_core::scheduler::Tuning;
 use skysort_core::table::Compression;
-use skysort_engine::Sorted;
+use skysort_engine::{Driver, Sorted};
 use skysort_local_cloud::Conditions;
 
 use crate::data::Clicks;
@@ -41,6 +41,10 @@ pub struct Scenario {
     pub jobs: u32,
     /// Further jobs, which differ from those only in their sizes and their starts.
     pub also: Vec<Arrival>,
+    /// Where drivers run, unless that is wherever `sort` would choose.
+    pub driver: Option<Driver>,
+    /// How long after each command its laptop is closed, if it is.
+    pub laptop_gone_after: Option<Duration>,
     /// The most workers that a job may run at once.
     pub workers: Option<u32>,
     /// The number of passes, if the planner is not to choose.
@@ -83,10 +87,14 @@ pub enum SimulationError {
     /// The job stopped, as the product would.
     #[error("the job stopped after {0:.0} simulated seconds: {1}")]
     Stopped(f64, skysort_engine::Error),
+    /// The job did not go on without its laptop.
+    #[error("the job is unfinished, and waits for the laptop to come back")]
+    Waits,
 }
 
 impl Scenario {
     /// One job of `bytes` of uniform keys in files of 1 GB, with all choices left to the planner.
+    /// The laptop drives it.
     pub fn new(bytes: u64, conditions: Conditions) -> Self {
         Self {
             bytes,
@@ -98,6 +106,8 @@ impl Scenario {
             keys: Keys::Uniform,
             jobs: 1,
             also: Vec::new(),
+            driver: Some(Driver::Laptop),
+            laptop_gone_after: None,
             workers: None,
             passes: None,
             file_bytes: None,
@@ -161,6 +171,7 @@ pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
             usage: Usage::default(),
             reported_usage: Usage::default(),
             longest_invocation_s: world.launcher.longest().as_secs_f64(),
+            laptop_bytes: commands[0].traffic(),
             passes: tenants[0].timeline.lock().passes.clone(),
             status: None,
         };
@@ -183,8 +194,8 @@ async fn sort(
     command: &Command,
     at: Duration,
 ) -> Result<Sorted, SimulationError> {
-    time::sleep(at).await;
-    command.sort(false).await.map_err(|error| {
+    let result = command.sort_at(at, world.scenario.laptop_gone_after).await;
+    result.ok_or(SimulationError::Waits)?.map_err(|error| {
         if command.plan().is_none() && !error.is_resumable() {
             SimulationError::Refused(error)
         } else {

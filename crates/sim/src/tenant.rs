@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use skysort_core::cost::Usage;
-use skysort_core::names::{PART, Series};
+use skysort_core::names::{MANIFEST, PART, Series};
 use skysort_core::plan::Blocks;
 use skysort_core::queue::QUEUE;
+use tokio_util::task::TaskTracker;
 
 use crate::data::Data;
 use crate::figures::Timeline;
@@ -34,6 +36,8 @@ pub struct Tenant {
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
+    /// Its drivers in functions, and the events that are queued for them.
+    pub drivers: TaskTracker,
     commands: AtomicUsize,
     /// Kept only for fault histories.
     log: Option<Mutex<Vec<Event>>>,
@@ -47,7 +51,7 @@ pub struct SeriesShape {
     pub blocks: Option<Blocks>,
 }
 
-/// Numbers the commands of one tenant.
+/// Numbers the commands of one tenant. Each driver in a function counts as one.
 pub type CommandId = usize;
 
 /// An invocation, as its command knows it.
@@ -82,6 +86,8 @@ pub enum Event {
     /// A worker's invocation ended, or it has been frozen for so long that it counts as dead.
     Stopped(WorkerId),
     CommandBegan(CommandId),
+    /// A driver in a function looked for its workers, which it does once it has taken the duty.
+    DutyBegan(CommandId),
     CommandEnded(CommandId),
 }
 
@@ -98,6 +104,7 @@ impl Tenant {
             bill: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),
+            drivers: TaskTracker::new(),
             commands: AtomicUsize::new(0),
             log: keeps_log.then(Mutex::default),
         };
@@ -170,6 +177,28 @@ impl Tenant {
             self.objects.lock().remove(&key);
             self.note(|| Event::Deleted { key });
         }
+    }
+
+    /// When its manifest was stored.
+    pub fn committed_at(&self) -> Option<Duration> {
+        Some(
+            self.objects
+                .lock()
+                .get(&(self.output() + MANIFEST))?
+                .written_at,
+        )
+    }
+
+    pub fn bill_invocation(&self, memory_bytes: u64, length: Duration) {
+        let mut bill = self.bill.lock();
+        bill.invocations += 1;
+        bill.add_time(memory_bytes, length.as_secs_f64());
+    }
+
+    /// Waits until it has no driver in a function, and no event that could start one.
+    pub async fn await_drivers(&self) {
+        self.drivers.close();
+        self.drivers.wait().await;
     }
 
     pub fn begin_command(&self) -> CommandId {

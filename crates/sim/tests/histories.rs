@@ -126,6 +126,17 @@ fn they_hold_for_jobs_in_a_queue_with_broken_tickets() {
 }
 
 #[test]
+fn they_hold_for_drivers_in_functions_and_every_relay_ends() {
+    assert_all_pass(Family::Relayed);
+}
+
+#[test]
+#[should_panic(expected = "GB-seconds were estimated")]
+fn drivers_in_functions_are_in_the_bill() {
+    assert_all_pass(Family::RelayedBilled);
+}
+
+#[test]
 fn the_reported_bill_is_the_true_one() {
     assert_all_pass(Family::Billed);
 }

@@ -33,6 +33,7 @@ struct State {
     warm: BTreeMap<Version, VecDeque<Duration>>,
     first_start: Option<Duration>,
     longest: Duration,
+    drivers: u64,
 }
 
 impl Launcher {
@@ -59,7 +60,9 @@ impl Launcher {
             None => return None,
         };
         state.running += 1;
-        state.first_start.get_or_insert(now);
+        if version.function != Function::Drivers {
+            state.first_start.get_or_insert(now);
+        }
         Some(start)
     }
 
@@ -74,12 +77,18 @@ impl Launcher {
         }
     }
 
-    /// When the first invocation began.
+    /// Gives a driver its number.
+    pub fn count_driver(&self) -> u64 {
+        let drivers = &mut self.state.lock().drivers;
+        std::mem::replace(drivers, *drivers + 1)
+    }
+
+    /// When the first worker began.
     pub fn first_start(&self) -> Option<Duration> {
         self.state.lock().first_start
     }
 
-    /// How long the longest invocation took.
+    /// How long the longest invocation of a worker took.
     pub fn longest(&self) -> Duration {
         self.state.lock().longest
     }

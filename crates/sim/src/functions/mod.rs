@@ -1,5 +1,6 @@
 //! The function service: what it does to workers, and what it bills for them.
 
+pub mod drivers;
 mod launcher;
 
 use std::sync::Arc;
@@ -93,9 +94,7 @@ async fn invocation(call: Call, start_up: Duration) -> Option<Reply> {
     };
     let survivor = report.map(|_| call.version);
     (world.launcher).release(now, now - admitted_at - start_up, survivor);
-    let mut bill = tenant.bill.lock();
-    bill.invocations += 1;
-    bill.add_time(call.version.memory_bytes, (now - admitted_at).as_secs_f64());
+    tenant.bill_invocation(call.version.memory_bytes, now - admitted_at);
     if let Some(pass) = pass.filter(|_| report.is_some_and(|report| report.stop.is_none())) {
         tenant.timeline.lock().note_end(now, pass);
     }

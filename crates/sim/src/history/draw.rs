@@ -8,7 +8,9 @@ use rand::{Rng, SeedableRng};
 use skysort_core::names::{PART, WORK};
 use skysort_core::queue::QUEUE;
 use skysort_core::records::{Generator, Keys};
+use skysort_core::relay::LEAST_QUOTA;
 use skysort_core::table::{Compression, Format};
+use skysort_engine::Driver;
 use skysort_local_cloud::Conditions;
 
 use crate::data::Clicks;
@@ -64,6 +66,8 @@ pub struct Turn {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Sort,
+    Detach,
+    Wait,
     Restart,
     Cancel,
     Clean,
@@ -261,6 +265,41 @@ impl Script {
             }
         }
         script
+    }
+
+    /// This script with its drivers in functions, and faults that aim at them. Some of its sorts
+    /// detach or only wait. Where its workers have no limit, they fill the quota.
+    pub fn relayed(mut self, seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(16) ^ u64::MAX));
+        let length = self.tail / 3;
+        self.scenario.driver = Some(Driver::Cloud);
+        let limits = &mut self.scenario.conditions.functions;
+        limits.concurrency = limits.concurrency.max(LEAST_QUOTA);
+        limits.timeout = Duration::from_secs(dice.pick([20, 30, 60, 900]));
+        self.faults.functions.timeout = limits.timeout;
+        let drivers = &mut self.faults.functions.drivers;
+        drivers.strike_drivers_after = dice.pick([length.min(limits.timeout), limits.timeout]);
+        drivers.delay_event_for = Duration::from_secs(dice.pick([5, 60]));
+        for share in [
+            &mut drivers.kill_driver,
+            &mut drivers.pause_driver,
+            &mut drivers.drop_event,
+            &mut drivers.double_event,
+            &mut drivers.delay_event,
+        ] {
+            *share = dice.pick([0.0, 0.0, 0.3, 1.0]);
+        }
+        let turns = self.laptops.iter_mut().flatten();
+        for turn in turns.filter(|turn| turn.action == Action::Sort) {
+            turn.action = dice.pick([
+                Action::Sort,
+                Action::Sort,
+                Action::Sort,
+                Action::Detach,
+                Action::Wait,
+            ]);
+        }
+        self
     }
 
     /// Whether anyone does `action`.

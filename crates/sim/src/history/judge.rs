@@ -41,6 +41,8 @@ pub struct Judge<'a> {
 struct CommandState {
     /// What was finished when it began, for as long as no other command has been at work.
     inherited: Option<BTreeSet<String>>,
+    /// For a driver in a function, what was finished when it took the duty, whoever else is at work.
+    before_duty: Option<BTreeSet<String>>,
 }
 
 struct Running {
@@ -94,8 +96,16 @@ impl<'a> Judge<'a> {
                 (self.commands.values_mut()).for_each(|other| other.inherited = None);
                 let state = CommandState {
                     inherited: is_alone.then(|| self.finished.clone()),
+                    before_duty: None,
                 };
                 self.commands.insert(command, state);
+            }
+            Event::DutyBegan(command) => {
+                if let Some(state) = self.commands.get_mut(&command) {
+                    state
+                        .before_duty
+                        .get_or_insert_with(|| self.finished.clone());
+                }
             }
             Event::CommandEnded(command) => drop(self.commands.remove(&command)),
             Event::Started { worker, names } => self.see_start(worker, &names),
@@ -121,9 +131,8 @@ impl<'a> Judge<'a> {
         let has_cause = |name: &String| {
             self.unreachable.contains(name) || self.is_misread && name.contains(RUNS)
         };
-        let repeats = state.inherited.as_ref().is_some_and(|finished| {
-            (names.iter()).any(|name| finished.contains(name) && !has_cause(name))
-        });
+        let repeats = (state.inherited.iter().chain(&state.before_duty))
+            .any(|finished| (names.iter()).any(|name| finished.contains(name) && !has_cause(name)));
         self.require(
             is_within_limit,
             "more workers ran at once than were allowed",

@@ -60,11 +60,16 @@ pub enum Family {
     Queued,
     /// Many misreads, while a scratch bucket dies and comes back.
     Split,
+    /// A plain history with drivers in functions, which are killed and frozen, hand over every few seconds,
+    /// and get their events twice, late or never.
+    Relayed,
+    /// A billed history with such drivers.
+    RelayedBilled,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 9] = [
+    pub const ALL: [(&str, Self); 11] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -74,6 +79,8 @@ impl Family {
         ("dead", Self::Dead),
         ("queued", Self::Queued),
         ("split", Self::Split),
+        ("relayed", Self::Relayed),
+        ("relayed-billed", Self::RelayedBilled),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -83,6 +90,8 @@ impl Family {
             Self::Table | Self::Queued => 100,
             Self::Misread | Self::Scattered | Self::Garbled | Self::Dead | Self::Split => 400,
             Self::Billed => 40,
+            Self::Relayed => 200,
+            Self::RelayedBilled => 20,
         }
     }
 
@@ -98,6 +107,8 @@ impl Family {
             Self::Dead => Script::draw_dead(seed),
             Self::Queued => Script::draw_queued(seed),
             Self::Split => Script::draw_split(seed),
+            Self::Relayed => Script::draw(seed).relayed(seed),
+            Self::RelayedBilled => Script::draw_billed(seed).relayed(seed),
         };
         play(seed, script)
     }

@@ -65,9 +65,11 @@ impl<'a> Play<'a> {
         join_all(self.script.laptops.iter().map(laptop)).await;
     }
 
-    /// With the faults over, the same command must finish the job, or a restart must if the job is
+    /// With the faults over, any drivers in functions must end by themselves. The same
+    /// command must finish the job, or a restart must if the job is
     /// over. Then `clean` must leave nothing but the result.
     pub async fn conclude(&self) {
+        self.await_drivers().await;
         let mut result = self.act(&self.command(), Action::Sort).await;
         if is_final(&result) {
             result = self.act(&self.command(), Action::Restart).await;
@@ -88,6 +90,7 @@ impl<'a> Play<'a> {
                 "the job did not finish once the faults had stopped: {error}"
             ));
         }
+        self.await_drivers().await;
         // A worker that is killed between a late write and its look at the outcome leaves that
         // write for `clean`. So does one whose hedged write lands after it has ended.
         self.tenant.world.settle().await;
@@ -122,6 +125,16 @@ impl<'a> Play<'a> {
         let mut broken = self.broken.into_inner();
         broken.extend(Judge::verdict(&self.tenant).into_iter().map(str::to_owned));
         broken
+    }
+
+    /// Nothing else can be judged of a history whose drivers go on for ever.
+    async fn await_drivers(&self) {
+        let ended = within(DEADLINE, self.tenant.await_drivers()).await;
+        let seed = self.script.scenario.conditions.seed;
+        assert!(
+            ended.is_some(),
+            "a relay never ended, in the cloud with seed {seed}"
+        );
     }
 
     fn command(&self) -> Command {
@@ -164,6 +177,9 @@ impl<'a> Play<'a> {
                     self.check_sort(&result);
                     result.map(drop)
                 }
+                Action::Detach => command.detach().await,
+                // It may find no job, or one that is stopped, and neither is the job's failure.
+                Action::Wait => command.wait().await.map(|it| self.check_sort(&Ok(it))),
                 Action::Cancel => command.cancel().await,
                 Action::Clean => command.clean().await,
                 Action::ReplaceInput => {

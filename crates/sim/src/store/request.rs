@@ -7,7 +7,7 @@ use skysort_engine::store::Fault;
 use skysort_local_cloud::StoreFaults;
 
 use super::limits::Access;
-use crate::machine::Machine;
+use crate::machine::{Kind, Machine};
 use crate::tenant::Event;
 use crate::time::sleep;
 use crate::world::Faults;
@@ -149,7 +149,7 @@ impl Request {
         if faults.outage {
             return Err(transient("the connection closed with no reply"));
         }
-        if faults.expired_credentials && !self.machine.is_worker() {
+        if faults.expired_credentials && self.machine.kind == Kind::Laptop {
             return Err(Fault::Doubtful("400 ExpiredToken".to_owned()));
         }
         // A listing's key is a prefix, and the keys of a bulk delete fail one by one.

@@ -1,0 +1,151 @@
+//! One job whose drivers run in functions.
+
+use skysort_core::cost::{Architecture, Prices};
+use skysort_engine::{Driver, ErrorKind};
+use skysort_local_cloud::from_arguments;
+
+use super::*;
+use crate::scenario::{Scenario, SimulationError, simulate};
+use crate::time::run;
+use crate::world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A job of two passes that take about a minute each, in a cloud with these `options`.
+fn scenario(options: &str) -> Scenario {
+    let cloud = "--link 10MB --memory 128MiB --client-link 20Mbit --client-round-trip 80ms";
+    let options = format!("{cloud} {options}");
+    Scenario {
+        driver: Some(Driver::Cloud),
+        workers: Some(8),
+        worker_link: Some(10e6),
+        passes: Some(2),
+        whole_cores: true,
+        ..Scenario::new(
+            4_000_000_000,
+            from_arguments(options.split_whitespace()).unwrap(),
+        )
+    }
+}
+
+fn job(options: &str) -> Arc<Tenant> {
+    Tenant::new(&World::new(scenario(options)), 0, false)
+}
+
+fn seconds_unattended(options: &str) -> Result<f64, SimulationError> {
+    let scenario = Scenario {
+        laptop_gone_after: Some(5 * SECOND),
+        ..scenario(options)
+    };
+    simulate(&scenario).map(|figures| figures.seconds)
+}
+
+/// What the job has truly cost, once all its functions have ended.
+async fn dollars(job: &Tenant) -> f64 {
+    job.await_drivers().await;
+    job.world.settle().await;
+    Prices::lambda(Architecture::X86_64).dollars(&job.bill.lock())
+}
+
+#[test]
+fn a_job_outlives_its_laptop_and_its_leading_driver() {
+    let calm = simulate(&scenario("")).unwrap().seconds;
+    assert!(seconds_unattended("").unwrap() < calm * 1.02);
+    for moment in (6..calm as u32).step_by(9) {
+        let options = format!("--kill-first-drivers 1 --strike-drivers-after {moment}s");
+        let seconds = seconds_unattended(&options).unwrap();
+        assert!(seconds < calm + 20.0, "{seconds} s, killed at {moment}");
+    }
+    let older = seconds_unattended("--no-driver-function");
+    assert!(matches!(older, Err(SimulationError::Waits)), "{older:?}");
+}
+
+#[test]
+fn it_is_handed_on_past_the_time_limit_whether_events_come_twice_or_late() {
+    for events in [
+        "",
+        "--double-event 100%",
+        "--delay-event 100% --delay-event-for 5s",
+    ] {
+        let seconds = seconds_unattended(&format!("--timeout 30s {events}")).unwrap();
+        assert!(
+            (90.0..180.0).contains(&seconds),
+            "{seconds} s with {events}"
+        );
+    }
+}
+
+#[test]
+fn a_laptop_that_watches_moves_under_ten_kilobytes_a_second() {
+    let figures = simulate(&scenario("")).unwrap();
+    let bytes_per_s = figures.laptop_bytes as f64 / figures.seconds;
+    assert!((100.0..10e3).contains(&bytes_per_s), "{bytes_per_s}");
+}
+
+#[test]
+fn wait_starts_a_driver_when_all_are_lost() {
+    run(async {
+        let job = job("--kill-first-drivers 2");
+        Command::new(&job).detach().await.unwrap();
+        job.await_drivers().await;
+        assert_eq!(job.committed_at(), None);
+        Command::new(&job).wait().await.unwrap();
+        assert!(job.committed_at().is_some());
+    });
+}
+
+#[test]
+fn an_interrupt_ends_the_relay_and_the_job_can_be_resumed() {
+    run(async {
+        let job = job("--double-event 100%");
+        let command = Command::new(&job);
+        let mut sort = pin!(command.sort(false));
+        within(20 * SECOND, &mut sort).await;
+        command.interrupt();
+        assert_eq!(sort.await.unwrap_err().kind(), ErrorKind::Interrupted);
+        assert!(within(10 * SECOND, job.await_drivers()).await.is_some());
+        assert_eq!(job.committed_at(), None);
+        Command::new(&job).sort(false).await.unwrap();
+    });
+}
+
+#[test]
+fn a_relay_that_gets_nowhere_ends_with_nobody_watching() {
+    for faults in [
+        "--kill 100%",
+        "--vanish 100%",
+        "--pause 100% --pause-for 1h",
+        "--dead-names 100% --fault-keys _work/",
+    ] {
+        run(async {
+            let job = job(&format!(
+                "--timeout 30s --double-event 100% --kill-mid-upload 100% {faults}"
+            ));
+            within(5 * SECOND, Command::new(&job).sort(false)).await;
+            let ended = within(1200 * SECOND, job.await_drivers()).await;
+            assert!(ended.is_some() && job.committed_at().is_none(), "{faults}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = " of $")]
+fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
+    let calm = run(async {
+        let job = job("--timeout 30s");
+        Command::new(&job).sort(false).await.unwrap();
+        dollars(&job).await
+    });
+    for drivers in ["", "--kill-driver 30%", "--double-event 100%"] {
+        run(async {
+            let job = job(&format!("--timeout 30s --slow 100% {drivers}"));
+            let mut command = Command::new(&job);
+            let limit = 1.5 * calm;
+            command.max_dollars = Some(limit);
+            command.detach().await.unwrap();
+            let spent = dollars(&job).await;
+            assert!(job.commands() > 3 && job.committed_at().is_none());
+            assert!(spent <= limit, "${spent} of ${limit} with {drivers}");
+        });
+    }
+}
