@@ -30,6 +30,17 @@ The planner plans anew under each switch. The commit of that day varied by 7 s, 
 
 The chance of a repair gains no more than the noise. Pieces move the median span, but not the last one, which has usually met a stalled upload and sent a part twice.
 
+## On real processes
+
+Measured on the stand-in with TLS and links of 75 MiB/s, alternately, on new clicks each time. Every result was verified.
+
+| | without | with |
+| --- | --- | --- |
+| a small last split: one sorter of 640 MiB under `--limit-cpu`, 1.5 GB in three runs (`X_SORT=640 X_RUNG=2`, with and without `X_EVEN`) | 22.2, 22.3, 22.2 s | 21.3, 21.4, 20.7 s |
+| a copy in pieces: 170 MB with `--passes 1`, against 2133117a | 7.4, 7.7, 7.5 s | 6.0, 6.0, 5.9 s |
+
+That sorter peaked at 292 MiB, and the merger of its parts of 170 MB at 477 of 512. The rise of the shares and the edges act only in a large fleet, and have been seen only in the simulator.
+
 ## What failed
 
 - The contour alone gained nothing: 168.9 s against 168.5. Its larger runs made the scheduler's error about edges larger. That is how the error was found.

@@ -53,7 +53,20 @@ So the money costs about 2 s, and [unequal runs](unequal-runs.md) win those back
 | 512 | 171 MB | 469 MiB | 0.78, 0.80, 0.88 | 4.9, 1.4, 3.5 |
 | 640 | 200 MB | 585 MiB | 0.85, 0.93, 0.92 | 5.5, 1.4, 3.2 |
 
-The parts fit. But a sorter of 640 MiB has only 4.6 CPU seconds for each GB of its link, and the model takes 4.2. On this crowded machine it did not keep up. `skysort doctor` measures the processor, and plans follow it.
+The parts fit. But a sorter of 640 MiB has only 4.6 CPU seconds for each GB of its link, and the model takes 4.2. On this crowded machine it did not keep up. With a load of 35 to 56 it took 2.8 to 3.7, and did. `skysort doctor` measures the processor, and plans follow it.
+
+## 100 TB
+
+Random records, `--concurrency 10000 --scratch-buckets 64`; the aim is 500 s and $80. All rows but the first have 20 functions, and a driver with `--client-link unlimited --client-round-trip 1ms`.
+From the third on they have `--tune start_bytes=1` too.
+
+| | workers (MiB) | runs | seconds | dollars |
+| --- | --- | --- | --- | --- |
+| before | 1,536 in all passes | 631 MB | 515 | 117 |
+| the new weight | 768, 512, 1,280 | 306 MB | 690 | 86 |
+| "Plan runs that the input's bucket can serve" | 1,280, 512, 1,024 | 505 MB | 535 | 88 |
+
+The forecast counted one read for a split, but a sorter makes nearly four. Cheaper sorters therefore asked too much of the input's bucket, and thousands were replaced as slow.
 
 ## What failed
 
