@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cost::{Requests, Usage};
+use crate::cost::{Architecture, Prices, Requests, Usage};
 use crate::functions::DRIVER_MEMORY_MIB;
 
 /// The slots of the quota that a relay takes.
@@ -26,6 +26,12 @@ pub const STANDBY_BEAT: Duration = Duration::from_secs(2);
 pub const SILENT: Duration = Duration::from_secs(7);
 /// The silence after which no standby is left to take over.
 pub const LOST: Duration = Duration::from_secs(10);
+
+/// How long a relay may go on once its job is at its cost limit, if its driver dies just then. The limit
+/// keeps back what that costs.
+pub const WINDING_UP: Duration = LOST.saturating_mul(2);
+/// How long a driver is taken to have run after its last save, which its successor bills.
+pub const UNSAVED: Duration = BEAT.saturating_mul(3);
 
 /// A handover begins this long before a driver's time limit, or a quarter of that limit if less.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(60);
@@ -163,6 +169,13 @@ pub fn expected_usage(seconds: f64) -> Usage {
     };
     usage.add_time(u64::from(DRIVER_SLOTS) * (DRIVER_MEMORY_MIB << 20), seconds);
     usage
+}
+
+/// For how long so many `dollars` pay for a relay, at the dearer processor's prices.
+pub fn affordable_time(dollars: f64) -> Duration {
+    let whole =
+        Prices::lambda(Architecture::X86_64).dollars(&expected_usage(LONGEST_LIFE.as_secs_f64()));
+    LONGEST_LIFE.mul_f64((dollars / whole).clamp(0.0, 1.0))
 }
 
 #[cfg(test)]

@@ -198,11 +198,11 @@ fn drivers_that_only_wait_end_at_the_cost_limit() {
     let world = cloud("");
     world.input(1000);
     world.set_faults("--internal-error 100% --fault-keys .stage-");
-    let ran = world.run(&format!("{SORT} --max-cost 0.002"));
+    let ran = world.run(&format!("{SORT} --max-cost 0.003"));
     ran.fails(1, &["was stopped", "--max-cost"]);
     world.set_faults("");
     world.settle();
-    assert!(status(&world)["dollars"].as_f64().unwrap() <= 0.002);
+    assert!(status(&world)["dollars"].as_f64().unwrap() <= 0.003);
 }
 
 #[test]

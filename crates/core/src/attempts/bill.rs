@@ -199,6 +199,7 @@ impl AttemptTable {
         let Some(limit) = self.limit else {
             return false;
         };
+        let is_in_function = self.accounts[&self.session].unlisted.0.invocations > 0;
         let when_stopped = |(session, attempt): (u32, &Attempt)| {
             // It learns of it at its next record, and the driver may be as late again.
             let seconds = self.age_s(attempt) + 2.0 * attempt.renewal_pause().as_secs_f64();
@@ -207,7 +208,12 @@ impl AttemptTable {
                 false => self.going_on(attempt, seconds),
             };
             let dollars = self.price(session, &entry).dollars();
-            dollars.min(attempt.launch.dollars.unwrap_or(dollars))
+            let allowed = attempt.launch.dollars.unwrap_or(dollars);
+            // A driver in a function would otherwise spend what a silent worker may be spending too.
+            match is_in_function && attempt.is_silent() && !attempt.has_ended() {
+                true => allowed,
+                false => dollars.min(allowed),
+            }
         };
         let workers = self.billable().map(when_stopped).sum::<f64>();
         self.booked_dollars() + workers + self.driver_dollars_to_stop() > limit

@@ -12,6 +12,7 @@ use skysort_core::formats::job::Job;
 use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
 use skysort_core::names::Generation;
 use skysort_core::platform::Platform;
+use skysort_core::relay::{WINDING_UP, expected_usage};
 use skysort_core::scheduler::PassProgress;
 use skysort_core::spec::JobSpec;
 use tokio::sync::oneshot;
@@ -234,7 +235,11 @@ impl Ledger {
 
     fn closing_dollars(&self, job: &Job) -> f64 {
         let writes = CLOSING_WRITES.0 + CLOSING_WRITES.1 * job.scratch.count;
-        writes_dollars(self.prices(), writes)
+        let winding_up = match self.recorder.shift {
+            Some(_) => expected_usage(WINDING_UP.as_secs_f64()),
+            None => Usage::default(),
+        };
+        writes_dollars(self.prices(), writes) + self.prices().dollars(&winding_up)
     }
 
     /// Takes in what `sessions` have stored since they were last read.

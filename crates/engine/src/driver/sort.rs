@@ -368,7 +368,9 @@ impl Client {
         }
         ledger.set_prices(with_retrieval(ledger.prices(), job));
         // Joining stores a session and takes the lease, which a job at its limit cannot pay for.
-        if stored.outcome.is_none() && !open.is_new {
+        // A relay's next driver must join even so, to stop the workers.
+        let is_resumed = !open.is_new && !self.is_successor();
+        if stored.outcome.is_none() && is_resumed {
             ledger.check_affordable(job, request.options.max_dollars, dollars)?;
         }
         let place = (&output.store, stored.generation);

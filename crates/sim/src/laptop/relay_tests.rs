@@ -129,7 +129,6 @@ fn a_relay_that_gets_nowhere_ends_with_nobody_watching() {
 }
 
 #[test]
-#[should_panic(expected = " of $")]
 fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
     let calm = run(async {
         let job = job("--timeout 30s");

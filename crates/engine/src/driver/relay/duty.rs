@@ -48,6 +48,8 @@ struct State {
     meter: Meter,
     /// When `bulletin` was last told the time.
     dated: Instant,
+    /// When it was last sent to the store, which took it.
+    published: Instant,
     /// Whether the work is being stopped for a handover, which the user need not hear of.
     is_handing_over: bool,
 }
@@ -96,6 +98,7 @@ impl<'a> Duty<'a> {
                 bulletin,
                 events: Vec::new(),
                 dated,
+                published: dated,
                 is_handing_over: false,
             }),
         });
@@ -134,7 +137,14 @@ impl<'a> Duty<'a> {
         };
         let failure = end.as_ref().err().cloned();
         shift.state().bulletin.end = Some(end);
-        let last = self.publish().await;
+        // Nothing is left to pay for a long wait at the cost limit.
+        let last = match failure
+            .clone()
+            .filter(|it| it.kind() == ErrorKind::CostLimit)
+        {
+            Some(limit) => timeout(SILENT, self.publish()).await.unwrap_or(Err(limit)),
+            None => self.publish().await,
+        };
         let last = last.map_err(|error| failure.unwrap_or(error))?;
         if last.is_some() {
             relay.stop().await?;
@@ -186,7 +196,12 @@ impl<'a> Duty<'a> {
             self.shift.state().bulletin.log_pages += 1;
         }
         let bulletin = self.shift.next_bulletin();
-        Ok(self.seat.hold(&bulletin).await?.then_some(bulletin))
+        let sent = Instant::now();
+        if !self.seat.hold(&bulletin).await? {
+            return Ok(None);
+        }
+        self.shift.state().published = sent;
+        Ok(Some(bulletin))
     }
 }
 
@@ -276,7 +291,11 @@ impl Member<'_> {
             let has_standby = standby.is_some_and(|it| !it.has_left && age < SILENT);
             {
                 let mut state = shift.state();
-                standby.into_iter().for_each(|it| state.meter.see(it));
+                // A driver that may have a successor leaves it to bill the standby.
+                let is_on_duty = !state.bulletin.is_vacant && state.published.elapsed() < SILENT;
+                if let Some(standby) = standby.filter(|_| is_on_duty) {
+                    state.meter.see(standby);
+                }
                 state.bulletin.has_standby = has_standby;
             }
             if has_standby {

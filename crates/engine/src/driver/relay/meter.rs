@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skysort_core::cost::Usage;
-use skysort_core::relay::{BEAT, STANDBY_BEAT};
+use skysort_core::relay::{BEAT, STANDBY_BEAT, UNSAVED};
 use tokio::time::Instant;
 
 use super::records::Standby;
@@ -26,8 +26,8 @@ pub(super) struct Tenure {
 pub(super) struct Carried {
     /// The last standby, and what it has been billed.
     billed: Option<(u32, Usage)>,
-    /// What drivers have used who had no job yet, and so no session.
-    unbilled: Option<Usage>,
+    /// What drivers have used that is in no session.
+    unbilled: Usage,
 }
 
 /// The sum for one shift.
@@ -56,7 +56,7 @@ impl Carried {
     pub fn unbilled(usage: Usage) -> Self {
         Self {
             billed: None,
-            unbilled: Some(usage),
+            unbilled: usage,
         }
     }
 }
@@ -82,7 +82,7 @@ impl Meter {
 
     /// What this shift's session must bill, besides the job's own requests.
     pub fn usage(&self) -> Usage {
-        let mut usage = self.carried.unbilled.unwrap_or_default();
+        let mut usage = self.carried.unbilled;
         let standbys = self.standbys.keys().map(|&it| (it, self.used_by(it)));
         for (driver, used) in standbys.chain([(self.tenure.driver, self.tenure.usage())]) {
             let billed = self.carried.billed.filter(|(it, _)| *it == driver);
@@ -94,9 +94,14 @@ impl Meter {
     /// What to tell a successor, if this driver `has_session` or has none.
     pub fn carried(&self, has_session: bool) -> Carried {
         let latest = self.latest.map(|it| (it, self.used_by(it)));
+        let mut unbilled = match has_session {
+            true => Usage::default(),
+            false => self.usage(),
+        };
+        unbilled.add_time(self.tenure.memory_bytes, UNSAVED.as_secs_f64());
         Carried {
             billed: latest.or(self.carried.billed),
-            unbilled: (!has_session).then(|| self.usage()),
+            unbilled,
         }
     }
 

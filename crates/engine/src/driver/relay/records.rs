@@ -10,7 +10,7 @@ use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Usage;
 use skysort_core::formats::sealed::seal;
 use skysort_core::names::{Generation, JobId, RELAYS};
-use skysort_core::relay::{Endurance, LOST};
+use skysort_core::relay::{Endurance, LOST, STANDBY_BEAT};
 use skysort_core::spec::JobSpec;
 
 use super::meter::Carried;
@@ -296,9 +296,16 @@ impl Relay {
         Ok(is_same.then(|| self.seat(Self::BULLETIN, driver, Condition::Matches(head.etag))))
     }
 
-    /// The claim of `driver` to be the standby. It displaces any that came before it.
-    pub(super) fn bench(&self, driver: u32) -> Seat {
-        self.seat(Self::STANDBY, driver, Condition::Any)
+    /// The claim of `driver` to be the standby of the one `on_duty`, unless that has a live one.
+    pub(super) async fn bench(&self, driver: u32, on_duty: Option<u32>) -> Result<Option<Seat>> {
+        let Some(object) = self.store.objects(&self.name(Self::STANDBY)).await?.pop() else {
+            return Ok(Some(self.seat(Self::STANDBY, driver, Condition::Absent)));
+        };
+        let is_fresh = object.age.is_some_and(|age| age <= 2 * STANDBY_BEAT);
+        let stands_by =
+            |it: Standby| !it.has_left && Some(it.driver) != on_duty && it.driver != driver;
+        let is_taken = is_fresh && self.standby().await?.is_some_and(stands_by);
+        Ok((!is_taken).then(|| self.seat(Self::STANDBY, driver, Condition::Matches(object.etag))))
     }
 
     /// Has its drivers stop.

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
-use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable};
-use tokio::time::{Instant, sleep, timeout_at};
+use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable, affordable_time};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::duty::Duty;
 use super::log::Log;
 use super::meter::Tenure;
-use super::records::{Answer, Bulletin, Found, Relay, Standby, Summons};
+use super::records::{Answer, Brief, Bulletin, Found, Relay, Standby, Summons};
 use crate::driver::Client;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
@@ -86,6 +86,15 @@ fn understood(payload: &[u8]) -> Result<(Summons, Location)> {
     Ok((summons, output))
 }
 
+/// How long a standby may wait for the store, going by the last `bulletin`, before its job could be at its
+/// cost limit.
+fn affordable_wait(brief: &Brief, bulletin: Option<&Bulletin>) -> Duration {
+    let progress = bulletin.and_then(|it| it.progress.as_ref());
+    let spent = progress.map_or(0.0, |it| it.bill.dollars());
+    let time = (brief.options.max_dollars).map(|limit| affordable_time(limit - spent));
+    time.unwrap_or(Duration::MAX).max(SILENT)
+}
+
 impl Member<'_> {
     async fn serve(&self) -> Answer {
         let (found, brief) = tokio::try_join!(self.relay.find(), self.relay.brief())?;
@@ -94,7 +103,7 @@ impl Member<'_> {
         };
         let mut seen = (bulletin, age);
         loop {
-            let Some((last, silence)) = self.await_vacancy(seen).await? else {
+            let Some((last, silence)) = self.await_vacancy(&brief, seen).await? else {
                 return Ok(None);
             };
             if let Some(duty) = Duty::take(self, &brief, last, silence).await? {
@@ -108,10 +117,12 @@ impl Member<'_> {
     /// bulletin and its age then, or nothing if this driver is to leave.
     async fn await_vacancy(
         &self,
+        brief: &Brief,
         seen: (Option<Bulletin>, Duration),
     ) -> Result<Option<(Option<Bulletin>, Duration)>> {
         let (mut bulletin, mut age) = seen;
         let mut silence = Silence::of(bulletin.as_ref().map(Bulletin::write), age);
+        let on_duty = bulletin.as_ref().map(|it| it.driver);
         let watch = async {
             loop {
                 match &bulletin {
@@ -121,7 +132,12 @@ impl Member<'_> {
                 }
                 let (looked, has_brief) = (Instant::now(), self.relay.has_brief());
                 sleep(BEAT).await;
-                match tokio::try_join!(self.relay.bulletin(), has_brief)? {
+                let look = async { tokio::try_join!(self.relay.bulletin(), has_brief) };
+                let Ok(look) = timeout(affordable_wait(brief, bulletin.as_ref()), look).await
+                else {
+                    return Ok(None);
+                };
+                match look? {
                     // One that is damaged or lost is only silent.
                     (latest, true) => bulletin = latest.or(bulletin),
                     // This takes away a heartbeat that came after the relay's end.
@@ -133,13 +149,15 @@ impl Member<'_> {
         tokio::select! {
             biased;
             vacancy = watch => vacancy,
-            sat = self.sit() => sat.map(|()| None),
+            sat = self.sit(on_duty) => sat.map(|()| None),
         }
     }
 
-    /// Says that it stands by, until it retires or another has come.
-    async fn sit(&self) -> Result<()> {
-        let mut bench = self.relay.bench(self.tenure.driver);
+    /// Says that it stands by, until it retires or finds that another does.
+    async fn sit(&self, on_duty: Option<u32>) -> Result<()> {
+        let Some(mut bench) = self.relay.bench(self.tenure.driver, on_duty).await? else {
+            return Ok(());
+        };
         for beat in 0.. {
             let time_left = self.timetable.retires.saturating_sub(self.tenure.age());
             let record = Standby {
