@@ -27,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0, help="the first trial's seed; further trials count up")
     parser.add_argument("--repeats", type=int, help="trials of each scenario, in place of its own number")
     parser.add_argument("--scratch-buckets", type=int, metavar="N", help="in place of the number that a trial draws")
+    parser.add_argument("--driver", choices=("laptop", "cloud"), default="laptop", help="unless a scenario chooses")
     parser.add_argument("--jobs", type=int, default=max(6, len(os.sched_getaffinity(0))), help="trials at once")
     parser.add_argument("--dir", type=Path, help="for scratch data, and the records of failed trials")
     parser.add_argument("--keep", action="store_true", help="keep the records of passed trials too")
@@ -37,9 +38,12 @@ def parse_arguments() -> argparse.Namespace:
 def report(result: Result, options: argparse.Namespace) -> None:
     word = "FAIL" if result.findings else "skip" if result.skipped else "ok"
     print(f"{word:4} {result.name} seed {result.seed} ({result.skipped or f'{result.seconds:.0f} s'})", flush=True)
+    for finding in result.known:
+        print(f"       known issue: {finding}")
     if result.findings:
         programs = f"--binary {options.binary}" + (f" --stand-in {options.stand_in}" if options.stand_in else "")
         programs += "" if options.scratch_buckets is None else f" --scratch-buckets {options.scratch_buckets}"
+        programs += f" --driver {options.driver}"
         again = f"again: python3 -m tests.promises {programs} --only {result.name} --seed {result.seed} --repeats 1"
         print(
             *(f"       {line}" for line in (*result.findings, again, f"record: {result.folder}")), sep="\n", flush=True
@@ -84,7 +88,7 @@ def main() -> int:
     )
     began, results = time.monotonic(), []
     with ProcessPoolExecutor(options.jobs) as pool:
-        programs = Programs(options.binary.resolve(), (options.stand_in or options.binary).resolve())
+        programs = Programs(options.binary.resolve(), (options.stand_in or options.binary).resolve(), options.driver)
         for done in as_completed(
             pool.submit(run_trial, programs, folder, name, seed, options.scratch_buckets, options.keep)
             for _, seed, name in trials

@@ -27,6 +27,8 @@ class Programs:
 
     product: Path
     stand_in: Path
+    #: Where the product's driver runs, unless a scenario chooses.
+    driver: str = "laptop"
 
 
 class Cloud:
@@ -52,7 +54,7 @@ class Cloud:
         line = self.process.stdout.readline()
         if not line:
             raise RuntimeError(f"the stand-in did not start: {(folder / 'cloud.log').read_text()}")
-        self.env: Mapping[str, str] = json.loads(line)["env"]
+        self.env: Mapping[str, str] = json.loads(line)["env"] | {"SKYSORT_DRIVER": programs.driver}
         self.bucket = Bucket.create(self.env, "checked")
         self.scratch = [f"{SCRATCH}{number}" for number in range(int(given[given.index("--scratch-buckets") + 1]))]
         self.faults = ""
@@ -64,7 +66,13 @@ class Cloud:
         """The store as the job under `root` sees it."""
         output = f"{root}out/"
         address = self.bucket.address(output)
-        return BucketWithScratch(self.bucket, output, self.scratch, lambda: foreign_folders(self.tasks, address))
+        return BucketWithScratch(
+            self.bucket, output, self.scratch, lambda: foreign_folders(self.known_tasks(), address)
+        )
+
+    def known_tasks(self) -> list[Json]:
+        """Those that a cloud driver has sent are known only once they have ended."""
+        return self.tasks + [invocation.get("request", {}) for invocation in self.invocations()]
 
     def set_faults(self, options: str) -> None:
         """Replaces the store's faults. An empty string heals it."""

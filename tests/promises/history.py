@@ -26,6 +26,11 @@ OCCASIONAL = {
 SESSION = re.compile(r"/_job/\d+\.session-(?!lease)")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 LEASE = re.compile(r"/_job/\d+\.session-lease\.json$")
+#: The records that cloud drivers share.
+RELAY = re.compile(r"/_job/relay-\w+\.")
+BULLETIN = re.compile(rf"{RELAY.pattern}bulletin\.json$")
+#: Those of them that do not decide who drives, and so need no condition.
+NOTICE = re.compile(rf"{RELAY.pattern}(brief|standby|events|log-\d+)\.json$")
 TICKET = re.compile(r"(^|/)_queue/[^/]+$")
 #: What follows an intermediate's name in each of its homes but the first.
 HOME = re.compile(r"\.home\d+$")
@@ -47,6 +52,10 @@ class Change:
     @property
     def landed(self) -> bool:
         return bool(200 <= self.request["status"] < 300)
+
+
+def is_cloud_drivers(request: Json) -> bool:
+    return (request["worker"] or "").startswith("d")
 
 
 def foreign_folders(tasks: list[Json], output: str) -> tuple[str, ...]:
@@ -87,6 +96,8 @@ class History:
         own = filter(self._is_products, own_requests(record, requests, tasks))
         self.requests = sorted(own, key=lambda request: request["at"])
         self.invocations = [it for it in invocations if it.get("request", {}).get("output") == record.address]
+        summoned = (it for it in invocations if "drive" in it.get("request", {}))
+        self.cloud_drivers = [it for it in summoned if it["request"]["drive"]["output"] == record.address]
 
         def is_own_upload(key: str) -> bool:
             return key.startswith(record.output) and COPIES.search(key) is not None
@@ -140,6 +151,25 @@ class History:
         invocation = self.invocation_of(request)
         return invocation is not None and self.before(moment, self._asked_for[invocation["request_id"]])
 
+    def has_driver(self, moment: float) -> bool:
+        """Whether a sort or a cloud driver was running then."""
+        lives = [(it.start, it.end) for it in self.record.sorts] + [
+            (it["start"], it["end"]) for it in self.cloud_drivers
+        ]
+        return any(start < moment < end for start, end in lives)
+
+    def last_woken(self, invocation: Json) -> float:
+        """When it started or, if it was frozen, when its longest silence ended."""
+        if not self._was_frozen(invocation):
+            return float(invocation["start"])
+        sent = sorted(it["began"] for it in self.requests if self.invocation_of(it) is invocation)
+        silences = itertools.pairwise((invocation["start"], *sent, invocation["end"]))
+        return float(max(silences, key=lambda silence: silence[1] - silence[0])[1])
+
+    def _was_frozen(self, invocation: Json) -> bool:
+        paused = any(fault["fault"] in ("pause", "pause-driver") for fault in invocation.get("faults", ()))
+        return paused or invocation["pid"] in self.record.frozen
+
     def invocations_asked_for(self) -> list[Json]:
         """Those that a driver started, and not the function service or the checker."""
         return [invocation for invocation in self.invocations if invocation["trigger"] == "synchronous"]
@@ -155,8 +185,7 @@ class History:
 
     def _given_up(self, invocation: Json) -> float:
         """When it had been frozen for so long that it counts as gone. One that runs counts, however silent it is."""
-        paused = any(fault["fault"] == "pause" for fault in invocation.get("faults", ()))
-        if not paused and invocation["pid"] not in self.record.frozen:
+        if not self._was_frozen(invocation):
             return math.inf
         records = (c.request["at"] for c in self._attempt_writes if self.invocation_of(c.request) is invocation)
         gaps = itertools.pairwise((invocation["start"], *records, invocation["end"]))
@@ -190,4 +219,4 @@ class History:
 
     def input_reads(self) -> list[Json]:
         gets = (request for request in self.requests if request["op"] == "get" and request["worker"])
-        return [request for request in gets if request["key"].startswith(self.record.input)]
+        return [it for it in gets if it["key"].startswith(self.record.input) and not is_cloud_drivers(it)]

@@ -23,6 +23,8 @@ from .stores import Store
 from .table import Table
 
 Input = Dataset | Table
+#: A result of more files has an index beside its manifest.
+MOST_UNINDEXED_FILES = 1000
 
 
 class Run:
@@ -33,7 +35,7 @@ class Run:
         self.home = Path(tempfile.mkdtemp(prefix="home-", dir=job.folder))
         env = {"PATH": os.environ["PATH"], "HOME": str(self.home), "TMPDIR": str(self.home), **job.env}
         env["AWS_EC2_METADATA_DISABLED"] = "true"
-        # Scenarios strike the driver through this process and its gate, unless they ask for one in the cloud.
+        # A job on a fleet has its driver killed through this process.
         env.setdefault("SKYSORT_DRIVER", "laptop")
         self.gate = Gate(env["AWS_ENDPOINT_URL"], job.cloud.tasks, trap, rewrite) if job.cloud and job.gated else None
         if self.gate:
@@ -115,7 +117,7 @@ class Run:
             traffic=list(self.gate.traffic) if self.gate else [],
         )
         self.job.record.commands.append(self.command)
-        if status == 0 and self.command.drives:
+        if status == 0 and self.command.awaits_result:
             self.job.snapshot("success")
         return self.command
 
@@ -175,7 +177,7 @@ class Job:
             options = self.data.options | dict(zip(self.options[::2], self.options[1::2], strict=True))
             arguments += [word for pair in options.items() if pair[0] not in extra.split() for word in pair]
             arguments += [*self.data.ties.flags, "--json"]
-        if verb == "resume":
+        if verb in ("resume", "wait"):
             arguments.append("--json")
         self.runs.append(Run(self, arguments + extra.split(), trap, rewrite))
         return self.runs[-1]
@@ -217,7 +219,7 @@ class Job:
     def requests(self) -> list[Json]:
         """Its requests so far, and the checker's, with keys as if there were no scratch buckets."""
         assert self.cloud
-        return own_requests(self.record, self.cloud.requests(), self.cloud.tasks)
+        return own_requests(self.record, self.cloud.requests(), self.cloud.known_tasks())
 
     def history(self) -> History:
         """What has happened so far. It is whole only when no worker is running."""
@@ -279,7 +281,8 @@ class Job:
 
 def leftovers(record: Record, snapshot: Snapshot) -> list[str]:
     """Keys under OUTPUT that are neither the result, a record of the job, nor someone else's."""
-    kept = {record.output + path for path in (*snapshot.files, "_manifest.json")} | set(snapshot.protected)
+    index = ["_manifest.json.index"] if len(snapshot.files) > MOST_UNINDEXED_FILES else []
+    kept = {record.output + path for path in (*snapshot.files, "_manifest.json", *index)} | set(snapshot.protected)
     under_output = (key for key in snapshot.objects if key.startswith(record.output))
     records = re.compile(re.escape(record.output) + r"_job/(?!\.probe)")
     return [key for key in under_output if key not in kept and not records.match(key)]

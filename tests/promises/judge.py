@@ -8,7 +8,20 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import ATTEMPT, CELL, LEASE, OCCASIONAL, PART, SESSION, TICKET, Change, History
+from .history import (
+    ATTEMPT,
+    BULLETIN,
+    CELL,
+    LEASE,
+    NOTICE,
+    OCCASIONAL,
+    PART,
+    SESSION,
+    TICKET,
+    Change,
+    History,
+    is_cloud_drivers,
+)
 from .job import ending, leftovers
 from .meter import metered, reported
 from .record import Json, Record
@@ -26,6 +39,8 @@ LONG_PEEK_BYTES = TABLE_PEEK_BYTES + 2 * 2**20
 BILL_TOLERANCE = 0.05
 #: How long after its patience a command may end, for its last request and its tidying up.
 GRACE_SECONDS = 10.0
+#: How long a standby waits for a cloud driver that has died.
+TAKEOVER_SECONDS = 7.0
 
 TOTALS = ("records", "bytes", "checksum", "dropped")
 FILE_FIELDS = ("records", "bytes", "checksum", "crc32", "first_key", "last_key", "first_values", "last_values")
@@ -63,13 +78,17 @@ def _peek_bytes(record: Record) -> int:
     return TABLE_PEEK_BYTES if record.is_table else DRIVER_PEEK_BYTES
 
 
+def _holds_records(record: Record, key: str) -> bool:
+    return bool(key.startswith(record.input) or PART.search(key) or re.search(r"/(runs|merged)-", key))
+
+
 @rule
 def success_means_manifest(record: Record, history: History) -> Iterator[str]:
     if any(snapshot.moment == "success" and snapshot.manifest is None for snapshot in record.snapshots):
         yield "a sort exited 0 and there is no manifest"
     written = history.earliest_write(r"/_manifest\.json$")
-    for command in record.sorts:
-        if command.exit == 0 and history.complete and written and history.before(command.end, written):
+    for command in record.successes:
+        if history.complete and written and history.before(command.end, written):
             yield "a sort exited 0 before the manifest was written"
 
 
@@ -129,7 +148,7 @@ def keys_are_kept_together(record: Record, history: History) -> Iterator[str]:
 def report_is_true(record: Record, history: History) -> Iterator[str]:
     fields = ("manifest", "records", "bytes", "checksum", "passes", "seconds", "requests", "gb_seconds", "dollars")
     successes = (snapshot for snapshot in record.snapshots if snapshot.moment == "success")
-    for command, snapshot in zip((c for c in record.sorts if c.exit == 0), successes, strict=False):
+    for command, snapshot in zip(record.successes, successes, strict=False):
         report = json.loads(command.stdout.splitlines()[-1])
         yield from (f"--json lacks {name}" for name in fields if name not in report)
         yield from _differences(report, snapshot.expected, TOTALS)
@@ -139,8 +158,8 @@ def report_is_true(record: Record, history: History) -> Iterator[str]:
 @rule
 def passes_are_those_that_ran(record: Record, history: History) -> Iterator[str]:
     """One pass writes the result, one before it the runs, and each between them a level of merged cells."""
-    for command in record.sorts if history.complete and history.requests else ():
-        report = json.loads(command.stdout.splitlines()[-1]) if command.exit == 0 else {}
+    for command in record.successes if history.complete and history.requests else ():
+        report = json.loads(command.stdout.splitlines()[-1])
         files = (file for snapshot in record.snapshots for file in snapshot.files)
         if "passes" in report and (part := next(files, None)):
             folder = rf"/_work/{_job_of_part(part)}/(runs|merged-\d+)-"
@@ -223,12 +242,12 @@ def _has_failed(request: Json) -> bool:
 def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     """An object is created only where there is none, replaced only with If-Match, and always has the same bytes.
 
-    The lease and the ticket are the only conditional records that are meant to change. An intermediate may have a
-    copy in a second home only if a request for it has failed.
+    The lease, the ticket and the bulletin are the only conditional records that are meant to change. An
+    intermediate may have a copy in a second home only if a request for it has failed.
     """
     writes: dict[str, list[Json]] = defaultdict(list)
     for change in history.stored(""):
-        if not any(rewritten.search(change.key) for rewritten in (SESSION, ATTEMPT)):
+        if not any(rewritten.search(change.key) for rewritten in (SESSION, ATTEMPT, NOTICE)):
             writes[change.key].append(change.request)
     deletes = [change for change in history.changes if change.deletes]
     misread = any(request.get("fault") == "flip-byte" for request in history.input_reads())
@@ -236,7 +255,7 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     for key, requests in writes.items():
         if any(request.get("if_none_match") != "*" and not request.get("if_match") for request in requests):
             yield f"{key} was written unconditionally"
-        if LEASE.search(key) or TICKET.search(key):
+        if any(changing.search(key) for changing in (LEASE, TICKET, BULLETIN)):
             continue
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
         may_differ = misread and "/_work/" in key
@@ -296,7 +315,7 @@ def resume_redoes_nothing(record: Record, history: History) -> Iterator[str]:
     cells, sorts = history.stored(CELL), record.sorts
     for number, command in enumerate(sorts):
         # An earlier driver that is still alive may hand out work on older knowledge.
-        if any(other.start < command.start < other.end for other in sorts):
+        if history.has_driver(command.start):
             continue
         finished = {cell.key for cell in cells if history.before(cell.request["at"], command.start)}
         # A dead driver's last invocations can start just after its successor does.
@@ -349,13 +368,13 @@ def commands_end_within_their_patience(record: Record, history: History) -> Iter
 @rule
 def bill_is_true(record: Record, history: History) -> Iterator[str]:
     for number, command in enumerate(record.commands if record.tariff else ()):
-        if command.exit or "--json" not in command.arguments or "--dry-run" in command.arguments:
+        if command.exit or "--json" not in command.arguments or {"--dry-run", "--detach"} & set(command.arguments):
             continue
         name = f"command {number + 1}, {command.arguments[0]},"
         # The bill grows while `status` looks at a live job, and any moment of that look will do.
-        is_live = command.arguments[0] == "status" and any(it.start < command.end < it.end for it in record.sorts)
+        is_live = command.arguments[0] == "status" and history.has_driver(command.end)
         true = metered(history, command.start if is_live else command.end)
-        most = metered(history, command.end, with_stalled=True)
+        most = metered(history, command.end, at_most=True)
         for figure, value in reported(json.loads(command.stdout)).items():
             if not (1 - BILL_TOLERANCE) * true[figure] <= value <= (1 + BILL_TOLERANCE) * most[figure]:
                 yield f"{name} reported {value:.4g} {figure}, {value / true[figure]:.0%} of the true {true[figure]:.4g}"
@@ -392,7 +411,7 @@ def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[
     excesses = []
     for job, moment, _ in lives:
         drivers = [command for command in record.sorts if command.start < moment]
-        if any(moment < driver.end for driver in drivers):
+        if history.has_driver(moment):
             limit = max(driver.limit("--workers") for driver in drivers)
             running = sum(
                 other == job and start <= moment and history.before(moment, end) for other, start, end in lives
@@ -442,6 +461,25 @@ def records_bypass_the_driver(record: Record, history: History) -> Iterator[str]
         key = entry["key"]
         refused = record.is_table and code == 1 and key.startswith(record.input)
         limit = LONG_PEEK_BYTES if refused else _peek_bytes(record)
-        holds_records = key.startswith(record.input) or PART.search(key) or re.search(r"/(runs|merged)-", key)
-        if holds_records and max(entry["sent"], entry.get("received", 0)) > limit:
+        if _holds_records(record, key) and max(entry["sent"], entry.get("received", 0)) > limit:
             yield f"the driver moved the records of {key}"
+    for request in filter(is_cloud_drivers, history.requests):
+        refused = record.is_table and not record.successes
+        if _holds_records(record, request["key"]) and request["bytes"] > (
+            LONG_PEEK_BYTES if refused else _peek_bytes(record)
+        ):
+            yield f"{request['worker']} moved the records of {request['key']}"
+
+
+@rule
+def cloud_drivers_end_with_their_job(record: Record, history: History) -> Iterator[str]:
+    """One that comes late has as long from its own start. One that was frozen has as long from when it woke."""
+    outcomes, jobs = history.stored(r"\.outcome\.json$"), history.stored(r"\.job\.json$")
+    if not outcomes or len(outcomes) < len(jobs):
+        return
+    troubles = (request["at"] for request in history.requests if request.get("fault"))
+    takeovers = (it["end"] + TAKEOVER_SECONDS for it in history.cloud_drivers if it["fate"] not in ("ok", "timed-out"))
+    ended = max([outcomes[-1].request["at"], *troubles, *takeovers])
+    for driver in history.cloud_drivers:
+        if (stay := driver["end"] - max(ended, history.last_woken(driver))) > GRACE_SECONDS:
+            yield f"{driver['worker']} ran for {stay:.0f} s after the job had ended"

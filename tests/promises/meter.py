@@ -1,6 +1,6 @@
 """What a job really used and cost, worked out from the stand-in's logs and AWS's list prices."""
 
-from .history import History
+from .history import RELAY, History
 from .record import Json
 
 GIB = 2**30
@@ -20,20 +20,21 @@ def reported(report: Json) -> dict[str, float]:
     return {"GB-seconds": report["gb_seconds"], "requests": requests, "dollars": report["dollars"]}
 
 
-def metered(history: History, until: float, with_stalled: bool = False) -> dict[str, float]:
-    """The same figures, for all that the job's sorts and their workers had done by then.
+def metered(history: History, until: float, at_most: bool = False) -> dict[str, float]:
+    """The same figures, for all that the job's sorts, cloud drivers and workers had done by then.
 
-    A client that gives up on a stalled request cannot know whether it is billed. Those count only `with_stalled`.
+    A client that gives up on a stalled request cannot know whether it is billed. Nor can a job know who has
+    watched it. Such requests count only `at_most`.
     """
     record = history.record
     assert record.tariff
-    invocations = [invocation for invocation in history.invocations if invocation["start"] < until]
+    invocations = [it for it in history.invocations + history.cloud_drivers if it["start"] < until]
     gb_seconds = sum((min(it["end"], until) - it["start"]) * it["memory_bytes"] / GIB for it in invocations)
     # The request log cannot tell a driver from the checker, but a driver's gate can.
-    sent = [entry for command in record.sorts for entry in command.traffic]
+    sent = [entry for command in record.sorts for entry in command.traffic if at_most or not _is_watching(entry)]
     sent += [request for request in history.requests if request["worker"]]
     served = [request for request in sent if request["began"] < until and _is_billed(request)]
-    if with_stalled:
+    if at_most:
         stalls = [request for request in history.requests if request.get("fault") == "stall"]
         stalled = [request for request in stalls if request["worker"]]
         # A gate keeps its own connection open, so the log lacks what a driver gave up on while the store stalled.
@@ -49,6 +50,10 @@ def metered(history: History, until: float, with_stalled: bool = False) -> dict[
     dollars += len(reads) * READ + len(writes) * WRITE
     dollars += sum(request["bytes"] / GIB * per_gib + per_read - READ for request in retrievals)
     return {"GB-seconds": gb_seconds, "requests": len(reads) + len(writes), "dollars": dollars}
+
+
+def _is_watching(request: Json) -> bool:
+    return request["op"] in ("get", "head") and RELAY.search(request["key"]) is not None
 
 
 def _is_billed(request: Json) -> bool:

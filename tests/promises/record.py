@@ -51,6 +51,11 @@ class Command:
         """Whether it works on a job until that has a result."""
         return self.arguments[0] in ("sort", "resume") and "--dry-run" not in self.arguments
 
+    @property
+    def awaits_result(self) -> bool:
+        """Whether its success means that the job has a result."""
+        return self.arguments[0] == "wait" or (self.drives and "--detach" not in self.arguments)
+
     def limit(self, name: str) -> float:
         """What it allows. A `resume` that gives no limit keeps an earlier one, and so allows nothing more."""
         return float(self.option(name) or (0 if self.arguments[0] == "resume" else math.inf))
@@ -96,7 +101,7 @@ class Record:
     damaged: bool = False
     #: The job's scratch buckets. What they hold is judged as if it lay under OUTPUT.
     scratch: list[str] = field(default_factory=list)
-    #: The process ids of the workers that the checker froze.
+    #: The process ids of the workers and cloud drivers that the checker froze.
     frozen: list[int] = field(default_factory=list)
     #: The keys that the store was set to refuse to delete, until the job had settled.
     undeletable: list[str] = field(default_factory=list)
@@ -121,6 +126,11 @@ class Record:
     @property
     def sorts(self) -> list[Command]:
         return [command for command in self.commands if command.drives]
+
+    @property
+    def successes(self) -> list[Command]:
+        """The commands that have reported a result."""
+        return [command for command in self.commands if command.awaits_result and command.exit == 0]
 
     @property
     def is_table(self) -> bool:

@@ -12,6 +12,9 @@ from .record import Command
 from .stores import Bucket
 from .trial import Trial
 
+#: How long a driver may take to learn that a healthy worker has stored a cell.
+NOTICE_SECONDS = 3.0
+
 
 def writing(pattern: str) -> Matcher:
     return lambda exchange: exchange.op == "put" and bool(re.search(pattern, exchange.key))
@@ -19,7 +22,7 @@ def writing(pattern: str) -> Matcher:
 
 def invoking(exchange: Exchange) -> bool:
     """The start of a worker of a stored job. Those that come before it, to probe or to list, have no generation."""
-    return exchange.op == "invoke" and json.loads(exchange.body)["generation"] is not None
+    return exchange.op == "invoke" and json.loads(exchange.body).get("generation") is not None
 
 
 def deleting(exchange: Exchange) -> bool:
@@ -69,6 +72,11 @@ def reaches(job: Job, run: Run, pattern: str, count: int = 1, since: float = 0) 
 
     wait_until(lambda: run.ended() or stored() >= count, every=0.03 if job.cloud else 0.001)
     return not run.ended()
+
+
+def redoes_nothing(job: Job) -> None:
+    redone = job.history().redone(NOTICE_SECONDS)
+    job.expect(not redone, f"{len(redone)} stored cells were computed again, such as {redone[:1]}")
 
 
 def stop_at(trial: Trial, job: Job, pattern: str) -> None:

@@ -54,17 +54,23 @@ class Scenario:
     seed_offset: int = 0
     #: The turns that a quick run plays. Where the seed chooses the fault, each has another.
     quick_turns: tuple[int, ...] = (0,)
+    #: The rules that it can break by a known issue of the README. Their findings are shown, and fail no trial.
+    known_issues: tuple[str, ...] = ()
 
 
 SCENARIOS: dict[str, Scenario] = {}
 
 
 def scenario(
-    repeats: int = 3, needs: str | None = None, name: str | None = None, quick_turns: tuple[int, ...] = (0,)
+    repeats: int = 3,
+    needs: str | None = None,
+    name: str | None = None,
+    quick_turns: tuple[int, ...] = (0,),
+    known_issues: tuple[str, ...] = (),
 ) -> Callable[[Script], Script]:
     def register(script: Script) -> Script:
         title = name or script.__name__.replace("_", "-")
-        SCENARIOS[title] = Scenario(title, script, repeats, needs, quick_turns=quick_turns)
+        SCENARIOS[title] = Scenario(title, script, repeats, needs, quick_turns=quick_turns, known_issues=known_issues)
         return script
 
     return register
@@ -87,6 +93,7 @@ class Result:
     jobs: int = 0
     seconds: float = 0.0
     findings: list[str] = field(default_factory=list)
+    known: list[str] = field(default_factory=list)
     struck: Counter[str] = field(default_factory=Counter)
     skipped: str | None = None
 
@@ -175,7 +182,8 @@ class Trial:
                     signal_session(run.process.pid, run.home, signal.SIGKILL)
             self.cleanup.close()
 
-    def judge(self) -> list[str]:
+    def judge(self, known_issues: tuple[str, ...]) -> tuple[list[str], list[str]]:
+        """The findings that fail it, and those of the rules in `known_issues`."""
         requests, invocations = (self._cloud.requests(), self._cloud.invocations()) if self._cloud else ([], [])
         self.struck.update(request["fault"] for request in requests if request.get("fault"))
         self.struck.update(f"status-{request['status']}" for request in requests if request["status"] in (400, 503))
@@ -185,14 +193,16 @@ class Trial:
         self.struck.update(kind for kind, pattern in OCCASIONAL.items() for key in stored if re.search(pattern, key))
         in_scratch = (r for r in requests if r["op"] == "put" and SCRATCH in (r.get("bucket") or ""))
         self.struck["scratch-write"] += sum("_work/" in r["key"] for r in in_scratch)
-        findings = []
+        findings, known = [], []
         for number, job in enumerate(self.jobs):
             job.record.save(self.folder / f"record-{number}.json")
             history = History(job.record, requests, invocations, complete=True, skew_seconds=0)
-            if broken := verdict(job.record, history):
+            found = verdict(job.record, history)
+            known += [finding for finding in found if finding.startswith(known_issues)]
+            if broken := [finding for finding in found if finding not in known]:
                 options, buckets = " ".join(job.options + job.data.ties.flags), len(job.record.scratch)
                 findings += [*broken, f"(job {number}: {job.record.description}; {options}; {buckets} scratch buckets)"]
-        return findings
+        return findings, known
 
 
 def run_trial(
@@ -209,7 +219,8 @@ def run_trial(
         result.skipped = str(reason)
     except Exception:
         result.findings.append(f"the scenario could not go on: {traceback.format_exc(limit=-3)}")
-    result.findings += trial.judge()
+    findings, result.known = trial.judge(SCENARIOS[name].known_issues)
+    result.findings += findings
     result.jobs, result.struck, result.seconds = len(trial.jobs), trial.struck, time.monotonic() - began
     shutil.rmtree(result.folder / "objects" if result.findings or keep else result.folder, ignore_errors=True)
     return result

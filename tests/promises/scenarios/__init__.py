@@ -2,6 +2,7 @@
 
 from . import (
     bill,
+    cloud_drivers,
     commit,
     cost,
     damage,
@@ -22,11 +23,13 @@ from . import (
     store,
     tables,
     usage,
+    watchers,
     workers,
 )
 
 __all__ = [
     "bill",
+    "cloud_drivers",
     "commit",
     "cost",
     "damage",
@@ -47,5 +50,6 @@ __all__ = [
     "store",
     "tables",
     "usage",
+    "watchers",
     "workers",
 ]

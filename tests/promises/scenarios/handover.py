@@ -7,25 +7,18 @@ from ..data import STANDARD
 from ..gate import Exchange, Rewrite
 from ..history import ATTEMPT
 from ..job import Job, Run
-from ..steps import reaches
+from ..steps import reaches, redoes_nothing
 from ..trial import Trial, scenario
 from .bill import audited_job, control_of, dollars_spent
 
-#: How long a driver may take to learn that a healthy worker has stored a cell.
-NOTICE_SECONDS = 3.0
 #: What a job with several drivers may cost, as a multiple of the same job with one.
 MOST_COST = 1.2
-
-
-def _redoes_nothing(job: Job) -> None:
-    redone = job.history().redone(NOTICE_SECONDS)
-    job.expect(not redone, f"{len(redone)} stored cells were computed again, such as {redone[:1]}")
 
 
 def _costs_as_much(job: Job, control: Job) -> None:
     ratio = dollars_spent(job) / dollars_spent(control)
     job.expect(ratio <= MOST_COST, f"it cost {ratio:.2f} times as much as the same job with one driver")
-    _redoes_nothing(job)
+    redoes_nothing(job)
 
 
 def _resumed_at_once(name: str, number: signal.Signals) -> None:
@@ -40,7 +33,7 @@ def _resumed_at_once(name: str, number: signal.Signals) -> None:
         run.signal(number)
         run.wait()
         job.finish()
-        _redoes_nothing(job)
+        redoes_nothing(job)
 
 
 _resumed_at_once("ctrl-c", signal.SIGINT)

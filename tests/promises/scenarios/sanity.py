@@ -55,6 +55,12 @@ def _part_a_key(evidence: Evidence) -> None:
         file.update(starts="00", ends="00", ending_bytes=200)
 
 
+def _leave_a_driver_running(evidence: Evidence) -> None:
+    last = evidence.invocations[-1]
+    summons = {"drive": {"output": evidence.record.address}}
+    evidence.invocations.append(last | {"worker": "d0-0", "request": summons, "end": last["end"] + 600})
+
+
 FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "success_means_manifest": lambda e: setattr(e.record.snapshots[1], "manifest", None),
     "result_is_the_stable_sort": lambda e: setattr(e.record.snapshots[-1], "sha256", "0"),
@@ -85,6 +91,7 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "workers_stay_within_their_memory": lambda e: e.invocations[-1].update(fate="out-of-memory"),
     "nothing_is_left_behind": lambda e: e.record.snapshots[-1].objects.update({e.record.output + "_work/x": ""}),
     "records_bypass_the_driver": lambda e: e.record.commands[0].traffic.append(_part(e) | {"sent": 10**6}),
+    "cloud_drivers_end_with_their_job": _leave_a_driver_running,
 }
 
 

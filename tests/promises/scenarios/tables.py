@@ -57,6 +57,8 @@ FIXED_WIDTH_ONLY = (
     "queue-that-fails",
     "waiting-job-is-cancelled",
     "slow-workers-raise-flags",
+    "cloud-driver*",
+    "watcher*",
 )
 QUICK = {
     "everything-at-once": FORMS,
