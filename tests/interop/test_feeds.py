@@ -65,6 +65,7 @@ def place(skysort, isolated, tmp_path, monkeypatch):
         (pa.array([-(2**53)]), pa.array([0.1], pa.float32()), pa.float64()),
         (pa.array([Decimal("-123.4")]), pa.array([Decimal("0.005")]), pa.decimal128(6, 3)),
         (pa.array([date(1969, 1, 1)]), pa.array([datetime(2026, 1, 1, 9)]), pa.timestamp("us")),
+        (pa.array([date(9999, 12, 31)]), pa.array([1000], pa.timestamp("ns")), pa.timestamp("us")),
         (pa.array([None], pa.float64()), pa.array(["x"]), pa.string()),
         (pa.array([None], pa.string()), pa.array([5], pa.duration("s")), pa.duration("s")),
         (pa.array([None], pa.float64()), pa.array([2**60 + 1]), pa.int64()),
@@ -121,10 +122,10 @@ def test_weeks_merge_whether_or_not_they_were_converted(place, converted):
 
 
 def test_text_takes_the_type_of_the_parquet_beside_it(place):
-    place.put("a.parquet", {"zip": ["K1A"], "paid": [True]})
-    place.put("b.csv", "paid,zip\nFALSE,9\ntrue,10\n")
+    place.put("a.parquet", {"zip": ["K1A"], "paid": [True], "fee": [Decimal("1.50")]})
+    place.put("b.csv", "paid,zip,fee\nFALSE,9,12.55\ntrue,10,\n")
     found = place.table("--by paid,zip --to parquet").to_pydict()
-    assert found == {"zip": ["9", "10", "K1A"], "paid": [False, True, True]}
+    assert found == {"zip": ["9", "10", "K1A"], "paid": [False, True, True], "fee": [Decimal("12.55"), None, 1.5]}
 
 
 def test_a_column_of_one_file_among_many_is_kept(place):
@@ -172,6 +173,35 @@ def test_folders_that_fail_the_condition_are_not_read(place):
 def test_a_condition_takes_a_word_for_null_among_numbers_that_are_padded(place):
     place.put("a.csv", "id, price\n1, NA\n2, 2.5\n")
     assert place.text("--by id --where", "price IS NULL") == "id, price\n1, NA\n"
+
+
+@pytest.mark.parametrize(("condition", "ids"), [("land = 'NA'", ["1"]), ("land IS NULL OR id = 0", ["0"])])
+def test_a_folder_called_na_is_text_among_others_that_are_not_read(place, condition, ids):
+    for number, land in enumerate(["DE", "NA", "US"]):
+        place.put(f"land={land}/a.csv", f"id\n{number}\n")
+    assert [row[0] for row in place.text("--by id --where", condition).split()[1:]] == ids
+
+
+def test_a_word_in_a_column_that_the_sample_leaves_open_is_not_guessed_to_be_null(place):
+    for name in range(9):
+        place.put(f"{name}.csv", "id,area\n" + ("10,EU\n11,NA\n" if name == 1 else f"{name},\n"))
+    assert "--null 'NA'" in place.refusal("--by id --where", "area IS NULL")
+    assert place.text("--by id --restart --where", "area <> 'EU'") == "id,area\n11,NA\n"
+
+
+def test_a_quoted_literal_is_read_as_its_columns_type(place):
+    place.put("a.csv", "id,ts,paid,zip\n1,2026-03-01 10:00:00,True,007\n2,2026-02-28 10:00:00,False,7\n")
+    assert "`ts` is a timestamp" in place.refusal("--by id --where", "ts >= '03/01/2026'")
+    found = place.table("--by id --to parquet --type zip=int64 --where", "paid = 'true' AND zip = '7'")
+    assert found["id"].to_pylist() == [1]
+
+
+def test_a_result_whose_unnamed_columns_were_rearranged_does_not_name_those_of_raw_files(place):
+    place.put("a.csv", "1,2\n")
+    options = "--by id --names id,v --select v,id"
+    place.sort(options, output="week")
+    for merge in (options, "--by id"):
+        assert "the columns `v`, `id`" in place.run("sort", "week", "in", "out", *merge.split(), status=1)
 
 
 def test_a_files_own_column_is_compared_in_place_of_its_folders(place):

@@ -20,7 +20,7 @@ import pytest
 ROWS = 30_000
 BY = "user_id,ts:desc"
 ORDER = "user_id NULLS LAST, ts DESC NULLS LAST, arrival"
-SMALL_FILES = ["--workers", 2, "--memory", "128MiB", "--file-size", "400KB"]
+SMALL_FILES = ["--workers", 2, "--memory", "128MiB", "--file-size", "150KB"]
 START = datetime.datetime(2026, 12, 21)
 
 

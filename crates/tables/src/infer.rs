@@ -271,6 +271,14 @@ fn infer_mixed(
         .guesses
         .pruning
         .retain(|name| stored.table.guesses.pruning.contains(name));
+    table
+        .guesses
+        .compared_text
+        .extend(stored.table.guesses.compared_text);
+    table
+        .guesses
+        .compared_figures
+        .extend(stored.table.guesses.compared_figures);
     table.guesses.strings = stored.table.guesses.strings;
     let [text_bytes, stored_bytes] =
         [&of_text, &of_parquet].map(|it| it.iter().map(|it| it.file_bytes as f64).sum::<f64>());

@@ -249,6 +249,9 @@ pub struct Guesses {
     /// The columns of the condition in which it had values other than numbers and timestamps.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub compared_text: Vec<String>,
+    /// Those in which it had values, and they were all numbers, timestamps or booleans.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub compared_figures: Vec<String>,
     /// Those of them that version 0.6.0 took for times. Its manifests are made again with these.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub times: Vec<String>,

@@ -90,7 +90,7 @@ pub(super) fn wider(a: &TypePtr, b: &TypePtr, is_far: bool) -> Option<TypePtr> {
         (Timestamp { .. } | Date, Timestamp { .. } | Date) if is_utc(a) != is_utc(b) => {
             return None;
         }
-        (Timestamp { .. } | Int96, Timestamp { .. } | Int96) if is_far => {
+        (Timestamp { .. } | Int96 | Date, Timestamp { .. } | Int96 | Date) if is_far => {
             let is_utc = is_utc(a) || is_utc(b);
             annotated(
                 Physical::INT64,

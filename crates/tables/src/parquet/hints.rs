@@ -12,7 +12,7 @@ use parquet::schema::types::{Type, TypePtr};
 use serde::{Deserialize, Serialize};
 
 use super::fault::Result;
-use super::meaning::{Meaning, logical};
+use super::meaning::{DAY_NANOS, Meaning, logical};
 use super::schema::{Schema, repetition};
 use super::union::rebuild;
 
@@ -129,6 +129,12 @@ fn hint(chunk: &ColumnChunkMetaData) -> Option<Hint> {
         let mut bounds = bounds.min_opt().into_iter().chain(bounds.max_opt());
         return bounds
             .any(|it| it.checked_mul(nanos).is_none())
+            .then_some(Hint::Far);
+    }
+    if let (Statistics::Int32(bounds), Meaning::Date) = (statistics, Meaning::of(field)) {
+        let mut bounds = bounds.min_opt().into_iter().chain(bounds.max_opt());
+        return bounds
+            .any(|&it| i64::try_from(i128::from(it) * DAY_NANOS).is_err())
             .then_some(Hint::Far);
     }
     let bounds = [statistics.min_bytes_opt(), statistics.max_bytes_opt()];

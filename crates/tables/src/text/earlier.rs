@@ -61,6 +61,17 @@ pub fn delimited_table(
             model.name
         )));
     }
+    let has_other_names = !dialect.names.starts_with(&request.names);
+    let was_rearranged = dialect.header.is_none() && model.table.input_dialect.is_some();
+    let may_differ = was_rearranged && listing.has_new_files && request.names.is_empty();
+    if has_other_names || may_differ {
+        return Err(Error::Input(format!(
+            "{} is part of a result with the columns {}. If the other files have just those, name them with \
+             --names. If not, sort them by themselves, and merge the two results",
+            model.name,
+            list(&dialect.names)
+        )));
+    }
     // Quoting that is not the usual one is no fact about new files.
     let known = results.iter().find_map(|it| known_quote(&it.table));
     let known = known.filter(|&quote| quote == Quote::Standard || !listing.has_new_files);

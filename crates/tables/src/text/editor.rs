@@ -22,8 +22,8 @@ pub struct Editor {
     /// As it is [read](Table::as_read).
     table: Table,
     condition: Option<Condition>,
-    /// Where each of its columns is, and whether the sample showed that to be text.
-    compared: Vec<(Place, bool)>,
+    /// Where each of its columns is, and whether that is text, if the sample has shown it.
+    compared: Vec<(Place, Option<bool>)>,
     /// Where each column with a given type is, if a row that does not fit is set aside. It must then leave
     /// no trace in the types of the others.
     typed: Vec<Place>,
@@ -86,10 +86,9 @@ impl Editor {
         let (mut condition, projection) = (Condition::of(&table)?, Projection::of(&table));
         let compared = condition.iter_mut().flat_map(Condition::columns);
         let compared = compared.map(|(name, _)| {
-            (
-                Place::new(&table, name),
-                table.guesses.compared_text.contains(name),
-            )
+            let is_text = table.guesses.compared_text.contains(name);
+            let is_known = is_text || table.guesses.compared_figures.contains(name);
+            (Place::new(&table, name), is_known.then_some(is_text))
         });
         let typed = table.types.iter().filter(|_| table.edits.sets_aside);
         let names = table.dialect.iter().flat_map(|it| &it.names);
@@ -175,13 +174,18 @@ impl Editor {
             match Value::new(place.find(table, record), table, KeyType::Text) {
                 Value::Null => cell.set(Kind::Null, &[]),
                 Value::Nested => cell.set(Kind::Unordered, &[]),
+                Value::Untyped(text) | Value::String(text) if is_text == Some(false) => {
+                    cell.set(Kind::of_figure(&text), &text)
+                }
                 Value::Untyped(text) | Value::String(text)
-                    if !is_text && value::is_null_word(&text) =>
+                    if is_text.is_none() && value::is_null_word(&text) =>
                 {
-                    cell.set(Kind::Null, &[])
+                    cell.set(Kind::NullWord, &text)
                 }
                 Value::String(text) => cell.set(Kind::String, &text),
-                Value::Untyped(text) if is_text && !is_json => cell.set(Kind::String, &text),
+                Value::Untyped(text) if is_text == Some(true) && !is_json => {
+                    cell.set(Kind::String, &text)
+                }
                 Value::Untyped(text) => cell.set(Kind::Untyped, &text),
             }
         }

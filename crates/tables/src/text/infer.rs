@@ -118,7 +118,7 @@ pub fn infer(
             table.guesses.pruning.push(name);
         }
     }
-    name_edits(&mut table, request, &known, heads)?;
+    name_edits(&mut table, request, &known, listing, heads)?;
     let has_kept_rows = has_rows(&table, heads)?;
     if !has_kept_rows {
         // The rows that fail a condition still show the types of the others.

@@ -110,6 +110,7 @@ pub fn name_edits(
     table: &mut Table,
     request: &Request,
     known: &Known,
+    listing: &Listing,
     heads: &[Head<'_>],
 ) -> Result<(), Error> {
     let edits = &request.edits;
@@ -137,7 +138,7 @@ pub fn name_edits(
             .sparse_columns
             .extend(table.dialect.is_some().then_some(name));
     }
-    table.guesses.compared_text = compared_text(table, heads)?;
+    guess_compared(table, listing, heads)?;
     let projection = Projection::of(table);
     if let Some((syntax, dialect)) = Syntax::of(table)
         .zip(table.dialect.as_mut())
@@ -165,9 +166,10 @@ pub fn name_edits(
     Ok(())
 }
 
-/// The columns in the condition of `table` that are text in its `heads`. Bad rows that are to be set aside
-/// must not make text of numbers, so then most values must be.
-fn compared_text(table: &Table, heads: &[Head<'_>]) -> Result<Vec<String>, Error> {
+/// Notes which columns in the condition of `table` are text and which are not, as far as a given type, the
+/// folders of `listing` or its `heads` show. Bad rows that are to be set aside must not make text of numbers,
+/// so then most values must be.
+fn guess_compared(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) -> Result<(), Error> {
     let mut condition = Condition::of(table).map_err(Error::Input)?;
     let mut unedited = table.clone();
     (
@@ -175,18 +177,26 @@ fn compared_text(table: &Table, heads: &[Head<'_>]) -> Result<Vec<String>, Error
         unedited.edits.drop,
         unedited.edits.condition,
     ) = Default::default();
-    let mut names = Vec::new();
     for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
         let (place, mut values, mut words) = (Place::new(table, name), 0, 0);
+        let mut add = |value: Value<'_>| {
+            values += usize::from(!matches!(value, Value::Null) && !value.is_null_word());
+            words += usize::from(value.fitting(Types::OF_COLUMN) == Types::TEXT);
+        };
+        let of_folders = listing
+            .folders
+            .get(name)
+            .into_iter()
+            .flat_map(|it| &it.values);
+        (of_folders.filter(|it| !it.is_empty()))
+            .for_each(|it| add(Value::Untyped(it.as_bytes().into())));
         for head in heads {
             head.scan(&unedited, |record: Record<'_>| {
-                let value = Value::new(
+                add(Value::new(
                     place.find(table, record.bytes()).trim_ascii(),
                     table,
                     KeyType::Number,
-                );
-                values += usize::from(!matches!(value, Value::Null) && !value.is_null_word());
-                words += usize::from(value.fitting(Types::OF_COLUMN) == Types::TEXT);
+                ));
                 Ok(())
             })?;
         }
@@ -195,9 +205,14 @@ fn compared_text(table: &Table, heads: &[Head<'_>]) -> Result<Vec<String>, Error
         } else {
             0
         };
-        names.extend((words > tolerated).then(|| name.clone()));
+        let told = (table.given_type(&table.path(name).join("."))).map(|it| it == ColumnType::Text);
+        match told.or((values > 0).then_some(words > tolerated)) {
+            Some(true) => table.guesses.compared_text.push(name.clone()),
+            Some(false) => table.guesses.compared_figures.push(name.clone()),
+            None => {}
+        }
     }
-    Ok(names)
+    Ok(())
 }
 
 /// Refuses a key of `table` that is a folder's column but for case. JSON records can have both.

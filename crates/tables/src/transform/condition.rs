@@ -27,6 +27,8 @@ pub enum Kind {
     String,
     /// A field or a quoted literal, which may be a number too.
     Untyped,
+    /// A word such as `NA`, in a column that may be of numbers or of text.
+    NullWord,
 }
 
 /// The value of a column in the row in hand, or that of a literal.
@@ -139,6 +141,19 @@ impl Condition {
     }
 }
 
+impl Kind {
+    /// That of `text` in a column of numbers, timestamps or booleans. Digits may yet be a code.
+    #[inline]
+    pub fn of_figure(text: &[u8]) -> Self {
+        match text {
+            _ if value::is_null_word(text) => Self::Null,
+            _ if value::boolean(text).is_some() => Self::Boolean,
+            _ if key::Timestamp::parse(text).is_some() => Self::Instant,
+            _ => Self::Untyped,
+        }
+    }
+}
+
 impl Truth {
     fn opposite(self) -> Self {
         match self {
@@ -162,6 +177,7 @@ impl Values {
             Test::Not(test) => self.judge(test, hoped.opposite())?.opposite(),
             &Test::IsNull(cell) => match self.cells[cell].kind {
                 Kind::Open => hoped,
+                Kind::NullWord => return Err(self.doubt(cell)),
                 kind => Truth::of(kind == Kind::Null),
             },
             &Test::Like(cell, ref pattern) => match &self.cells[cell] {
@@ -208,6 +224,15 @@ impl Values {
     fn compare(&mut self, both: [usize; 2]) -> Result<Option<Ordering>, String> {
         let [a, b] = both;
         let kind = self.cells[a].kind.min(self.cells[b].kind);
+        if let Some(word) = both
+            .iter()
+            .position(|&it| self.cells[it].kind == Kind::NullWord)
+        {
+            let other = &mut self.cells[both[1 - word]];
+            if other.read_as(Kind::Number) || other.read_as(Kind::Instant) {
+                return Ok(None);
+            }
+        }
         let mut unfit = |kind| both.into_iter().find(|&it| !self.cells[it].read_as(kind));
         let has_keys = match kind {
             Kind::Open | Kind::Null => return Ok(None),
@@ -223,7 +248,7 @@ impl Values {
                 Some(cell) if self.is_null_among_figures(cell) => return Ok(None),
                 Some(cell) => return Err(self.misfit(both, cell, kind)),
             },
-            Kind::Text => false,
+            Kind::Text | Kind::NullWord => false,
             Kind::String => unfit(Kind::Instant).is_none(),
             Kind::Untyped => unfit(Kind::Instant).is_none() || unfit(Kind::Number).is_none(),
         };
@@ -239,6 +264,17 @@ impl Values {
         let Cell { kind, text, .. } = &self.cells[cell];
         let is_columns_text = self.names[cell].is_some() && *kind >= Kind::Text;
         is_columns_text && (text.is_empty() || value::is_null_word(text))
+    }
+
+    /// Why it cannot be told whether `cell`, which has a word for a null, is one.
+    #[cold]
+    fn doubt(&self, cell: usize) -> String {
+        let name = self.names[cell].as_deref().unwrap_or_default();
+        let word = String::from_utf8_lossy(&self.cells[cell].text);
+        format!(
+            "`{name}` is `{word}`, and the sample does not show whether that is a null or text. Pass \
+             --null '{word}' for the first, or --to parquet --type '{name}=text' for the second"
+        )
     }
 
     /// Why `cell`, which is one of `both`, cannot be compared as a `kind`.

@@ -86,7 +86,10 @@ impl Pruner {
 
 /// Each value that a row can have from a folder with this `text`, whatever its format and the column's type.
 fn readings(text: &str) -> Vec<(Kind, String)> {
-    let mut all = Vec::from([Kind::Text, Kind::Untyped].map(|kind| (kind, text.to_owned())));
+    let mut all = Vec::from(
+        [Kind::Text, Kind::Untyped, Kind::of_figure(text.as_bytes())]
+            .map(|kind| (kind, text.to_owned())),
+    );
     let may_be_null = text.is_empty()
         || text.eq_ignore_ascii_case("null")
         || value::is_null_word(text.as_bytes());

@@ -50,6 +50,11 @@ fn conform(shape: &mut Shape, stored: &Field) {
             }
         }
         (Shape::List(_), _) => {}
+        (Shape::Scalar(types) | Shape::Fractions(types, _), Some(LogicalType::Decimal(_)))
+            if types.has(Type::Decimal) =>
+        {
+            *shape = Shape::Scalar(types.without(Type::Double));
+        }
         (Shape::Scalar(types) | Shape::Fractions(types, _), _) => {
             if let Some(one) = type_of(stored).filter(|&it| types.has(it)) {
                 *shape = Shape::Scalar(Types::of(&[one]));

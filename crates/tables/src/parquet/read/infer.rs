@@ -23,7 +23,7 @@ use crate::parquet::meaning::Meaning;
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, members};
 use crate::parquet::union::{Member, Union};
-use crate::transform::{Account, Pruner, names};
+use crate::transform::{Account, Condition, Pruner, names};
 use crate::{Error, Inferred, Listing, Rows, Sample};
 
 /// About how many bytes of rows are taken from the start of each file.
@@ -198,7 +198,7 @@ fn paths_in(fields: &[TypePtr]) -> Vec<Vec<String>> {
 }
 
 /// Gives the keys of `table` the types that they have in `all`, which is the union of `files`, unless
-/// `request` has others.
+/// `request` has others. It notes those of the compared columns too, for any text beside the files.
 fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'_>]) -> Result<()> {
     for (index, asked) in request.keys.iter().enumerate() {
         let found = all.schema.find(table.path(&table.keys[index].name));
@@ -206,6 +206,17 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
         table.keys[index].key_type = asked.key_type.or(natural).unwrap_or(KeyType::Text);
     }
     let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;
+    let mut condition = Condition::of(table).map_err(Fault::Refused)?;
+    for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
+        match needed
+            .find(table.path(name))
+            .and_then(|it| natural_type(Meaning::of(it.field)))
+        {
+            Some(KeyType::Text) => table.guesses.compared_text.push(name.clone()),
+            Some(_) => table.guesses.compared_figures.push(name.clone()),
+            None => {}
+        }
+    }
     for wide in KeyColumn::all(table, &needed) {
         wide.check()?;
         let is_single = |file: &Known<'_>| {

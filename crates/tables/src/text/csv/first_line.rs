@@ -17,8 +17,8 @@ use crate::types::{Types, lookalike};
 /// How many rows show that a column has only numbers or timestamps.
 const COMPARED_RECORDS: usize = 1000;
 
-const NAME_COLUMNS: &str =
-    "If it is, name the columns in --by rather than number them. If it is a row, pass --no-header";
+const NAME_COLUMNS: &str = "If it is, name the columns in --by rather than number them, or under --names pass --skip-lines 1. \
+     If it is a row, pass --no-header";
 
 /// Refuses to take `first` for a row if it looks like a header of the records `below`, or like one
 /// that names the `keys`.
