@@ -64,9 +64,19 @@ From the third on they have `--tune start_bytes=1` too.
 | --- | --- | --- | --- | --- |
 | before | 1,536 in all passes | 631 MB | 515 | 117 |
 | the new weight | 768, 512, 1,280 | 306 MB | 690 | 86 |
-| "Plan runs that the input's bucket can serve" | 1,280, 512, 1,024 | 505 MB | 535 | 88 |
+| **"Plan runs that the input's bucket can serve"** | 1,280, 512, 1,024 | 505 MB | 535 | 88 |
+| "Leave a tenth of the input bucket's reads spare", reverted | 1,536, 512, 1,024 | 631 MB | about 527 | about 93 |
 
-The forecast counted one read for a split, but a sorter makes nearly four. Cheaper sorters therefore asked too much of the input's bucket, and thousands were replaced as slow.
+The forecast counted one read for a split, but a sorter makes nearly four. Cheaper sorters therefore asked too much of the input's bucket, and the sort took 317 s.
+
+I guessed that the third row was still too near that limit. The fourth, added up from its log, showed otherwise. These causes are left, and none is mended:
+
+- **9,900 sorters start within one second,** and open 30,000 streams on the input's one bucket. Nearly nine reads in ten are refused, and the sorters end 10 s late.
+- **That lowers the one rate by which all reads are paced,** from 352,000 a second to 1,700. It was 3,300 when the sort ended, though the merges read 64 other buckets.
+- **The median merger starts 35 to 45 s after the median sorter ends.** Meanwhile thousands of sorters' last runs are handed out again.
+- **Spans of one merge differ by 40 s,** so 11,000 more are started to even out the middle pass. Repeated work costs about $10 in all.
+
+The next step is to pace the sorters' starts by the input's bucket, with a rate of its own. Without that repeated work the third plan would cost about $80 (arithmetic).
 
 ## What failed
 

@@ -35,9 +35,8 @@ const WRITE_USE: f64 = 0.55;
 /// The share of the writes that a pass nears as its spans grow beyond so many cells.
 const STEADY_WRITE_USE: f64 = 0.8;
 const SHORT_SPAN_CELLS: f64 = 8.0;
-/// A sorter reads a large split over three connections, and opens one again where a file ends. That
-/// comes to 3.8 reads, and a tenth is kept spare: refused sorters misinform every later pass.
-const SPLIT_READS: f64 = 4.2;
+/// A sorter reads a large split over three connections, and opens one again where a file ends.
+const SPLIT_READS: f64 = 3.3;
 const LARGE_SPLIT_S: f64 = 0.6;
 /// The share of several buckets' reads that openings are planned to get. A fit gives 0.8, but the
 /// wide merges that this allows were slower than their forecasts.
