@@ -172,3 +172,18 @@ def cloud_drivers_share_a_full_quota(trial: Trial) -> None:
         commits_unwatched(job)
     for job in jobs:
         finish_by(job, "wait")
+
+
+@scenario(repeats=4, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+def cloud_drivers_keep_to_their_input(trial: Trial) -> None:
+    """Before any handover, a file is added to the input, or all its files are replaced."""
+    job = relayed_job(trial, "--timeout 24s")
+    job.succeeds(job.run("sort", "--detach"))
+    reversed_files = {job.input + name: contents[::-1] for name, contents in job.data.files.items()}
+    if trial.seed % 2:
+        job.protect(reversed_files)
+        job.fails(job.run("wait"), "changed|replaced")
+        job.expect(job.settle().manifest is None, "input that has changed should give no result")
+    else:
+        job.protect({f"{job.input}late.dat": max(reversed_files.values(), key=len)})
+        finish_by(job, "wait")

@@ -59,6 +59,7 @@ FIXED_WIDTH_ONLY = (
     "slow-workers-raise-flags",
     "cloud-driver*",
     "watcher*",
+    "many-parts-*",
 )
 QUICK = {
     "everything-at-once": FORMS,
