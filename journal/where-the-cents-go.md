@@ -65,11 +65,11 @@ From the third on they have `--tune start_bytes=1` too.
 | before | 1,536 in all passes | 631 MB | 515 | 117 |
 | the new weight | 768, 512, 1,280 | 306 MB | 690 | 86 |
 | **"Plan runs that the input's bucket can serve"** | 1,280, 512, 1,024 | 505 MB | 535 | 88 |
-| "Leave a tenth of the input bucket's reads spare", reverted | 1,536, 512, 1,024 | 631 MB | about 527 | about 93 |
+| "Leave a tenth of the input bucket's reads spare", reverted | 1,536, 512, 1,024 | 631 MB | 526 | 93 |
 
 The forecast counted one read for a split, but a sorter makes nearly four. Cheaper sorters therefore asked too much of the input's bucket, and the sort took 317 s.
 
-I guessed that the third row was still too near that limit. The fourth, added up from its log, showed otherwise. These causes are left, and none is mended:
+I guessed that the third row was still too near that limit. The fourth showed otherwise. These causes are left, and none is mended:
 
 - **9,900 sorters start within one second,** and open 30,000 streams on the input's one bucket. Nearly nine reads in ten are refused, and the sorters end 10 s late.
 - **That lowers the one rate by which all reads are paced,** from 352,000 a second to 1,700. It was 3,300 when the sort ended, though the merges read 64 other buckets.
