@@ -58,7 +58,9 @@ def test_it_does_so_while_workers_are_killed(skysort, stand_in, tmp_path, seed):
     s3.create_bucket(Bucket="lake")
     for name, data in feed.files.items():
         s3.put_object(Bucket="lake", Key=f"in/{name}", Body=data)
-    skysort(stand_in, "sort", "s3://lake/in/", "s3://lake/out/", "--worker-link", "200KiB", *feed.options)
+    # A driver in a function would be killed at its uploads too.
+    options = ["--driver", "laptop", "--worker-link", "200KiB", *feed.options]
+    skysort(stand_in, "sort", "s3://lake/in/", "s3://lake/out/", *options)
     for name in (file["Key"] for file in s3.list_objects_v2(Bucket="lake", Prefix="out/")["Contents"]):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_bytes(s3.get_object(Bucket="lake", Key=name)["Body"].read())
