@@ -222,6 +222,12 @@ def test_without_a_limit_the_error_lists_the_bad_rows_and_names_the_option(place
     assert all(part in said for part in ["line 3: `2` has 1 field", "line 5: `5,6,7` has 3", "--max-bad-rows"])
 
 
+def test_a_share_may_have_an_exponent_but_cannot_be_taken_for_a_count(place):
+    place.put("a.csv", "id,qty\n1,2\n2\n")
+    assert "such as 0.1%" in place.refusal("--by id --max-bad-rows 1.0", status=2)
+    assert "--max-bad-rows is 0.001%" in place.refusal("--by id --max-bad-rows 1e-05")
+
+
 def test_a_higher_limit_resumes_and_bad_rows_change_no_type(place, tmp_path):
     place.put("a.csv", "id,qty,price\n1,2,3\n2\nx,4,5\n3,many,free\n")
     options = "--by id:number --to parquet --type price=double"

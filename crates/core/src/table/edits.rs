@@ -82,11 +82,14 @@ impl FromStr for BadRowLimit {
         if let Ok(count) = written.parse() {
             return Ok(Self::Count(count));
         }
+        // `1.0` could be one row or all of them.
+        let is_share = |it: &f64| *it < 1.0;
         let percent = match written.strip_suffix('%') {
-            Some(percent) => percent.trim().parse(),
-            None => format!("{written}e2").parse(),
+            Some(percent) => percent.trim().parse().ok(),
+            None => (written.parse().ok().filter(is_share))
+                .and_then(|it| format!("{it}e2").parse().ok()),
         };
-        let percent = percent.ok().filter(|it| (0.0..=100.0).contains(it));
+        let percent = percent.filter(|it| (0.0..=100.0).contains(it));
         (percent.map(Self::Percent)).ok_or_else(|| {
             "give a number of rows, such as 100, or a share up to 100%, such as 0.1%".to_owned()
         })

@@ -1,6 +1,7 @@
 //! Telling whether a row satisfies `--where`, by SQL's logic of three values.
 
 use std::cmp::Ordering;
+use std::collections::{BTreeMap, HashMap};
 
 use regex::bytes::Regex;
 use skysort_core::table::{ColumnType, Table, key};
@@ -86,8 +87,20 @@ pub(super) enum Test {
     Any(Vec<Test>),
     Not(Box<Test>),
     Compare([usize; 2], fn(Ordering) -> bool),
+    In(usize, List),
     IsNull(usize),
     Like(usize, Regex),
+}
+
+/// The literals of an `IN`, arranged so that a value is compared with few of them.
+#[derive(Default)]
+pub(super) struct List {
+    /// The literals by their text, and by their key as each kind that they can be read as.
+    by_form: HashMap<Vec<u8>, Vec<usize>, foldhash::fast::RandomState>,
+    /// One literal of each sort, which shows whether a value can be compared with that sort at all.
+    sorts: Vec<usize>,
+    /// The kinds that any of them can be read as.
+    kinds: Vec<Kind>,
 }
 
 /// SQL's truth values. `AND` gives the least, and `OR` the greatest.
@@ -174,6 +187,8 @@ impl Values {
         Ok(match test {
             Test::All(tests) => self.judge_each(tests, hoped, Truth::False)?,
             Test::Any(tests) => self.judge_each(tests, hoped, Truth::True)?,
+            Test::In(cell, _) if self.cells[*cell].kind == Kind::Open => hoped,
+            Test::In(cell, list) => self.search(*cell, list)?,
             Test::Not(test) => self.judge(test, hoped.opposite())?.opposite(),
             &Test::IsNull(cell) => match self.cells[cell].kind {
                 Kind::Open => hoped,
@@ -199,6 +214,60 @@ impl Values {
                 (self.compare(both)?).map_or(Truth::Unknown, |order| Truth::of(is_meant(order)))
             }
         })
+    }
+
+    /// The test whether `cell` equals any of the `others`.
+    pub fn among(&mut self, cell: usize, others: Vec<usize>) -> Test {
+        let (mut list, mut sorts, mut tests) = (List::default(), BTreeMap::new(), Vec::new());
+        for other in others {
+            if self.names[other].is_some() {
+                tests.push(Test::Compare([cell, other], Ordering::is_eq));
+                continue;
+            }
+            let literal = &mut self.cells[other];
+            let (mut forms, mut kinds) = (vec![literal.text.clone()], Vec::new());
+            for kind in [Kind::Boolean, Kind::Number, Kind::Instant] {
+                if literal.read_as(kind) {
+                    forms.push(literal.key.clone());
+                    kinds.push(kind);
+                }
+            }
+            (forms.into_iter()).for_each(|form| list.by_form.entry(form).or_default().push(other));
+            list.kinds.extend(&kinds);
+            sorts.entry((literal.kind, kinds)).or_insert(other);
+        }
+        list.kinds.sort();
+        list.kinds.dedup();
+        list.sorts = sorts.into_values().collect();
+        tests.push(Test::In(cell, list));
+        Test::Any(tests)
+    }
+
+    /// Whether `cell` equals a literal of `list`.
+    fn search(&mut self, cell: usize, list: &List) -> Result<Truth, String> {
+        let value = &mut self.cells[cell];
+        let mut candidates = [
+            list.by_form.get(&value.text),
+            None,
+            None,
+            None,
+            Some(&list.sorts),
+        ];
+        for (found, &kind) in candidates[1..].iter_mut().zip(&list.kinds) {
+            *found = value
+                .read_as(kind)
+                .then(|| list.by_form.get(&value.key))
+                .flatten();
+        }
+        let mut outcome = Ok(Truth::False);
+        for &literal in candidates.into_iter().flatten().flatten() {
+            match self.compare([cell, literal]) {
+                Ok(Some(Ordering::Equal)) => return Ok(Truth::True),
+                Ok(Some(_)) => {}
+                doubt => outcome = outcome.and(doubt.map(|_| Truth::Unknown)),
+            }
+        }
+        outcome
     }
 
     /// The truth of `tests` together, if any one that is `decisive` decides it.

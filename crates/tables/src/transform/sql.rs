@@ -100,10 +100,12 @@ impl Values {
                 negated,
                 ..
             } => {
-                let each = list
+                let others = list
                     .iter()
-                    .map(|it| self.comparison(expr, it, Ordering::is_eq));
-                unless(negated, Test::Any(each.collect::<Result<_, _>>()?))
+                    .map(|it| self.cell(it))
+                    .collect::<Result<_, _>>()?;
+                let cell = self.cell(expr)?;
+                unless(negated, self.among(cell, others))
             }
             Expr::Between {
                 expr,
