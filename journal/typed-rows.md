@@ -36,6 +36,24 @@ The second is "Parse text that goes to Parquet once, into typed rows", alone.
 [Blocks by column](blocks-by-column.md) has the stand-in's figures. Seeded tables with late widening, escapes, nesting, repeated members,
 `--type` and `--unique` gave the same tables, checksums and refusals as 2133117a.
 
+## With the rest, on an idle machine
+
+f59e52eb also has sheets, the new pages and the transform. These are CPU seconds, three runs of each commit in turn, on new seeds.
+Local sorts are of 1 GB as CSV on eight workers. Those on the stand-in are of 0.5 GB in three passes. Every result is Parquet.
+
+| input | 2133117a | f59e52eb |
+| --- | --- | --- |
+| local: clicks, gzip JSON Lines | 20.3, 19.1, 20.6 | 14.1, 13.6, 14.9 |
+| local: nested, gzip JSON Lines | 30.5, 28.5, 30.1 | 16.8, 17.2, 17.1 |
+| local: clicks, CSV | 14.8, 12.9, 14.8 | 13.0, 12.2, 13.4 |
+| local: clicks, Parquet | 9.4, 8.9, 9.5 | 9.8, 9.3, 9.4 |
+| local: two integers, Parquet | 22.4, 22.2, 24.6 | 24.1, 24.0, 22.9 |
+| local: 55 columns, Parquet | 8.3, 7.9, 8.0 | 8.3, 9.0, 8.9 |
+| stand-in: clicks, gzip JSON Lines | 14.2, 13.8, 13.1 | 12.0, 12.7, 12.3 |
+| stand-in: nested, gzip JSON Lines | 19.5, 19.8, 18.7 | 11.3, 12.2, 11.8 |
+
+Parquet of 55 columns has become a tenth slower. Whether that is the pages' trials or the transform was not told apart.
+
 ## Wrong guesses, and what limits it
 
 - CSV was expected to gain too, and does not. Its fields were cheap to find, and a token costs what the second parse saved. It keeps typed rows for their blocks.
