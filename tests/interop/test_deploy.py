@@ -14,6 +14,9 @@ import pytest
 from support import REGION, client, expect, known_issue, serving
 
 ROLE = f"skysort-worker-{REGION}"
+DRIVER_ROLE = f"skysort-driver-{REGION}"
+# moto tells of no quota, so there are no extra functions unless they are asked for.
+DEPLOYMENT = ["skysort", "skysort-driver", ROLE, DRIVER_ROLE]
 LOCATIONS = ["--input", "s3://data/raw/", "--output", "s3://data/sorted/"]
 
 
@@ -33,10 +36,15 @@ def contents(env):
     return [function["FunctionName"] for function in functions] + [role["RoleName"] for role in roles]
 
 
+def grants(env, role):
+    """Each action that the role is allowed, with each of its resources."""
+    policy = client("iam", env).get_role_policy(RoleName=role, PolicyName="skysort-locations")["PolicyDocument"]
+    statements = [it for it in policy["Statement"] if it["Effect"] == "Allow"]
+    return {pair for it in statements for pair in itertools.product(it["Action"], it["Resource"])}
+
+
 def allowed(env, action):
-    policy = client("iam", env).get_role_policy(RoleName=ROLE, PolicyName="skysort-locations")["PolicyDocument"]
-    statements = [it for it in policy["Statement"] if it["Effect"] == "Allow" and action in it["Action"]]
-    return {arn.removeprefix("arn:aws:s3:::") for it in statements for arn in it["Resource"] if arn.endswith("/*")}
+    return {arn.removeprefix("arn:aws:s3:::") for it, arn in grants(env, ROLE) if it == action and arn.endswith("/*")}
 
 
 def foreign_role(env, name):
@@ -72,7 +80,7 @@ def test_deploy_repeat_update_and_undeploy(deploy, skysort, moto):
     assert allowed(moto, "s3:GetObject") == {"data/only/*"}
 
     skysort(moto, "undeploy", "--dry-run")
-    assert sorted(contents(moto)) == ["bystander", "skysort", ROLE]
+    assert sorted(contents(moto)) == sorted(["bystander", *DEPLOYMENT])
     skysort(moto, "undeploy")
     skysort(moto, "undeploy")
     assert contents(moto) == ["bystander"]
@@ -142,15 +150,15 @@ def test_a_denied_deploy_names_the_permission_and_the_next_waits_for_the_role(de
         assert "lambda:CreateFunction" in deploy(*LOCATIONS, env=env, status=1).stderr
         deploy(*LOCATIONS, env=env)
     assert not refusals
-    assert contents(moto) == ["skysort", ROLE]
+    assert contents(moto) == DEPLOYMENT
 
 
-def sizes(env):
+def sizes(env, name="skysort"):
     """Each alias's memory and code."""
     functions = client("lambda", env)
     found = {}
-    for alias in functions.list_aliases(FunctionName="skysort")["Aliases"]:
-        version = functions.get_function(FunctionName="skysort", Qualifier=alias["FunctionVersion"])["Configuration"]
+    for alias in functions.list_aliases(FunctionName=name)["Aliases"]:
+        version = functions.get_function(FunctionName=name, Qualifier=alias["FunctionVersion"])["Configuration"]
         found[alias["Name"]] = (version["MemorySize"], version["CodeSha256"])
     return found
 
@@ -523,7 +531,7 @@ def test_the_role_of_a_function_in_another_case_is_left_alone(deploy, skysort, m
 
     with serving(ignore_case) as url:
         skysort(moto | {"AWS_ENDPOINT_URL_IAM": url}, "undeploy", "--function", "Skysort", status=1)
-    assert contents(moto) == ["skysort", ROLE]
+    assert contents(moto) == DEPLOYMENT
 
 
 def test_a_policy_that_is_cut_short_is_not_taken_for_none(deploy, moto):

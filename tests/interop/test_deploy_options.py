@@ -9,7 +9,18 @@ import subprocess
 import pytest
 import test_deploy
 from support import client, serving
-from test_deploy import KEY, LOCATIONS, ROLE, buckets, contents, encrypted_bucket, foreign_role, s3_error, variables
+from test_deploy import (
+    DRIVER_ROLE,
+    KEY,
+    LOCATIONS,
+    ROLE,
+    buckets,
+    contents,
+    encrypted_bucket,
+    foreign_role,
+    s3_error,
+    variables,
+)
 
 deploy = test_deploy.deploy
 
@@ -26,8 +37,8 @@ def as_dict(tags):
     return {tag["Key"]: tag["Value"] for tag in tags}
 
 
-def role(env):
-    return client("iam", env).get_role(RoleName=ROLE)["Role"]
+def role(env, name=ROLE):
+    return client("iam", env).get_role(RoleName=name)["Role"]
 
 
 def every_resources_tags(env):
@@ -98,9 +109,9 @@ def linted(printed, tmp_path):
     return {name: it["Properties"] for name, it in json.loads(printed.stdout)["Resources"].items()}
 
 
-def role_as_declared(env):
-    found = role(env)
-    policy = client("iam", env).get_role_policy(RoleName=ROLE, PolicyName="skysort-locations")
+def role_as_declared(env, role_name):
+    found = role(env, role_name)
+    policy = client("iam", env).get_role_policy(RoleName=role_name, PolicyName="skysort-locations")
     return {name: found[name] for name in ["RoleName", "Description", "AssumeRolePolicyDocument", "Tags"]} | {
         "PermissionsBoundary": found["PermissionsBoundary"]["PermissionsBoundaryArn"],
         "Policies": [{name: policy[name] for name in ["PolicyName", "PolicyDocument"]}],
@@ -135,24 +146,31 @@ def test_the_template_declares_what_deploy_makes(deploy, worker, moto, tmp_path)
 
     deploy(*arguments)
     assert deploy(*arguments, "--print", "cloudformation").stdout == printed.stdout
-    assert declared.pop("Role") == role_as_declared(moto)
+    assert declared.pop("Role") == role_as_declared(moto, ROLE)
+    assert declared.pop("DriverRole") == role_as_declared(moto, DRIVER_ROLE)
     for number, name in enumerate(scratch(moto)):
         assert declared.pop(f"Scratch{number}") == bucket_as_declared(moto, name)
 
     functions = client("lambda", moto)
-    found = functions.get_function(FunctionName="skysort")
-    function = declared.pop("Function")
-    assert function.pop("Code")["S3Key"] in printed.stderr
-    assert function.pop("Role") == {"Fn::GetAtt": ["Role", "Arn"]}
-    assert as_dict(function.pop("Tags")) == found["Tags"]
-    assert function == {name: found["Configuration"][name] for name in function} and len(function) == 8
-    events = functions.get_function_event_invoke_config(FunctionName="skysort")
-    limits = {name: events[name] for name in ["MaximumRetryAttempts", "MaximumEventAgeInSeconds"]}
-    assert declared == {"Events": {"FunctionName": {"Ref": "Function"}, "Qualifier": "$LATEST"} | limits}
+    # moto does not keep this setting.
+    assert declared["DriverFunction"].pop("RecursiveLoop") == "Allow"
+    for kind, function_name in [("", "skysort"), ("Driver", "skysort-driver")]:
+        found = functions.get_function(FunctionName=function_name)
+        function = declared.pop(f"{kind}Function")
+        assert function.pop("Code")["S3Key"] in printed.stderr
+        assert function.pop("Role") == {"Fn::GetAtt": [f"{kind}Role", "Arn"]}
+        assert as_dict(function.pop("Tags")) == found["Tags"]
+        assert function == {name: found["Configuration"][name] for name in function} and len(function) == 8
+        events = functions.get_function_event_invoke_config(FunctionName=function_name)
+        limits = {name: events[name] for name in ["MaximumRetryAttempts", "MaximumEventAgeInSeconds"]}
+        target = {"FunctionName": {"Ref": f"{kind}Function"}, "Qualifier": "$LATEST"}
+        assert declared.pop(f"{kind}Events") == target | limits
+    assert declared == {}
 
     command = [os.environ["SKYSORT"], "deploy", "--print", "worker", "--worker-binary", worker]
     zipped = subprocess.run(command, env=moto, stdout=subprocess.PIPE, check=True).stdout
-    assert base64.b64encode(hashlib.sha256(zipped).digest()).decode() == found["Configuration"]["CodeSha256"]
+    deployed = {it["CodeSha256"] for it in functions.list_functions()["Functions"]}
+    assert deployed == {base64.b64encode(hashlib.sha256(zipped).digest()).decode()}
 
 
 def test_a_template_for_a_given_role_has_no_role_and_one_size(deploy, moto, tmp_path):

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use skysort_deploy::{
-    Access, Architecture, Deployer, Error, FunctionName, Location, MOST_SCRATCH_BUCKETS, Plan,
-    Policy, Request, Tag, Template, zipped_worker,
+    Access, Architecture, Deployer, Error, FunctionName, Location, MOST_SCRATCH_BUCKETS,
+    MOST_WORKER_FUNCTIONS, Plan, Policy, Request, Tag, Template, zipped_worker,
 };
 use skysort_engine::{ErrorKind, aws};
 
@@ -44,10 +44,13 @@ pub struct Deploy {
     /// Role that your administrator made for the workers; nothing in IAM is then changed
     #[arg(long, value_name = "ARN", value_parser = parse_arn)]
     role: Option<String>,
-    /// IAM policy that bounds what the workers' role may do [default: unchanged, at first none]
+    /// Role that your administrator made for the drivers; with --role alone, the laptop drives
+    #[arg(long, value_name = "ARN", value_parser = parse_arn)]
+    driver_role: Option<String>,
+    /// IAM policy that bounds what the roles may do [default: unchanged, at first none]
     #[arg(long, value_name = "ARN", value_parser = parse_arn)]
     permissions_boundary: Option<String>,
-    /// Tag to add to the function, its role and the scratch buckets; repeat for more
+    /// Tag to add to the functions, their roles and the scratch buckets; repeat for more
     #[arg(long = "tag", value_name = "KEY=VALUE")]
     tags: Vec<Tag>,
     /// The largest worker's memory; smaller sizes are made too [default: unchanged, at first 2GiB]
@@ -57,6 +60,9 @@ pub struct Deploy {
     /// first 16]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=i64::from(MOST_SCRATCH_BUCKETS)))]
     scratch_buckets: Option<u32>,
+    /// Functions that run workers; each starts 1,000 at once [default: one for each 500 of the quota]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MOST_WORKER_FUNCTIONS)))]
+    functions: Option<u32>,
     /// The workers' processor, x86_64 or arm64 [default: unchanged, at first this machine's on
     /// Linux, else x86_64]
     #[arg(long)]
@@ -92,9 +98,9 @@ pub struct Target {
     aws: AwsFlags,
 }
 
-/// Creates or updates the function and its role.
+/// Creates or updates the functions and their roles.
 pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
-    let request = Request {
+    let mut request = Request {
         access: Access {
             inputs: arguments.inputs.into_iter().collect(),
             outputs: arguments.outputs.into_iter().collect(),
@@ -102,6 +108,9 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         },
         replace_access: arguments.replace,
         role_arn: arguments.role,
+        driver_role_arn: arguments.driver_role,
+        functions: arguments.functions,
+        is_alone: false,
         permissions_boundary: arguments.permissions_boundary,
         tags: arguments.tags.into_iter().collect(),
         memory_mib: arguments.memory,
@@ -123,19 +132,25 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         Some(_) => print_template(&deployer, request).await,
         None => meet(&deployer, request, dry_run).await,
     };
-    match act(&request).await {
-        Err(Error::NoScratch(cause)) => {
-            eprintln!(
-                "Going on with no scratch buckets, so large jobs will be slower. --scratch-buckets \
-                 adds them once this is put right: {cause}"
-            );
-            let request = Request {
-                scratch_buckets: Some(0),
-                ..request
-            };
-            Ok(act(&request).await?)
+    loop {
+        match act(&request).await {
+            Err(Error::NoScratch(cause)) => {
+                eprintln!(
+                    "Going on with no scratch buckets, so large jobs will be slower. --scratch-buckets \
+                     adds them once this is put right: {cause}"
+                );
+                request.scratch_buckets = Some(0);
+            }
+            Err(Error::NoCompanions(cause)) if !request.is_alone => {
+                eprintln!(
+                    "Going on with one function, so large jobs will start more slowly, and each needs \
+                     its `sort` to keep running. A deploy that names no location adds the others once \
+                     this is put right: {cause}"
+                );
+                request.is_alone = true;
+            }
+            done => return Ok(done?),
         }
-        done => Ok(done?),
     }
 }
 
@@ -154,6 +169,9 @@ async fn print_template(deployer: &Deployer, request: &Request) -> Result<(), Er
     plan.notes.iter().for_each(|note| eprintln!("{note}"));
     if let Some(Policy::Needed(policy)) = &plan.policy {
         eprintln!("The template leaves the given role alone. It needs this policy:\n{policy}");
+    }
+    if let Some(Policy::Needed(policy)) = &plan.driver_policy {
+        eprintln!("The drivers' role needs this policy:\n{policy}");
     }
     println!("{}", template.text);
     eprintln!(
@@ -196,10 +214,15 @@ async fn try_to_meet(deployer: &Deployer, request: &Request, dry_run: bool) -> R
         Some(Policy::Kept(policy)) if dry_run => println!("The role's policy:\n{policy}"),
         _ => {}
     }
+    match &plan.driver_policy {
+        Some(Policy::Needed(policy)) => println!("The drivers' role needs this policy:\n{policy}"),
+        Some(Policy::Kept(policy)) if dry_run => println!("The drivers' policy:\n{policy}"),
+        _ => {}
+    }
     carry_out(deployer, plan, dry_run, "is up to date").await
 }
 
-/// Removes the function, its role and its scratch buckets.
+/// Removes the functions, their roles and the scratch buckets.
 pub async fn undeploy(
     Target {
         function,

@@ -4,6 +4,7 @@
 //! several that are alike. One more function runs drivers.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::scheduler::Reply;
@@ -27,11 +28,16 @@ pub fn worker_functions_for(quota: u32) -> u32 {
 pub fn worker_function(first: &str, number: usize) -> String {
     match number {
         0 => first.to_owned(),
-        _ => format!("{first}-extra-{number}"),
+        _ => extra_function(first, number),
     }
 }
 
-/// Likewise for the function that runs drivers.
+/// The name of a worker function that is not the `first`. Its `number` may be a pattern.
+pub fn extra_function(first: &str, number: impl Display) -> String {
+    format!("{first}-extra-{number}")
+}
+
+/// The name of the function that runs drivers, beside the `first` that runs workers.
 pub fn driver_function(first: &str) -> String {
     format!("{first}-driver")
 }

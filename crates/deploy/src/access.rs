@@ -1,4 +1,4 @@
-//! What the workers may read and write, and the IAM policy that says so.
+//! What the workers and the drivers may read and write, and the IAM policy that says so.
 //!
 //! The policy of a role that is kept here is the only record of earlier deployments' locations, so it
 //! can be read back as well as written.
@@ -8,7 +8,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde_json::{Value, json};
-use skysort_core::names::{Scratch, WORK};
+use skysort_core::facts::REJECTED;
+use skysort_core::functions::{driver_function, extra_function};
+use skysort_core::names::{PART, RECORDS, Scratch, WORK};
 
 use crate::Error;
 
@@ -16,6 +18,7 @@ use crate::Error;
 const MAX_POLICY_CHARACTERS: usize = 10_240;
 const READ_ACTIONS: [&str; 2] = ["s3:GetObject", "s3:GetObjectAttributes"];
 const ABORT: &str = "s3:AbortMultipartUpload";
+const LIST_UPLOADS: &str = "s3:ListBucketMultipartUploads";
 const DELETE_VERSION: &str = "s3:DeleteObjectVersion";
 const WRITE_ACTIONS: [&str; 2] = ["s3:PutObject", "s3:DeleteObject"];
 /// The ids of the statements that are read back.
@@ -93,10 +96,10 @@ impl Location {
             .chain([everything_under])
     }
 
-    /// The intermediates of the jobs whose output is this folder, or one below it.
-    fn work_arns(&self, partition: &str) -> [String; 2] {
+    /// What starts with `prefix` in a job's output, if that is this location or one below it.
+    fn job_arns(&self, partition: &str, prefix: &str) -> [String; 2] {
         let arn = self.arn(partition);
-        [format!("{arn}/{WORK}*"), format!("{arn}/*/{WORK}*")]
+        [format!("{arn}/{prefix}*"), format!("{arn}/*/{prefix}*")]
     }
 
     fn from_arn(arn: &str) -> Option<Self> {
@@ -115,6 +118,8 @@ pub(crate) struct Grant<'a> {
     pub partition: &'a str,
     pub account: &'a str,
     pub scratch: &'a Scratch,
+    /// In a policy for drivers, the ARN of the first function.
+    pub drives: Option<&'a str>,
 }
 
 /// All that the workers may reach.
@@ -201,7 +206,12 @@ impl Access {
         let arns = |locations: &BTreeSet<Location>| {
             locations.iter().flat_map(|it| it.arns(partition)).collect()
         };
-        let work = self.outputs.iter().flat_map(|it| it.work_arns(partition));
+        let in_outputs = |prefix| -> Vec<_> {
+            self.outputs
+                .iter()
+                .flat_map(|it| it.job_arns(partition, prefix))
+                .collect()
+        };
 
         let mut statements = Vec::new();
         let mut add = |id: &str, effect: &str, actions: &[&str], resources: Vec<String>| {
@@ -220,7 +230,8 @@ impl Access {
             buckets(self.buckets()),
         );
         add(INPUTS, "Allow", &READ_ACTIONS, arns(&self.inputs));
-        let read_and_write = [READ_ACTIONS, WRITE_ACTIONS].concat();
+        let mut read_and_write = [READ_ACTIONS, WRITE_ACTIONS].concat();
+        read_and_write.extend(grant.drives.map(|_| "s3:GetObjectRetention"));
         add(OUTPUTS, "Allow", &read_and_write, arns(&self.outputs));
         let inspect = [
             "s3:ListBucketVersions",
@@ -237,7 +248,7 @@ impl Access {
             "DeleteVersionsOfIntermediates",
             "Allow",
             &[DELETE_VERSION, ABORT],
-            work.collect(),
+            in_outputs(WORK),
         );
         let change = [&WRITE_ACTIONS[..], &[DELETE_VERSION]].concat();
         add("KeepInputsReadOnly", "Deny", &change, arns(exposed));
@@ -248,6 +259,48 @@ impl Access {
             &use_keys,
             self.kms_keys.iter().cloned().collect(),
         );
+        let mut use_scratch = vec![
+            "s3:ListBucket",
+            "s3:GetObject",
+            "s3:PutObject",
+            "s3:DeleteObject",
+            ABORT,
+        ];
+
+        if let Some(first) = grant.drives {
+            use_scratch.push(LIST_UPLOADS);
+            add(
+                "ListUploads",
+                "Allow",
+                &[LIST_UPLOADS],
+                buckets(self.output_buckets()),
+            );
+            // A driver rewrites its records, and removes the files of a job that fails.
+            add(
+                "DeleteVersionsOfJobs",
+                "Allow",
+                &[DELETE_VERSION],
+                [RECORDS, PART, REJECTED].map(in_outputs).concat(),
+            );
+            let functions = vec![
+                first.to_owned(),
+                format!("{first}:*"),
+                extra_function(first, "*"),
+                driver_function(first),
+            ];
+            add("Invoke", "Allow", &["lambda:InvokeFunction"], functions);
+            let look_up = [
+                "lambda:GetFunctionConfiguration",
+                "lambda:GetFunctionConcurrency",
+            ];
+            add("LookUpWorkers", "Allow", &look_up, vec![first.to_owned()]);
+            add(
+                "LookUpQuota",
+                "Allow",
+                &["lambda:GetAccountSettings"],
+                vec!["*".to_owned()],
+            );
+        }
 
         if grant.scratch.count > 0 {
             // To name each would overflow the policy. Anyone can make a bucket that matches, hence
@@ -255,7 +308,7 @@ impl Access {
             statements.push(json!({
                 "Sid": "UseScratchBuckets",
                 "Effect": "Allow",
-                "Action": ["s3:ListBucket", "s3:GetObject", "s3:PutObject", "s3:DeleteObject", ABORT],
+                "Action": use_scratch,
                 "Resource": [bucket_arn(&format!("{}-*", grant.scratch.prefix))],
                 "Condition": {"StringEquals": {"s3:ResourceAccount": grant.account}},
             }));
@@ -340,6 +393,7 @@ mod tests {
             partition,
             account: "123456789012",
             scratch: &NONE,
+            drives: None,
         }
     }
 

@@ -1,8 +1,8 @@
 //! Comparing a deployment with what is asked of it, and making the changes.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::fmt;
-use std::time::Duration;
+use std::sync::Arc;
 
 use aws_config::SdkConfig;
 use skysort_core::names::Scratch;
@@ -13,23 +13,24 @@ use skysort_engine::invoker::offer::{DEFAULT_MEMORY_MIB, Offer};
 
 use crate::access::Grant;
 use crate::buckets::{self, Buckets};
+use crate::companions::Company;
 use crate::function::{Existing, Function, Settings};
 use crate::memo::Memo;
 use crate::plan::Change;
-use crate::role::{self, Role};
+use crate::role::Role;
 use crate::template::Place;
+use crate::updates::{Wanted, role_changes};
 use crate::worker::WorkerOrigin;
 use crate::{Access, Error, FunctionName, Note, Plan, Policy, Request, Step, Tags, Template};
-
-/// IAM is eventually consistent and has no call that says when a change has spread.
-const IAM_DELAY: Duration = Duration::from_secs(10);
 
 /// One function's deployment in one account and region.
 #[derive(Debug)]
 pub struct Deployer {
-    function: Function,
-    role: Role,
-    buckets: Buckets,
+    /// The first function, which jobs name.
+    pub(crate) function: Function,
+    pub(crate) role: Role,
+    pub(crate) driver_role: Role,
+    pub(crate) buckets: Buckets,
     account: String,
     /// `aws`, or its like in China and GovCloud.
     partition: String,
@@ -50,7 +51,8 @@ impl Deployer {
         let partition = caller.arn().and_then(|arn| arn.split(':').nth(1));
         let region = config.region().map(ToString::to_string).unwrap_or_default();
         Ok(Self {
-            role: Role::new(config, &name, &region),
+            role: Role::new(config, &name, "worker", &region),
+            driver_role: Role::new(config, &name, "driver", &region),
             buckets: Buckets::new(config, &name, &account, &region),
             function: Function::new(config, name),
             account,
@@ -73,7 +75,7 @@ impl Deployer {
         };
         let plan = self.plan(request, empty).await?;
         let place = Place {
-            function: self.function.name(),
+            function: &self.function,
             account: &self.account,
             region: &self.region,
         };
@@ -95,8 +97,9 @@ impl Deployer {
             .scratch(count.unwrap_or(SUGGESTED_SCRATCH_BUCKETS));
 
         plan.is_scratch_optional = count.is_none();
+        plan.are_companions_optional = !request.names_companions();
         let had_tags = deployed.as_ref().map(|it| it.tags.clone());
-        plan.new_tags = had_tags.clone().unwrap_or_default().with(&request.tags);
+        plan.new_tags = had_tags.unwrap_or_default().with(&request.tags);
         let access = self
             .plan_role(&mut plan, request, deployed.as_ref(), &scratch)
             .await?;
@@ -108,6 +111,35 @@ impl Deployer {
         let has_given_role = (deployed.as_ref()).is_some_and(|it| !self.role.has_arn(&it.role_arn));
         let is_late = |step: &mut Step| has_given_role && matches!(step.0, Change::Forget { .. });
         let forgetting = plan.steps.pop_if(is_late);
+
+        // Companions would lack the VPC that someone has put the function in.
+        let is_in_vpc = deployed.as_ref().is_some_and(|it| it.is_in_vpc);
+        if is_in_vpc {
+            plan.notes.push(Note::InVpc);
+        }
+        let is_alone = request.is_alone || is_in_vpc;
+        let had_company = deployed
+            .as_ref()
+            .map(|it| Company::offered(&it.settings.offer))
+            .unwrap_or_default();
+        let loses_company = is_alone && had_company.size() > 0;
+        let kept = deployed.as_ref().filter(|function| {
+            function.settings.offer.scratch == scratch
+                && plan.role_arn.as_ref() == Some(&function.role_arn)
+                && only_adds_access(request, function)
+                && !loses_company
+        });
+        let mut has_driver = kept.map_or(!is_alone, |_| had_company.has_driver);
+        if has_driver {
+            let planned = self
+                .plan_driver_role(&mut plan, request, &access, self.grant(&scratch))
+                .await;
+            has_driver = planned.map_err(|error| plan.companion_error(error))?;
+        }
+        if plan.steps.iter().any(|step| step.0.puts_policy()) {
+            plan.add(Change::AwaitPolicies);
+        }
+
         let mut surplus = Vec::new();
         if request.scratch_buckets.is_some() || scratch.count > 0 {
             let had = had_scratch.unwrap_or(0);
@@ -116,18 +148,59 @@ impl Deployer {
                 .await;
             surplus = planned.map_err(|error| plan.scratch_error(error))?;
         }
-        self.plan_function(&mut plan, request, deployed, scratch, tagging)
-            .await?;
+        let deletions = match kept {
+            Some(function) => {
+                self.plan_kept_functions(&mut plan, request, function)
+                    .await?
+            }
+            None => {
+                let had = deployed.as_ref().map(|_| had_company.extras);
+                let offer = Offer {
+                    scratch,
+                    extra_functions: if is_alone {
+                        0
+                    } else {
+                        self.extras(&mut plan, request, had).await?
+                    },
+                    driver: has_driver.then(|| self.driver_name()),
+                    ..Offer::default()
+                };
+                self.plan_functions(&mut plan, request, deployed.as_ref(), offer, tagging)
+                    .await?
+            }
+        };
         plan.steps.extend(forgetting);
-        if had_tags.is_some_and(|it| !it.include(&request.tags)) {
-            plan.add(Change::TagFunction(request.tags.clone()));
-        }
-        if is_new || !self.function.events_are_limited().await? {
-            plan.add(Change::LimitEvents);
-        }
+        plan.extend(
+            self.function
+                .trimmings(deployed.as_ref(), &request.tags)
+                .await?,
+        );
         // Only once the function has stopped offering them.
-        surplus.into_iter().for_each(|change| plan.add(change));
+        plan.extend(deletions.filter(|_| !request.is_alone));
+        plan.extend(surplus);
         Ok(plan)
+    }
+
+    fn grant<'a>(&'a self, scratch: &'a Scratch) -> Grant<'a> {
+        Grant {
+            partition: &self.partition,
+            account: &self.account,
+            scratch,
+            drives: None,
+        }
+    }
+
+    pub(crate) fn function_arn(&self) -> String {
+        let Self {
+            partition,
+            region,
+            account,
+            ..
+        } = self;
+        format!(
+            "arn:{partition}:lambda:{region}:{account}:function:{}",
+            self.function.name()
+        )
     }
 
     /// Returns all that the workers will reach, as far as that is known.
@@ -138,11 +211,7 @@ impl Deployer {
         deployed: Option<&Existing>,
         scratch: &Scratch,
     ) -> Result<Access, Error> {
-        let grant = Grant {
-            partition: &self.partition,
-            account: &self.account,
-            scratch,
-        };
+        let grant = self.grant(scratch);
         let earlier_role = deployed.map(|function| &function.role_arn);
         let other_role = earlier_role.filter(|arn| !self.role.has_arn(arn));
         let mut given = request.role_arn.as_ref().or(other_role);
@@ -193,43 +262,23 @@ impl Deployer {
             return Err(Error::NoOutput);
         }
         let document = access.policy(&grant)?;
-        self.plan_role_settings(plan, request, existing.as_ref());
-        if policy != serde_json::from_str(&document).ok().as_ref() {
-            plan.add(Change::PutPolicy {
-                access: access.clone(),
-                earlier: policy.cloned(),
-                document: document.clone(),
-            });
-        }
+        let had_boundary = existing.as_ref().and_then(|role| role.boundary.clone());
+        plan.boundary = request.permissions_boundary.clone().or(had_boundary);
+        let boundary = plan.boundary.clone();
+        plan.extend(role_changes(
+            &self.role,
+            existing.as_ref(),
+            request,
+            &plan.new_tags,
+            boundary,
+        ));
+        plan.extend(Change::put_policy(&access, policy, &document));
         if memo.access().is_some_and(|it| it != access) {
             plan.add(Change::Forget { earlier: memo });
         }
         plan.policy = Some(Policy::Kept(document));
         plan.role_arn = existing.map(|role| role.arn);
         Ok(access)
-    }
-
-    /// Plans all of the own role but its policy, which IAM may refuse until the role has its boundary.
-    fn plan_role_settings(
-        &self,
-        plan: &mut Plan,
-        request: &Request,
-        role: Option<&role::Existing>,
-    ) {
-        let boundary = request.permissions_boundary.clone();
-        let Some(role) = role else {
-            return plan.add(Change::CreateRole {
-                name: self.role.name().to_owned(),
-                tags: plan.new_tags.clone(),
-                boundary,
-            });
-        };
-        if let Some(boundary) = boundary.filter(|it| role.boundary.as_ref() != Some(it)) {
-            plan.add(Change::BoundRole { boundary });
-        }
-        if !role.tags.include(&request.tags) {
-            plan.add(Change::TagRole(request.tags.clone()));
-        }
     }
 
     /// Returns all that the workers will reach with the plan's role, which someone else looks after.
@@ -399,38 +448,47 @@ impl Deployer {
         Ok(deletions(existing).collect())
     }
 
-    async fn plan_function(
+    /// Plans for functions that keep their worker and their settings. Returns the deletion of any
+    /// companions that the first `function` does not offer.
+    async fn plan_kept_functions(
         &self,
         plan: &mut Plan,
         request: &Request,
-        deployed: Option<Existing>,
-        scratch: Scratch,
-        tagging: Option<Step>,
-    ) -> Result<(), Error> {
-        let architecture = deployed.as_ref().map(|function| function.architecture);
+        function: &Existing,
+    ) -> Result<Option<Change>, Error> {
         let given = WorkerOrigin::given(request)?;
-        let unchanged = deployed.as_ref().filter(|function| {
-            function.settings.offer.scratch == scratch
-                && plan.role_arn.as_ref() == Some(&function.role_arn)
-                && only_adds_access(request, function)
-        });
-        if let Some(function) = unchanged {
-            if given.is_some_and(|worker| !worker.has_sha256(&function.code_sha256)) {
-                plan.notes.push(Note::WorkerKept);
-            }
-            // The deploy that set this memory may have stopped before its last step.
-            if let Some(memory_mib) = request.memory_mib {
-                let published = self.function.published_sizes().await?;
-                for &mib in published.unwrap_or_default().range(memory_mib..) {
-                    plan.add(Change::WithdrawSize { mib });
-                }
-            }
-            return Ok(());
+        if given.is_some_and(|worker| !worker.has_sha256(&function.code_sha256)) {
+            plan.notes.push(Note::WorkerKept);
         }
-        let worker = match given {
+        // The deploy that set this memory may have stopped before its last step.
+        if let Some(memory_mib) = request.memory_mib {
+            let published = self.function.published_sizes().await?;
+            for &mib in published.unwrap_or_default().range(memory_mib..) {
+                plan.add(Change::WithdrawSize { mib });
+            }
+        }
+        let company = Company::offered(&function.settings.offer);
+        let companions = self.companion_changes(plan, request, company, None).await;
+        let (updates, deletions) = companions.map_err(|error| plan.companion_error(error))?;
+        plan.extend(updates);
+        Ok(deletions)
+    }
+
+    /// Plans the first function with this `offer` and its sizes, and the companions that it offers.
+    /// Returns the deletion of any others.
+    async fn plan_functions(
+        &self,
+        plan: &mut Plan,
+        request: &Request,
+        deployed: Option<&Existing>,
+        offer: Offer,
+        tagging: Option<Step>,
+    ) -> Result<Option<Change>, Error> {
+        let architecture = deployed.map(|function| function.architecture);
+        let worker = Arc::new(match WorkerOrigin::given(request)? {
             Some(given) => given,
             None => WorkerOrigin::find(request.architecture.or(architecture))?,
-        };
+        });
         let published = plan.existing(self.function.published_sizes()).await?;
         if plan.is_template {
             plan.notes.push(Note::OneSizeInTemplate);
@@ -438,7 +496,7 @@ impl Deployer {
             plan.notes.push(Note::OneSize);
         }
 
-        let earlier = deployed.as_ref().map(|function| &function.settings);
+        let earlier = deployed.map(|function| &function.settings);
         let memory_mib = request
             .memory_mib
             .or(earlier.map(|it| it.memory_mib))
@@ -449,63 +507,54 @@ impl Deployer {
         };
         let settings = Settings {
             memory_mib,
-            offer: Offer {
-                sizes,
-                scratch,
-                ..Offer::default()
-            },
+            offer: Offer { sizes, ..offer },
             other_variables: earlier
                 .map(|it| it.other_variables.clone())
                 .unwrap_or_default(),
         };
 
-        let published = published.unwrap_or_default();
-        let mut up_to_date = BTreeSet::new();
-        let mut has_settings = false;
-        match &deployed {
-            None => {
-                let settings = settings.clone();
-                let memo = plan.remembered.as_ref();
-                let memo = memo.map_or_else(Memo::default, |it| Memo::default().holding(it));
-                plan.add(Change::CreateFunction {
-                    worker,
-                    memo,
-                    settings,
-                    tags: plan.new_tags.clone(),
-                });
-                plan.steps.extend(tagging);
+        let memo = plan.remembered.as_ref();
+        let wanted = Wanted {
+            worker: &worker,
+            settings: settings.clone(),
+            role_arn: plan.role_arn.as_deref(),
+            tags: &plan.new_tags,
+            memo: memo.map_or_else(Memo::default, |it| Memo::default().holding(it)),
+        };
+        let mut changes = VecDeque::from(wanted.changes(deployed, &published.unwrap_or_default()));
+        let company = Company::offered(&settings.offer);
+        let companions = self
+            .companion_changes(plan, request, company, Some(&wanted))
+            .await;
+        let (updates, deletions) = companions.map_err(|error| plan.companion_error(error))?;
+
+        // The companions change between the beginning of the first function's update and its end, when
+        // it does not offer them.
+        let uploads = |it: &Change| {
+            matches!(
+                it,
+                Change::CreateFunction { .. } | Change::UpdateCode { .. }
+            )
+        };
+        if changes.front().is_some_and(uploads) {
+            plan.extend(changes.pop_front());
+            plan.worker = Some(worker);
+        } else if updates.is_some() {
+            plan.add(Change::BeginUpdate(settings.clone()));
+            plan.worker = Some(worker);
+            if !changes
+                .iter()
+                .any(|it| matches!(it, Change::UpdateSettings(_)))
+            {
+                changes.push_front(Change::UpdateSettings(settings));
             }
-            Some(function) if !worker.has_sha256(&function.code_sha256) => {
-                plan.add(Change::UpdateCode {
-                    worker,
-                    settings: settings.clone(),
-                });
-            }
-            Some(function) if function.runs_as(plan.role_arn.as_deref()) => {
-                // A size is offered only while its version is as the function is.
-                up_to_date = &mib(function.settings.offer.sizes) & &published;
-                has_settings = function.is_current && function.settings == settings;
-            }
-            Some(_) => {}
         }
-        let sizes_mib: Vec<_> = mib(sizes).difference(&up_to_date).copied().collect();
-        if !sizes_mib.is_empty() {
-            has_settings = false;
-            plan.add(Change::PublishSizes {
-                sizes_mib,
-                settings: settings.clone(),
-            });
-        }
-        if !has_settings {
-            plan.add(Change::UpdateSettings(settings));
-        }
-        for &mib in published.difference(&mib(sizes)) {
-            plan.add(Change::WithdrawSize { mib });
-        }
-        Ok(())
+        plan.steps.extend(tagging);
+        plan.extend(updates.into_iter().chain(changes));
+        Ok(deletions)
     }
 
-    /// Plans to remove the function, the scratch buckets and the role that were made here. It only
+    /// Plans to remove the functions, the scratch buckets and the roles that were made here. It only
     /// reads.
     pub async fn plan_undeploy(&self) -> Result<Plan, Error> {
         let deployed = self.function.describe().await?;
@@ -513,10 +562,20 @@ impl Deployer {
         let buckets = self.buckets.describe(offered.unwrap_or(0)).await?;
 
         let mut plan = Plan::default();
+        let (_, companions) = self
+            .companion_changes(&plan, &Request::default(), Company::default(), None)
+            .await?;
+        let found = companions.as_ref().map_or(0, |it| it.companions().len());
+        let company = deployed
+            .as_ref()
+            .map(|it| Company::offered(&it.settings.offer));
+        if company.is_some_and(|it| found < it.size()) {
+            plan.notes.push(Note::CompanionsKept);
+        }
         if deployed.is_some() {
             plan.add(Change::DeleteFunction);
         }
-        deletions(buckets).for_each(|change| plan.add(change));
+        plan.extend(companions.into_iter().chain(deletions(buckets)));
         let has_other_role = deployed.is_some_and(|it| !self.role.has_arn(&it.role_arn));
         let role = match self.role.describe().await {
             // Whoever deploys with someone else's role may well have no right to look at roles.
@@ -528,153 +587,16 @@ impl Deployer {
             }
             role => role?,
         };
+        if self.driver_role.describe_if_own().await?.is_some() {
+            let name = self.driver_role.name().to_owned();
+            plan.add(Change::OfDriverRole(Box::new(Change::DeleteRole { name })));
+        }
         if role.is_some() {
             plan.add(Change::DeleteRole {
                 name: self.role.name().to_owned(),
             });
         }
         Ok(plan)
-    }
-
-    /// Makes the changes, telling `starting` of each. Returns what it has had to leave undone.
-    pub async fn apply(
-        &self,
-        mut plan: Plan,
-        mut starting: impl FnMut(&Step),
-    ) -> Result<Vec<Note>, Error> {
-        // A build is the likeliest thing to fail, so it comes before any change.
-        for Step(change) in &mut plan.steps {
-            if let Change::CreateFunction { worker, .. } | Change::UpdateCode { worker, .. } =
-                change
-            {
-                *worker = WorkerOrigin::Ready(worker.package().await?);
-            }
-        }
-        let mut role_arn = plan.role_arn.take().unwrap_or_default();
-        let mut notes = Vec::new();
-        for step in &plan.steps {
-            starting(step);
-            match (&step.0, self.make(&step.0, &mut role_arn).await) {
-                (Change::SetUpBucket { .. }, Err(error)) => return Err(plan.scratch_error(error)),
-                // An organisation may insist on versioning, and jobs work with it.
-                (
-                    Change::SuspendVersioning { name },
-                    Err(error @ (Error::Denied { .. } | Error::Refused { .. })),
-                ) => notes.push(Note::StaysVersioned(name.clone(), error)),
-                // An organisation may limit tags. With none, no later policy can be incomplete.
-                (
-                    Change::Remember { earlier, .. },
-                    Err(error @ (Error::Denied { .. } | Error::Refused { .. })),
-                ) if earlier.access().is_none() => notes.push(Note::NotRemembered(error)),
-                (_, made) => made?,
-            }
-        }
-        if notes.iter().any(|it| matches!(it, Note::NotRemembered(_))) {
-            plan.remembered = None;
-        }
-        if !plan.steps.is_empty() {
-            self.expect_no_other(&plan).await?;
-        }
-        Ok(notes)
-    }
-
-    /// Fails if another deploy has changed what `plan` was made from. The scratch buckets follow both the
-    /// function's settings and the locations, and each of two deploys may change only one of those.
-    async fn expect_no_other(&self, plan: &Plan) -> Result<(), Error> {
-        if let Some(Policy::Kept(document)) = &plan.policy {
-            let kept = serde_json::from_str(document).ok();
-            self.role.expect_policy(kept.as_ref()).await?;
-        }
-        if let Some(access) = &plan.remembered {
-            self.function.expect_access(access).await?;
-        }
-        if let Some(bucket) = &plan.keyless_bucket {
-            self.buckets.expect_no_kms(bucket).await?;
-        }
-        self.function.expect_unchanged().await
-    }
-
-    async fn make(&self, change: &Change, role_arn: &mut String) -> Result<(), Error> {
-        let function = &self.function;
-        match change {
-            Change::CreateRole { tags, boundary, .. } => {
-                *role_arn = self.role.create(tags, boundary.clone()).await?
-            }
-            Change::BoundRole { boundary } => self.role.bound(boundary).await?,
-            Change::TagRole(tags) => self.role.tag(tags).await?,
-            Change::TagFunction(tags) => function.tag(tags).await?,
-            // IAM has no conditional write, so the policy is read before and after.
-            Change::PutPolicy {
-                earlier, document, ..
-            } => {
-                self.role.expect_policy(earlier.as_ref()).await?;
-                self.role.put_policy(document).await?;
-                tokio::time::sleep(IAM_DELAY).await;
-                let written = serde_json::from_str(document).ok();
-                self.role.expect_policy(written.as_ref()).await?;
-            }
-            Change::Remember { access, earlier } => {
-                function.remember(earlier, &earlier.holding(access)).await?
-            }
-            Change::Forget { earlier } => {
-                // Another deploy may have given a role again.
-                function.expect_unchanged().await?;
-                function.remember(earlier, &earlier.blank()).await?
-            }
-            Change::SetUpBucket {
-                name,
-                exists,
-                encryption,
-                tags,
-            } => {
-                if !exists {
-                    self.buckets.create(name).await?;
-                }
-                self.buckets
-                    .configure(name, *exists, encryption.clone(), tags)
-                    .await?;
-            }
-            Change::SuspendVersioning { name } => self.buckets.suspend_versioning(name).await?,
-            Change::CreateFunction {
-                worker,
-                memo,
-                settings,
-                tags,
-            } => {
-                function
-                    .create(&worker.package().await?, role_arn, settings, memo, tags)
-                    .await?;
-            }
-            Change::UpdateCode { worker, settings } => {
-                function
-                    .begin_update(role_arn, settings, settings.memory_mib)
-                    .await?;
-                function.update_code(&worker.package().await?).await?;
-            }
-            Change::PublishSizes {
-                sizes_mib,
-                settings,
-            } => {
-                function
-                    .publish_sizes(role_arn, settings, sizes_mib)
-                    .await?
-            }
-            Change::UpdateSettings(settings) => function.finish_update(role_arn, settings).await?,
-            Change::WithdrawSize { mib } => {
-                // Another deploy may have begun to offer it.
-                function.expect_unchanged().await?;
-                function.withdraw_size(*mib).await?
-            }
-            Change::LimitEvents => function.limit_events().await?,
-            Change::DeleteFunction => function.delete().await?,
-            Change::DeleteBucket { name } => {
-                // Another deploy may have begun to offer it.
-                function.expect_unchanged().await?;
-                self.buckets.delete(name).await?
-            }
-            Change::DeleteRole { .. } => self.role.delete().await?,
-        }
-        Ok(())
     }
 }
 
@@ -683,6 +605,7 @@ impl Deployer {
 /// other would change the function under running jobs.
 fn only_adds_access(request: &Request, function: &Existing) -> bool {
     !request.access.is_empty()
+        && !request.names_companions()
         && function.is_current
         && (request.memory_mib).is_none_or(|mib| mib == function.settings.memory_mib)
         && (request.architecture).is_none_or(|it| it == function.architecture)
@@ -691,10 +614,6 @@ fn only_adds_access(request: &Request, function: &Existing) -> bool {
 fn deletions(buckets: Vec<buckets::Existing>) -> impl Iterator<Item = Change> {
     let own = buckets.into_iter().rev().filter(|bucket| bucket.is_tagged);
     own.map(|bucket| Change::DeleteBucket { name: bucket.name })
-}
-
-fn mib(sizes: MemorySizes) -> BTreeSet<i32> {
-    sizes.bytes().map(|bytes| (bytes >> 20) as i32).collect()
 }
 
 impl fmt::Display for Deployer {

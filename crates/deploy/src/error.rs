@@ -109,6 +109,10 @@ pub enum Error {
     /// none can still succeed.
     #[error("scratch buckets cannot be made: {0}")]
     NoScratch(Box<Error>),
+    /// The extra functions and the driver function, which a deployment gets unasked, cannot be had. The
+    /// same request for the first function alone can still succeed.
+    #[error("the other functions cannot be made: {0}")]
+    NoCompanions(Box<Error>),
     #[error("{} cannot be the worker: {reason}", path.display())]
     BadWorker { path: PathBuf, reason: String },
     #[error(

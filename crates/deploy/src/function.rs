@@ -1,4 +1,4 @@
-//! The function in Lambda.
+//! A function in Lambda.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -11,10 +11,10 @@ use aws_sdk_lambda::operation::create_function::builders::CreateFunctionFluentBu
 use aws_sdk_lambda::operation::get_function::GetFunctionOutput;
 use aws_sdk_lambda::primitives::Blob;
 use aws_sdk_lambda::types::{
-    self, Environment, FunctionCode, FunctionConfiguration, LastUpdateStatus, Runtime, State,
+    self, Environment, FunctionCode, FunctionConfiguration, LastUpdateStatus, RecursiveLoop,
+    Runtime, State,
 };
 use skysort_core::names::Scratch;
-use skysort_core::platform::MemorySizes;
 use skysort_engine::aws::config_for;
 use skysort_engine::invoker::offer::Offer;
 pub(crate) use skysort_engine::invoker::offer::TIMEOUT_SECONDS;
@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::if_exists;
 use crate::memo::Memo;
 use crate::package::Package;
+use crate::plan::Change;
 use crate::retry::{PATIENCE, POLL_INTERVAL, patiently, repeat};
 use crate::{Access, Architecture, Error, OWNER_TAG, Tags};
 
@@ -40,6 +41,9 @@ pub(crate) const MAX_EVENT_AGE_SECONDS: i32 = 60;
 /// The variable that marks an update as begun. It holds the memory that the function is to end
 /// with.
 const UNFINISHED: &str = "SKYSORT_UPDATING_TO_MIB";
+/// The variable that tells a companion from the first function of a deployment with a longer name. It
+/// holds the name of the function that it belongs to.
+const COMPANION_OF: &str = "SKYSORT_COMPANION_OF";
 
 /// How long another deploy may take from reading the tags to writing them.
 const TAGGING_TIME: Duration = Duration::from_secs(2);
@@ -91,6 +95,8 @@ pub(crate) struct Existing {
     pub code_sha256: String,
     pub memo: Memo,
     pub tags: Tags,
+    pub is_in_vpc: bool,
+    companion_of: Option<String>,
     arn: String,
     /// Lambda changes it with every update, and again as that finishes.
     revision: Option<String>,
@@ -119,11 +125,14 @@ impl Settings {
         others.chain(self.offer.variables()).collect()
     }
 
-    /// The variables during an update. They offer no smaller sizes, since those may hold other
-    /// code.
+    /// The variables during an update. They offer no smaller sizes and no companions, since those may
+    /// hold other code.
     fn unfinished_variables(&self) -> HashMap<String, String> {
         let mut settings = self.clone();
-        settings.offer.sizes = MemorySizes::default();
+        settings.offer = Offer {
+            scratch: settings.offer.scratch,
+            ..Offer::default()
+        };
         let mut variables = settings.variables();
         variables.insert(UNFINISHED.to_owned(), self.memory_mib.to_string());
         variables
@@ -137,6 +146,7 @@ impl Existing {
         let meant_mib = variables
             .remove(UNFINISHED)
             .and_then(|mib| mib.parse().ok());
+        let companion_of = variables.remove(COMPANION_OF);
         let offer = Offer::from_variables(&variables);
         let own = offer.variables();
         variables.retain(|name, _| !own.contains_key(name));
@@ -146,6 +156,10 @@ impl Existing {
                 offer,
                 other_variables: variables,
             },
+            companion_of,
+            is_in_vpc: function
+                .vpc_config()
+                .is_some_and(|it| !it.subnet_ids().is_empty()),
             is_current: meant_mib.is_none() && function.description() == Some(DESCRIPTION),
             has_runtime_and_timeout: function.runtime == Some(RUNTIME)
                 && function.timeout == Some(TIMEOUT_SECONDS),
@@ -172,6 +186,8 @@ impl Existing {
 pub(crate) struct Function {
     pub lambda: aws_sdk_lambda::Client,
     name: String,
+    /// For a companion, the name of the first function.
+    companion_of: Option<String>,
     /// What was last read or written, if the function then existed.
     known: Mutex<Option<Choices>>,
 }
@@ -181,8 +197,31 @@ impl Function {
         Self {
             lambda: aws_sdk_lambda::Client::new(&config_for(config, "Lambda")),
             name: name.0,
+            companion_of: None,
             known: Mutex::default(),
         }
+    }
+
+    /// Its companion with this `name`.
+    pub fn companion(&self, name: String) -> Self {
+        Self {
+            lambda: self.lambda.clone(),
+            name,
+            companion_of: Some(self.name.clone()),
+            known: Mutex::default(),
+        }
+    }
+
+    /// `variables`, and the one that marks a companion.
+    pub fn marked(&self, mut variables: HashMap<String, String>) -> HashMap<String, String> {
+        variables.extend((self.companion_of.clone()).map(|first| (COMPANION_OF.to_owned(), first)));
+        variables
+    }
+
+    fn environment(&self, variables: HashMap<String, String>) -> Environment {
+        Environment::builder()
+            .set_variables(Some(self.marked(variables)))
+            .build()
     }
 
     pub fn name(&self) -> &str {
@@ -219,6 +258,10 @@ impl Function {
         let Some(function) = if_exists(self.get().await)? else {
             return Ok(None);
         };
+        let not_ours = || Error::NotOurs {
+            kind: "function",
+            name: self.name.clone(),
+        };
         // Lambda answers even when it may not show the tags.
         if let Some(error) = function.tags_error {
             return Err(Error::Denied {
@@ -231,10 +274,7 @@ impl Function {
             .and_then(|tags| tags.get(OWNER_TAG.0))
             .is_none_or(|owner| owner != OWNER_TAG.1)
         {
-            return Err(Error::NotOurs {
-                kind: "function",
-                name: self.name.clone(),
-            });
+            return Err(not_ours());
         }
         // Likewise when it cannot decrypt the variables, which name the scratch buckets.
         let environment = function.configuration().and_then(|it| it.environment());
@@ -246,7 +286,10 @@ impl Function {
             });
         }
         let tags = function.tags.unwrap_or_default();
-        Ok(function.configuration.map(|it| Existing::new(it, &tags)))
+        match function.configuration.map(|it| Existing::new(it, &tags)) {
+            Some(function) if function.companion_of != self.companion_of => Err(not_ours()),
+            function => Ok(function),
+        }
     }
 
     pub async fn tag(&self, tags: &Tags) -> Result<(), Error> {
@@ -306,7 +349,7 @@ impl Function {
             .role(role_arn)
             .memory_size(settings.memory_mib)
             .timeout(TIMEOUT_SECONDS)
-            .environment(environment(settings.unfinished_variables()))
+            .environment(self.environment(settings.unfinished_variables()))
             .architectures(package.architecture.lambda_name().into())
             .code(code.build());
         let create = async |tags: HashMap<String, String>| {
@@ -382,7 +425,7 @@ impl Function {
             .role(role_arn)
             .memory_size(memory_mib)
             .timeout(TIMEOUT_SECONDS)
-            .environment(environment(variables));
+            .environment(self.environment(variables));
         // The update that this one has to wait for may be another deploy's.
         let update = async || {
             let revision = self.unchanged_revision().await?;
@@ -394,24 +437,82 @@ impl Function {
         self.wait_until_ready().await
     }
 
-    pub async fn events_are_limited(&self) -> Result<bool, Error> {
-        let config = self
-            .lambda
-            .get_function_event_invoke_config()
-            .function_name(&self.name)
-            .send()
-            .await;
-        Ok(
-            if_exists(config.map_err(Error::of("lambda:GetFunctionEventInvokeConfig")))?
-                .is_some_and(|config| {
-                    config.maximum_retry_attempts == Some(MAX_RETRIES)
-                        && config.maximum_event_age_in_seconds == Some(MAX_EVENT_AGE_SECONDS)
-                }),
-        )
+    /// The changes to its tags and its events, which disturb no job.
+    pub async fn trimmings(
+        &self,
+        existing: Option<&Existing>,
+        tags: &Tags,
+    ) -> Result<Vec<Change>, Error> {
+        let mut changes = Vec::new();
+        if existing.is_some_and(|it| !it.tags.include(tags)) {
+            changes.push(Change::TagFunction(tags.clone()));
+        }
+        if existing.is_none() || !self.events_are_limited().await? {
+            changes.push(Change::LimitEvents);
+        }
+        Ok(changes)
     }
 
-    /// The driver invokes synchronously. Should anything invoke asynchronously, Lambda's defaults
-    /// would try three times, up to six hours later.
+    /// How many invocations the account may run at once, if these credentials can find out.
+    pub async fn quota(&self) -> Result<Option<u32>, Error> {
+        let request = self.lambda.get_account_settings();
+        match patiently("lambda:GetAccountSettings", || request.clone().send()).await {
+            Err(Error::Denied { .. } | Error::Unsupported { .. }) => Ok(None),
+            settings => Ok(settings?
+                .account_limit
+                .map(|it| it.concurrent_executions as u32)),
+        }
+    }
+
+    /// An endpoint that has no such setting stops no chain.
+    pub async fn allows_recursion(&self) -> Result<bool, Error> {
+        let request = self
+            .lambda
+            .get_function_recursion_config()
+            .function_name(&self.name);
+        match patiently("lambda:GetFunctionRecursionConfig", || {
+            request.clone().send()
+        })
+        .await
+        {
+            Err(Error::Unsupported { status: 404, .. }) => Ok(true),
+            config => Ok(config?.recursive_loop == Some(RecursiveLoop::Allow)),
+        }
+    }
+
+    /// Each driver invokes the next, and by default Lambda stops such a chain at about 16.
+    pub async fn allow_recursion(&self) -> Result<(), Error> {
+        if self.allows_recursion().await? {
+            return Ok(());
+        }
+        let request = self
+            .lambda
+            .put_function_recursion_config()
+            .function_name(&self.name);
+        let request = request.recursive_loop(RecursiveLoop::Allow);
+        patiently("lambda:PutFunctionRecursionConfig", || {
+            request.clone().send()
+        })
+        .await
+        .map(drop)
+    }
+
+    async fn events_are_limited(&self) -> Result<bool, Error> {
+        let request = self
+            .lambda
+            .get_function_event_invoke_config()
+            .function_name(&self.name);
+        let config = patiently("lambda:GetFunctionEventInvokeConfig", || {
+            request.clone().send()
+        })
+        .await;
+        Ok(if_exists(config)?.is_some_and(|config| {
+            config.maximum_retry_attempts == Some(MAX_RETRIES)
+                && config.maximum_event_age_in_seconds == Some(MAX_EVENT_AGE_SECONDS)
+        }))
+    }
+
+    /// By default Lambda tries an event three times, up to six hours later.
     pub async fn limit_events(&self) -> Result<(), Error> {
         let request = self
             .lambda
@@ -471,10 +572,4 @@ impl Function {
 fn tag_map(tags: &Tags) -> HashMap<String, String> {
     let own = |(key, value): (&str, &str)| (key.to_owned(), value.to_owned());
     tags.and_owner().map(own).collect()
-}
-
-fn environment(variables: HashMap<String, String>) -> Environment {
-    Environment::builder()
-        .set_variables(Some(variables))
-        .build()
 }

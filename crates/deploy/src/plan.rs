@@ -2,10 +2,11 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use aws_sdk_s3::types::ServerSideEncryptionRule;
 
-use crate::function::Settings;
+use crate::function::{Function, Settings};
 use crate::memo::Memo;
 use crate::worker::WorkerOrigin;
 use crate::{Access, Architecture, Error, Tags};
@@ -19,18 +20,30 @@ pub struct Request {
     pub replace_access: bool,
     /// A role that someone else looks after, to use instead of making one.
     pub role_arn: Option<String>,
-    /// The ARN of the policy that is to bound what the role may do.
+    /// Likewise for the drivers. With only the workers' role given, there is no function for drivers.
+    pub driver_role_arn: Option<String>,
+    /// The ARN of the policy that is to bound what the roles may do.
     pub permissions_boundary: Option<String>,
-    /// Tags for the function, the role and the scratch buckets, on top of those that they have.
+    /// Tags for the functions, the roles and the scratch buckets, on top of those that they have.
     pub tags: Tags,
     /// The largest worker's memory.
     pub memory_mib: Option<i32>,
     /// How many buckets to keep for intermediates. A new deployment gets some unasked.
     pub scratch_buckets: Option<u32>,
+    /// How many functions run workers, instead of as many as the quota needs.
+    pub functions: Option<u32>,
+    /// Offer no companions, and leave any alone.
+    pub is_alone: bool,
     /// The workers' processor.
     pub architecture: Option<Architecture>,
     /// The worker to upload, instead of finding or building one.
     pub worker_binary: Option<PathBuf>,
+}
+
+impl Request {
+    pub(crate) fn names_companions(&self) -> bool {
+        self.functions.is_some() || self.driver_role_arn.is_some()
+    }
 }
 
 /// The changes that remain to be made, in order.
@@ -40,6 +53,8 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// The workers' permissions.
     pub policy: Option<Policy>,
+    /// The drivers' permissions.
+    pub driver_policy: Option<Policy>,
     /// What the plan leaves undone.
     pub notes: Vec<Note>,
     /// Whether it is for a template, and so takes nothing of the deployment to exist.
@@ -54,6 +69,14 @@ pub struct Plan {
     pub(crate) keyless_bucket: Option<String>,
     /// The function's role, where it exists already.
     pub(crate) role_arn: Option<String>,
+    /// The driver function's role, where it exists already.
+    pub(crate) driver_role_arn: Option<String>,
+    /// The permissions boundary of the workers' own role, which the drivers' gets too.
+    pub(crate) boundary: Option<String>,
+    /// Whether its companions are only the default.
+    pub(crate) are_companions_optional: bool,
+    /// The worker, if a step may upload it.
+    pub(crate) worker: Option<Arc<WorkerOrigin>>,
 }
 
 /// Something that a deploy goes on without.
@@ -97,9 +120,25 @@ pub enum Note {
         "The function cannot remember its locations, so to add one you will have to name them all, with --replace: {0}"
     )]
     NotRemembered(Error),
+    #[error(
+        "The quota cannot be read (lambda:GetAccountSettings), so one function runs the workers. On a quota of 1,000 or more, jobs start faster with several: pass --functions, with one for each 500."
+    )]
+    UnknownQuota,
+    #[error(
+        "With --role and no --driver-role there is no function for drivers, so a job needs its `sort` to keep running."
+    )]
+    NoDriverRole,
+    #[error(
+        "The function is in a VPC, which others would lack, so it gets no extra functions and no function for drivers."
+    )]
+    InVpc,
+    #[error(
+        "Some of the deployment's other functions, if they still exist, are left alone: these credentials may not look at them."
+    )]
+    CompanionsKept,
 }
 
-/// An IAM policy document for the workers' role.
+/// An IAM policy document for a role.
 #[derive(Debug)]
 pub enum Policy {
     /// What the role that is kept here allows, once the plan is applied.
@@ -112,8 +151,20 @@ pub enum Policy {
 #[derive(Debug)]
 pub struct Step(pub(crate) Change);
 
+/// A companion of the first function, and the changes to it.
+#[derive(Debug)]
+pub(crate) struct Companion {
+    pub function: Function,
+    pub runs_drivers: bool,
+    pub changes: Vec<Change>,
+}
+
+/// Unless it says otherwise, a change is to the first function or to the workers' role.
 #[derive(Debug)]
 pub(crate) enum Change {
+    OfDriverRole(Box<Change>),
+    /// The companions are changed side by side.
+    OfCompanions(Vec<Companion>),
     CreateRole {
         name: String,
         tags: Tags,
@@ -129,6 +180,7 @@ pub(crate) enum Change {
         earlier: Option<serde_json::Value>,
         document: String,
     },
+    AwaitPolicies,
     Remember {
         access: Access,
         /// The tags that the plan was made from.
@@ -148,7 +200,7 @@ pub(crate) enum Change {
         name: String,
     },
     CreateFunction {
-        worker: WorkerOrigin,
+        worker: Arc<WorkerOrigin>,
         /// The locations of a given role.
         memo: Memo,
         settings: Settings,
@@ -156,7 +208,7 @@ pub(crate) enum Change {
     },
     TagFunction(Tags),
     UpdateCode {
-        worker: WorkerOrigin,
+        worker: Arc<WorkerOrigin>,
         settings: Settings,
     },
     /// Leaves the function at another size, until its settings are updated.
@@ -164,11 +216,14 @@ pub(crate) enum Change {
         sizes_mib: Vec<i32>,
         settings: Settings,
     },
+    /// Withdraws the offer of sizes and companions, until the settings are updated.
+    BeginUpdate(Settings),
     UpdateSettings(Settings),
     WithdrawSize {
         mib: i32,
     },
     LimitEvents,
+    AllowRecursion,
     DeleteFunction,
     DeleteBucket {
         name: String,
@@ -178,7 +233,46 @@ pub(crate) enum Change {
     },
 }
 
+impl Change {
+    /// The change from the `earlier` policy to the `document` for `access`, if they differ.
+    pub fn put_policy(
+        access: &Access,
+        earlier: Option<&serde_json::Value>,
+        document: &str,
+    ) -> Option<Self> {
+        (earlier != serde_json::from_str(document).ok().as_ref()).then(|| Self::PutPolicy {
+            access: access.clone(),
+            earlier: earlier.cloned(),
+            document: document.to_owned(),
+        })
+    }
+
+    /// The changes to `companions`, if there are any.
+    pub fn of_companions(mut companions: Vec<Companion>) -> Option<Self> {
+        companions.retain(|it| !it.changes.is_empty());
+        (!companions.is_empty()).then_some(Self::OfCompanions(companions))
+    }
+
+    pub fn companions(&self) -> &[Companion] {
+        match self {
+            Self::OfCompanions(companions) => companions,
+            _ => &[],
+        }
+    }
+
+    pub fn puts_policy(&self) -> bool {
+        match self {
+            Self::OfDriverRole(change) => change.puts_policy(),
+            change => matches!(change, Self::PutPolicy { .. }),
+        }
+    }
+}
+
 impl Plan {
+    pub(crate) fn extend(&mut self, changes: impl IntoIterator<Item = Change>) {
+        self.steps.extend(changes.into_iter().map(Step));
+    }
+
     pub(crate) fn add(&mut self, change: Change) {
         self.steps.push(Step(change));
     }
@@ -206,11 +300,51 @@ impl Plan {
             false => error,
         }
     }
+
+    /// What `error`, met with a companion or the drivers' role, means for the deploy.
+    pub(crate) fn companion_error(&self, error: Error) -> Error {
+        let is_lasting = matches!(
+            error,
+            Error::Denied { .. } | Error::NotOurs { .. } | Error::PolicyTooLong { .. }
+        );
+        match self.are_companions_optional && is_lasting {
+            true => Error::NoCompanions(Box::new(error)),
+            false => error,
+        }
+    }
 }
 
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.0 {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Change::OfDriverRole(change) if change.puts_policy() => {
+                write!(f, "for drivers, {change}, and invoke the functions")
+            }
+            Change::OfDriverRole(change) => write!(f, "for drivers, {change}"),
+            Change::OfCompanions(companions) => {
+                let clause = |companion: &Companion| {
+                    let verb = match companion.changes[0] {
+                        Change::CreateFunction { .. } => "create",
+                        Change::DeleteFunction => "delete",
+                        _ => "update",
+                    };
+                    format!("{verb} {}", companion.function.name())
+                };
+                let clauses = Vec::from_iter(companions.iter().map(clause));
+                write!(f, "of the other functions, {}", clauses.join(", "))
+            }
+            Change::AwaitPolicies => write!(f, "wait for IAM to spread that"),
+            Change::BeginUpdate(_) => write!(
+                f,
+                "keep new jobs from the other functions while those change"
+            ),
+            Change::AllowRecursion => write!(f, "let the function invoke itself"),
             Change::CreateRole { name, boundary, .. } => match boundary {
                 Some(boundary) => write!(f, "create the role {name}, bounded by {boundary}"),
                 None => write!(f, "create the role {name}"),

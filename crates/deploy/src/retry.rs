@@ -52,12 +52,14 @@ fn is_transient(error: &Error) -> bool {
             .any(|it| message.contains(it)),
         // An earlier change is still being made. On creation, though, it means that the name is
         // taken.
-        "ResourceConflictException" => *action != "lambda:CreateFunction",
+        "ResourceConflictException" => !action.starts_with("lambda:Create"),
         // The function has changed since it was read. The next try reads it again.
         "PreconditionFailedException" => true,
         // A new bucket or role may not be known everywhere yet. To a deletion, though, it means that
         // the work is done.
         "NoSuchBucket" | "NoSuchEntity" => !action.contains(":Delete"),
+        // Several functions are changed at once, and Lambda limits the rate of all such requests.
+        "TooManyRequestsException" => true,
         // S3 is still making an earlier change to the bucket.
         "OperationAborted" => true,
         _ => false,

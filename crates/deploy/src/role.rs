@@ -1,4 +1,6 @@
-//! The workers' role in IAM.
+//! The workers' role in IAM, or the drivers'.
+
+use std::sync::OnceLock;
 
 use aws_config::SdkConfig;
 use aws_sdk_iam::types::Tag;
@@ -11,7 +13,7 @@ use crate::retry::patiently;
 use crate::{Error, FunctionName, OWNER_TAG, Tags};
 
 pub(crate) const POLICY_NAME: &str = "skysort-locations";
-pub(crate) const DESCRIPTION: &str = "Workers of skysort. Remove with: skysort undeploy";
+pub(crate) const DESCRIPTION: &str = "Functions of skysort. Remove with: skysort undeploy";
 
 /// A role as it stands.
 pub(crate) struct Existing {
@@ -25,17 +27,19 @@ pub(crate) struct Existing {
 pub(crate) struct Role {
     iam: aws_sdk_iam::Client,
     name: String,
+    created_arn: OnceLock<String>,
 }
 
 impl Role {
     /// Roles are global, so the name holds the region: removing one region's deployment leaves the
     /// others working.
-    pub fn new(config: &SdkConfig, function: &FunctionName, region: &str) -> Self {
+    pub fn new(config: &SdkConfig, function: &FunctionName, holder: &str, region: &str) -> Self {
         let iam =
             aws_sdk_iam::config::Builder::from(&config_for(config, "IAM")).interceptor(WholeXml);
         Self {
             iam: aws_sdk_iam::Client::from_conf(iam.build()),
-            name: format!("{function}-worker-{region}"),
+            name: format!("{function}-{holder}-{region}"),
+            created_arn: OnceLock::new(),
         }
     }
 
@@ -112,8 +116,12 @@ impl Role {
         )
     }
 
-    /// Returns the new role's ARN.
-    pub async fn create(&self, tags: &Tags, boundary: Option<String>) -> Result<String, Error> {
+    /// Its ARN once it has been created here, and until then nothing.
+    pub fn created_arn(&self) -> &str {
+        self.created_arn.get().map_or("", String::as_str)
+    }
+
+    pub async fn create(&self, tags: &Tags, boundary: Option<String>) -> Result<(), Error> {
         let request = self
             .iam
             .create_role()
@@ -126,7 +134,11 @@ impl Role {
             Err(error) if error.code() == Some("EntityAlreadyExists") => {
                 Err(Error::Clash("the role"))
             }
-            created => Ok(created?.role.map(|role| role.arn).unwrap_or_default()),
+            created => {
+                let arn = created?.role.map(|role| role.arn);
+                self.created_arn.get_or_init(|| arn.unwrap_or_default());
+                Ok(())
+            }
         }
     }
 

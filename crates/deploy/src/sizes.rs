@@ -10,18 +10,21 @@ use skysort_engine::invoker::offer;
 use crate::Error;
 use crate::error::if_exists;
 use crate::function::{Function, Settings};
-use crate::retry::patiently;
+use crate::retry::{patiently, repeat};
 
 impl Function {
     /// The sizes that have an alias, in MiB. Nothing if these credentials may not see aliases.
     pub async fn published_sizes(&self) -> Result<Option<BTreeSet<i32>>, Error> {
-        let pages = self
-            .lambda
-            .list_aliases()
-            .function_name(self.name())
-            .into_paginator();
-        let aliases = pages.items().send().try_collect().await;
-        let aliases = match if_exists(aliases.map_err(Error::of("lambda:ListAliases"))) {
+        let request = self.lambda.list_aliases().function_name(self.name());
+        let list = || {
+            request
+                .clone()
+                .into_paginator()
+                .items()
+                .send()
+                .try_collect()
+        };
+        let aliases = match if_exists(patiently("lambda:ListAliases", list).await) {
             Err(Error::Denied { .. }) => return Ok(None),
             aliases => aliases?.unwrap_or_default(),
         };
@@ -68,8 +71,7 @@ impl Function {
             .delete_alias()
             .function_name(self.name())
             .name(alias(mib));
-        let deleted = request.send().await;
-        if_exists(deleted.map_err(Error::of("lambda:DeleteAlias")))?;
+        if_exists(patiently("lambda:DeleteAlias", || request.clone().send()).await)?;
         self.delete_version(&version).await
     }
 
@@ -89,8 +91,8 @@ impl Function {
                 .create_alias()
                 .function_name(self.name())
                 .name(alias(mib));
-            let created = request.function_version(&version).send().await;
-            return match created.map_err(Error::of("lambda:CreateAlias")) {
+            let request = request.function_version(&version);
+            return match patiently("lambda:CreateAlias", || request.clone().send()).await {
                 // An earlier try may have made it.
                 Err(Error::Refused { .. })
                     if self.version_of(mib).await?.as_ref() == Some(&version) =>
@@ -108,8 +110,8 @@ impl Function {
             .update_alias()
             .function_name(self.name())
             .name(alias(mib));
-        let updated = request.function_version(version).send().await;
-        updated.map_err(Error::of("lambda:UpdateAlias"))?;
+        let request = request.function_version(version);
+        patiently("lambda:UpdateAlias", || request.clone().send()).await?;
         Ok(Some(earlier))
     }
 
@@ -119,7 +121,7 @@ impl Function {
             .get_alias()
             .function_name(self.name())
             .name(alias(mib));
-        let found = if_exists(request.send().await.map_err(Error::of("lambda:GetAlias")))?;
+        let found = if_exists(patiently("lambda:GetAlias", || request.clone().send()).await)?;
         Ok(found.and_then(|alias| alias.function_version))
     }
 
@@ -131,11 +133,14 @@ impl Function {
             return Ok(());
         }
         let request = self.lambda.delete_function().function_name(self.name());
-        let deleted = request.qualifier(version).send().await;
-        match if_exists(deleted.map_err(Error::of("lambda:DeleteFunction"))) {
-            Err(error) if error.code() == Some("ResourceConflictException") => Ok(()),
-            deleted => deleted.map(drop),
-        }
+        let delete = async || {
+            let deleted = request.clone().qualifier(version).send().await;
+            match if_exists(deleted.map_err(Error::of("lambda:DeleteFunction"))) {
+                Err(error) if error.code() == Some("ResourceConflictException") => Ok(()),
+                deleted => deleted.map(drop),
+            }
+        };
+        repeat(delete).await
     }
 }
 

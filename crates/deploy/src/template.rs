@@ -3,10 +3,10 @@
 use aws_sdk_s3::types::ServerSideEncryptionRule;
 use serde_json::{Map, Value, json};
 
-use crate::plan::Change;
+use crate::function::Function;
+use crate::plan::{Change, Companion};
 use crate::{Architecture, Error, Plan, Step, buckets, function, role};
 
-const ROLE: &str = "Role";
 const FUNCTION: &str = "Function";
 /// CloudFormation replaces text that starts so, wherever it stands, and has no escape for it.
 const DYNAMIC_REFERENCE: &str = "{{resolve:";
@@ -24,7 +24,7 @@ pub struct Template {
 
 /// Where a deployment is, which its buckets' names and its policy depend on.
 pub(crate) struct Place<'a> {
-    pub function: &'a str,
+    pub function: &'a Function,
     pub account: &'a str,
     pub region: &'a str,
 }
@@ -35,118 +35,203 @@ impl Template {
 
     /// `plan` must have been made from nothing.
     pub(crate) fn new(plan: &Plan, place: &Place) -> Result<Self, Error> {
-        let role_arn = match &plan.role_arn {
-            Some(given) => json!(given),
-            None => json!({"Fn::GetAtt": [ROLE, "Arn"]}),
+        let mut declarer = Declarer {
+            plan,
+            resources: Map::new(),
+            offered: Vec::new(),
         };
-        let mut resources = Map::new();
-        let mut scratch = Vec::new();
-        let mut code = None;
-        for Step(change) in &plan.steps {
-            match change {
-                Change::CreateRole {
-                    name,
-                    tags,
-                    boundary,
-                } => {
-                    let properties = json!({
-                        "RoleName": name,
-                        "Description": role::DESCRIPTION,
-                        "AssumeRolePolicyDocument": role::trust(),
-                        "PermissionsBoundary": boundary,
-                        "Tags": tag_list(tags.and_owner()),
-                    });
-                    resources.insert(ROLE.into(), resource("AWS::IAM::Role", properties));
-                }
-                Change::PutPolicy { document, .. } => {
-                    let document: Value = serde_json::from_str(document).expect("a policy is JSON");
-                    resources[ROLE]["Properties"]["Policies"] =
-                        json!([{"PolicyName": role::POLICY_NAME, "PolicyDocument": document}]);
-                }
-                Change::SetUpBucket {
-                    name,
-                    encryption,
-                    tags,
-                    ..
-                } => {
-                    let properties = json!({
-                        "BucketName": name,
-                        "PublicAccessBlockConfiguration": public_access_block(),
-                        "LifecycleConfiguration": lifecycle(),
-                        "BucketEncryption": encryption.as_ref().map(bucket_encryption),
-                        "Tags": tag_list(tags.and_owner()),
-                    });
-                    let id = format!("Scratch{}", scratch.len());
-                    resources.insert(id.clone(), resource("AWS::S3::Bucket", properties));
-                    scratch.push(id);
-                }
-                Change::CreateFunction {
-                    worker,
-                    memo,
-                    settings,
-                    tags,
-                } => {
-                    let architecture = worker.architecture();
-                    let version = env!("CARGO_PKG_VERSION");
-                    let key = format!("skysort-worker-{version}-{architecture}.zip");
-                    let mut remembered = Vec::from_iter(memo.tags());
-                    remembered.sort();
-                    let remembered = remembered.iter().map(|(key, it)| (&**key, &**it));
-                    let properties = json!({
-                        "FunctionName": place.function,
-                        "Description": function::DESCRIPTION,
-                        "Runtime": function::RUNTIME.as_str(),
-                        "Handler": function::HANDLER,
-                        "Architectures": [architecture.lambda_name()],
-                        "Code": {"S3Bucket": {"Ref": Self::BUCKET_PARAMETER}, "S3Key": key},
-                        "Role": role_arn,
-                        "MemorySize": settings.memory_mib,
-                        "Timeout": function::TIMEOUT_SECONDS,
-                        "Environment": {"Variables": settings.variables()},
-                        "Tags": tag_list(tags.and_owner().chain(remembered)),
-                    });
-                    let mut function = resource("AWS::Lambda::Function", properties);
-                    // It offers the buckets to jobs as soon as it exists.
-                    function["DependsOn"] = json!(scratch);
-                    resources.insert(FUNCTION.into(), function);
-                    code = Some((architecture, key));
-                }
-                Change::LimitEvents => {
-                    let properties = json!({
-                        "FunctionName": {"Ref": FUNCTION},
-                        "Qualifier": "$LATEST",
-                        "MaximumRetryAttempts": function::MAX_RETRIES,
-                        "MaximumEventAgeInSeconds": function::MAX_EVENT_AGE_SECONDS,
-                    });
-                    let events = resource("AWS::Lambda::EventInvokeConfig", properties);
-                    resources.insert("Events".into(), events);
-                }
-                // The function is declared with its tags and its final settings.
-                Change::Remember { .. } | Change::UpdateSettings(_) => {}
-                Change::BoundRole { .. }
-                | Change::TagRole(_)
-                | Change::TagFunction(_)
-                | Change::Forget { .. }
-                | Change::SuspendVersioning { .. }
-                | Change::UpdateCode { .. }
-                | Change::PublishSizes { .. }
-                | Change::WithdrawSize { .. }
-                | Change::DeleteFunction
-                | Change::DeleteBucket { .. }
-                | Change::DeleteRole { .. } => unreachable!("a template's plan has no {change:?}"),
-            }
-        }
+        let first = Subject {
+            id: FUNCTION,
+            function: place.function,
+            runs_drivers: false,
+        };
+        plan.steps
+            .iter()
+            .for_each(|Step(change)| declarer.declare(first, change));
+        let Declarer {
+            mut resources,
+            offered,
+            ..
+        } = declarer;
+        // The first function offers them to jobs as soon as it exists.
+        resources[FUNCTION]["DependsOn"] = json!(offered);
         let text = format!("{:#}", without_nulls(document(resources, place)));
         if text.contains(DYNAMIC_REFERENCE) {
             return Err(Error::NotLiteral(DYNAMIC_REFERENCE));
         }
-        let (architecture, worker_key) = code.expect("a first deploy creates the function");
+        let architecture = plan
+            .worker
+            .as_ref()
+            .expect("a first deploy uploads a worker")
+            .architecture();
         Ok(Self {
             text,
             architecture,
-            worker_key,
+            worker_key: worker_key(architecture),
         })
     }
+}
+
+/// Turns the changes of a plan into resources.
+struct Declarer<'a> {
+    plan: &'a Plan,
+    resources: Map<String, Value>,
+    /// The ids of the scratch buckets, and then of the companions.
+    offered: Vec<String>,
+}
+
+/// The function that a change is made to, with its id among the resources.
+#[derive(Clone, Copy)]
+struct Subject<'a> {
+    id: &'a str,
+    function: &'a Function,
+    runs_drivers: bool,
+}
+
+impl Declarer<'_> {
+    fn declare(&mut self, subject: Subject, change: &Change) {
+        let (role_id, given_role) = match subject.runs_drivers {
+            true => ("DriverRole", &self.plan.driver_role_arn),
+            false => ("Role", &self.plan.role_arn),
+        };
+        let resources = &mut self.resources;
+        match change {
+            Change::OfDriverRole(change) => self.declare(
+                Subject {
+                    runs_drivers: true,
+                    ..subject
+                },
+                change,
+            ),
+            Change::OfCompanions(companions) => {
+                for Companion {
+                    function,
+                    runs_drivers,
+                    changes,
+                } in companions
+                {
+                    let id = match runs_drivers {
+                        true => format!("Driver{FUNCTION}"),
+                        false => format!(
+                            "Extra{}{FUNCTION}",
+                            function.name().rsplit('-').next().unwrap_or_default()
+                        ),
+                    };
+                    let subject = Subject {
+                        id: &id,
+                        function,
+                        runs_drivers: *runs_drivers,
+                    };
+                    changes
+                        .iter()
+                        .for_each(|change| self.declare(subject, change));
+                    self.offered.push(id);
+                }
+            }
+            Change::CreateRole {
+                name,
+                tags,
+                boundary,
+            } => {
+                let properties = json!({
+                    "RoleName": name,
+                    "Description": role::DESCRIPTION,
+                    "AssumeRolePolicyDocument": role::trust(),
+                    "PermissionsBoundary": boundary,
+                    "Tags": tag_list(tags.and_owner()),
+                });
+                resources.insert(role_id.into(), resource("AWS::IAM::Role", properties));
+            }
+            Change::PutPolicy { document, .. } => {
+                let document: Value = serde_json::from_str(document).expect("a policy is JSON");
+                resources[role_id]["Properties"]["Policies"] =
+                    json!([{"PolicyName": role::POLICY_NAME, "PolicyDocument": document}]);
+            }
+            Change::SetUpBucket {
+                name,
+                encryption,
+                tags,
+                ..
+            } => {
+                let properties = json!({
+                    "BucketName": name,
+                    "PublicAccessBlockConfiguration": public_access_block(),
+                    "LifecycleConfiguration": lifecycle(),
+                    "BucketEncryption": encryption.as_ref().map(bucket_encryption),
+                    "Tags": tag_list(tags.and_owner()),
+                });
+                let id = format!("Scratch{}", self.offered.len());
+                resources.insert(id.clone(), resource("AWS::S3::Bucket", properties));
+                self.offered.push(id);
+            }
+            Change::CreateFunction {
+                worker,
+                memo,
+                settings,
+                tags,
+            } => {
+                let architecture = worker.architecture();
+                let role_arn = match given_role {
+                    Some(given) => json!(given),
+                    None => json!({"Fn::GetAtt": [role_id, "Arn"]}),
+                };
+                let mut remembered = Vec::from_iter(memo.tags());
+                remembered.sort();
+                let remembered = remembered.iter().map(|(key, it)| (&**key, &**it));
+                let properties = json!({
+                    "FunctionName": subject.function.name(),
+                    "Description": function::DESCRIPTION,
+                    "Runtime": function::RUNTIME.as_str(),
+                    "Handler": function::HANDLER,
+                    "Architectures": [architecture.lambda_name()],
+                    "Code": {"S3Bucket": {"Ref": Template::BUCKET_PARAMETER}, "S3Key": worker_key(architecture)},
+                    "Role": role_arn,
+                    "MemorySize": settings.memory_mib,
+                    "Timeout": function::TIMEOUT_SECONDS,
+                    "Environment": {"Variables": subject.function.marked(settings.variables())},
+                    "Tags": tag_list(tags.and_owner().chain(remembered)),
+                });
+                resources.insert(
+                    subject.id.into(),
+                    resource("AWS::Lambda::Function", properties),
+                );
+            }
+            Change::LimitEvents => {
+                let properties = json!({
+                    "FunctionName": {"Ref": subject.id},
+                    "Qualifier": "$LATEST",
+                    "MaximumRetryAttempts": function::MAX_RETRIES,
+                    "MaximumEventAgeInSeconds": function::MAX_EVENT_AGE_SECONDS,
+                });
+                let events = resource("AWS::Lambda::EventInvokeConfig", properties);
+                resources.insert(subject.id.replace(FUNCTION, "Events"), events);
+            }
+            Change::AllowRecursion => {
+                resources[subject.id]["Properties"]["RecursiveLoop"] = json!("Allow")
+            }
+            // The function is declared with its tags and its final settings.
+            Change::Remember { .. } | Change::UpdateSettings(_) | Change::AwaitPolicies => {}
+            Change::BoundRole { .. }
+            | Change::TagRole(_)
+            | Change::BeginUpdate(_)
+            | Change::TagFunction(_)
+            | Change::Forget { .. }
+            | Change::SuspendVersioning { .. }
+            | Change::UpdateCode { .. }
+            | Change::PublishSizes { .. }
+            | Change::WithdrawSize { .. }
+            | Change::DeleteFunction
+            | Change::DeleteBucket { .. }
+            | Change::DeleteRole { .. } => unreachable!("a template's plan has no {change:?}"),
+        }
+    }
+}
+
+fn worker_key(architecture: Architecture) -> String {
+    format!(
+        "skysort-worker-{}-{architecture}.zip",
+        env!("CARGO_PKG_VERSION")
+    )
 }
 
 fn document(resources: Map<String, Value>, place: &Place) -> Value {
@@ -158,7 +243,7 @@ fn document(resources: Map<String, Value>, place: &Place) -> Value {
     };
     json!({
         "AWSTemplateFormatVersion": "2010-09-09",
-        "Description": "The workers of skysort: a function, its role and its scratch buckets",
+        "Description": "The functions of skysort, their roles and their scratch buckets",
         "Parameters": {
             Template::BUCKET_PARAMETER: {
                 "Type": "String",

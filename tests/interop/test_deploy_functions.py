@@ -1,0 +1,103 @@
+"""The extra worker functions, the driver function and its role, against moto."""
+
+import json
+
+import pytest
+import test_deploy
+from support import REGION, client, serving
+from test_deploy import (
+    DEPLOYMENT,
+    DRIVER_ROLE,
+    LOCATIONS,
+    ROLE,
+    contents,
+    foreign_role,
+    grants,
+    refusing,
+    sizes,
+    variables,
+)
+
+deploy = test_deploy.deploy
+
+SMALL = ["--memory", "512MiB", "--scratch-buckets", 1]
+FIRST = f"arn:aws:lambda:{REGION}:123456789012:function:skysort"
+
+
+@pytest.fixture
+def account(moto):
+    """moto with what it lacks: a quota of 1,500, and each function's setting for recursion, which is yielded too."""
+    recursion = {}
+
+    def answer(exchange):
+        *_, name, resource = exchange.path.rstrip("/").split("/")
+        if resource == "account-settings":
+            return exchange.reply(200, {"AccountLimit": {"ConcurrentExecutions": 1500}})
+        if resource != "recursion-config":
+            return exchange.forward(moto["AWS_ENDPOINT_URL"])
+        if exchange.command == "PUT":
+            recursion[name] = json.loads(exchange.body)["RecursiveLoop"]
+        return exchange.reply(200, {"RecursiveLoop": recursion.get(name, "Terminate")})
+
+    with serving(answer) as url:
+        yield moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, recursion
+
+
+def test_a_lone_function_gains_the_others_and_undeploy_removes_all(deploy, skysort, moto, account):
+    env, recursion = account
+    functions = client("lambda", moto)
+    with refusing(moto, lambda exchange: "/skysort-" in exchange.path) as url:
+        assert "with one function" in deploy(*LOCATIONS, *SMALL, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}).stderr
+    assert contents(moto) == ["skysort", ROLE]
+    assert "SKYSORT_DRIVER_FUNCTION" not in variables(moto)
+
+    deploy(env=env)
+    extras = ["skysort-extra-1", "skysort-extra-2"]
+    assert sorted(contents(moto)) == sorted(DEPLOYMENT + extras)
+    offer = variables(moto)
+    assert (offer["SKYSORT_DRIVER_FUNCTION"], offer["SKYSORT_EXTRA_FUNCTIONS"]) == ("skysort-driver", "2")
+    found = {it["FunctionName"]: it for it in functions.list_functions()["Functions"]}
+    driver = found.pop("skysort-driver")
+    assert (driver["Role"].split("/")[-1], driver["MemorySize"], driver["Timeout"]) == (DRIVER_ROLE, 2048, 900)
+    assert {(it["Role"].split("/")[-1], it["CodeSha256"]) for it in found.values()} == {(ROLE, driver["CodeSha256"])}
+    assert [sizes(moto, name) for name in found] == [{"mib-384": (384, driver["CodeSha256"])}] * 3
+    events = functions.get_function_event_invoke_config(FunctionName="skysort-driver")
+    assert (events["MaximumRetryAttempts"], events["MaximumEventAgeInSeconds"]) == (0, 60)
+    assert recursion == {"skysort-driver": "Allow"}
+
+    of_workers, of_drivers = grants(moto, ROLE), grants(moto, DRIVER_ROLE)
+    assert of_workers < of_drivers and all(action.startswith("s3:") for action, _ in of_workers)
+    of_jobs = [f"{below}{name}*" for below in ["", "*/"] for name in ["_job/", "part-", "_rejected/"]]
+    assert of_drivers - of_workers == {
+        *(("lambda:InvokeFunction", FIRST + ending) for ending in ["", ":*", "-extra-*", "-driver"]),
+        ("lambda:GetFunctionConfiguration", FIRST),
+        ("lambda:GetFunctionConcurrency", FIRST),
+        ("lambda:GetAccountSettings", "*"),
+        ("s3:ListBucketMultipartUploads", "arn:aws:s3:::data"),
+        ("s3:ListBucketMultipartUploads", f"arn:aws:s3:::{offer['SKYSORT_SCRATCH'].removesuffix('0')}*"),
+        *(("s3:GetObjectRetention", f"arn:aws:s3:::data/sorted{ending}") for ending in ["", "/*"]),
+        *(("s3:DeleteObjectVersion", f"arn:aws:s3:::data/sorted/{pattern}") for pattern in of_jobs),
+    }
+    assert deploy(env=env).stderr == deploy(*LOCATIONS, env=env).stderr == ""
+
+    deploy("--functions", 2, env=env)
+    assert variables(moto)["SKYSORT_EXTRA_FUNCTIONS"] == "1"
+    assert sorted(contents(moto)) == sorted(DEPLOYMENT + extras[:1])
+    deploy("--input", "s3://data/more/", env=env)
+    assert ("s3:GetObject", "arn:aws:s3:::data/more/*") in grants(moto, DRIVER_ROLE)
+
+    skysort(env, "undeploy")
+    assert contents(moto) == []
+
+
+def test_with_a_given_role_the_driver_function_needs_one_too(deploy, skysort, moto):
+    workers, drivers = foreign_role(moto, "for-workers"), foreign_role(moto, "for-drivers")
+    assert "no --driver-role" in deploy(*LOCATIONS, *SMALL, "--role", workers).stderr
+    assert "skysort-driver" not in contents(moto)
+
+    assert "lambda:InvokeFunction" in deploy(*LOCATIONS, "--driver-role", drivers).stdout
+    assert deploy().stderr == ""
+    assert variables(moto)["SKYSORT_DRIVER_FUNCTION"] == "skysort-driver"
+    assert client("lambda", moto).get_function_configuration(FunctionName="skysort-driver")["Role"] == drivers
+    skysort(moto, "undeploy")
+    assert contents(moto) == ["for-workers", "for-drivers"]
