@@ -16,7 +16,7 @@ from support import REGION, client, expect, known_issue, serving
 ROLE = f"skysort-worker-{REGION}"
 DRIVER_ROLE = f"skysort-driver-{REGION}"
 # moto tells of no quota, so there are no extra functions unless they are asked for.
-DEPLOYMENT = ["skysort", "skysort-driver", ROLE, DRIVER_ROLE]
+DEPLOYMENT = ["skysort", "skysort-driver", DRIVER_ROLE, ROLE]
 LOCATIONS = ["--input", "s3://data/raw/", "--output", "s3://data/sorted/"]
 
 
@@ -33,7 +33,7 @@ def deploy(skysort, worker, moto):
 def contents(env):
     functions = client("lambda", env).list_functions()["Functions"]
     roles = client("iam", env).list_roles()["Roles"]
-    return [function["FunctionName"] for function in functions] + [role["RoleName"] for role in roles]
+    return sorted(it["FunctionName"] for it in functions) + sorted(it["RoleName"] for it in roles)
 
 
 def grants(env, role):

@@ -100,4 +100,4 @@ def test_with_a_given_role_the_driver_function_needs_one_too(deploy, skysort, mo
     assert variables(moto)["SKYSORT_DRIVER_FUNCTION"] == "skysort-driver"
     assert client("lambda", moto).get_function_configuration(FunctionName="skysort-driver")["Role"] == drivers
     skysort(moto, "undeploy")
-    assert contents(moto) == ["for-workers", "for-drivers"]
+    assert contents(moto) == ["for-drivers", "for-workers"]
