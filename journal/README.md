@@ -491,6 +491,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A bill that does not depend on replies](the-bill.md)
 - [Allowances, requests and slots after an outage](after-an-outage.md)
 - [A driver measures its own link](a-slow-laptop.md)
+- [Several worker functions, and one for drivers](several-functions.md)
 - [What broke with 2,000 live workers](two-thousand-workers.md)
 - [A split that outlasts its workers](undivided-splits.md)
 - [Measuring a deployment](measuring-a-deployment.md)
