@@ -113,6 +113,22 @@ def test_passing_denials_neither_stop_a_job_nor_change_its_encryption(skysort, s
     assert {s3.head_object(Bucket="plain", Key=key)["ServerSideEncryption"] for key in keys} == {"AES256"}
 
 
+def test_a_user_who_may_not_invoke_drivers_drives_the_job(skysort, stand_in):
+    s3 = client("s3", stand_in)
+    s3.create_bucket(Bucket="narrow")
+    s3.put_object(Bucket="narrow", Key="in/a.csv", Body=b"k\n2\n1\n")
+
+    def deny_drivers(exchange):
+        if "skysort-driver" in exchange.path:
+            return exchange.reply(403, b'{"__type": "AccessDeniedException", "message": "no"}')
+        return exchange.forward(stand_in["AWS_ENDPOINT_URL"])
+
+    with serving(deny_drivers) as url:
+        done = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", "s3://narrow/in/", "s3://narrow/out/", "--by", "k")
+    assert "the driver runs on this machine" in done.stderr
+    assert skysort(stand_in, "cat", "s3://narrow/out/").stdout == "k\n1\n2\n"
+
+
 @known_issue
 def test_a_table_whose_log_may_not_be_seen_is_refused(skysort, stand_in):
     s3 = client("s3", stand_in)

@@ -129,7 +129,9 @@ fn status_says_that_all_drivers_are_lost_and_wait_starts_another() {
         text.contains("cloud drivers are lost") && text.contains("skysort wait"),
         "{text}"
     );
-    world.run("wait @out/").ok();
+    world
+        .run("wait @out/")
+        .fails(0, &["another has taken over"]);
     world.assert_result("out", &expected);
 }
 

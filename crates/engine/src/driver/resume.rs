@@ -30,8 +30,8 @@ impl Client {
         let started = Instant::now();
         let recalled = Box::pin(self.recall(output, max_dollars));
         let (client, request, access, stored) = self.interruptible(recalled).await?;
-        match (client.commission(&request, Subject::Stored(&stored))).await? {
-            Some(commission) => client.relay(commission).await,
+        match (client.relay(&request, Subject::Stored(&stored))).await? {
+            Some(sorted) => Ok(sorted),
             None => Box::pin(client.resume_here(&request, (started, access), stored, true)).await,
         }
     }

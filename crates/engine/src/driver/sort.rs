@@ -135,8 +135,8 @@ impl Client {
             stores: Some(self.interruptible(access).await?.stores),
             ..self.clone()
         };
-        match client.commission(request, Subject::Requested).await? {
-            Some(commission) => client.relay(commission).await,
+        match client.relay(request, Subject::Requested).await? {
+            Some(sorted) => Ok(sorted),
             None => Box::pin(client.sort_here(request)).await,
         }
     }

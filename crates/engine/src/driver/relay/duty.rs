@@ -30,6 +30,8 @@ const SUMMONS_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::f
 pub(super) struct Duty<'a> {
     member: &'a Member<'a>,
     seat: Seat,
+    /// Whether the driver before fell silent, and did not hand over.
+    is_rescue: bool,
     shift: Arc<Shift>,
 }
 
@@ -77,6 +79,7 @@ impl<'a> Duty<'a> {
             return Ok(None);
         };
         let now = member.client.unix_time();
+        let is_rescue = last.as_ref().is_some_and(|it| !it.is_vacant);
         let mut bulletin = last.unwrap_or_else(|| Bulletin {
             begun_at: now - tenure.age().as_secs_f64(),
             carried: Carried::unbilled(brief.spent),
@@ -105,6 +108,7 @@ impl<'a> Duty<'a> {
         Ok(Some(Self {
             member,
             seat,
+            is_rescue,
             shift,
         }))
     }
@@ -119,6 +123,10 @@ impl<'a> Duty<'a> {
             return relay.remove().await.map(|()| None);
         }
         shift.state().events = events;
+        if self.is_rescue {
+            let notice = "a cloud driver has died or fallen silent, and another has taken over";
+            shift.hear(Event::Notice(notice.to_owned()));
+        }
         let stop = CancellationToken::new();
         let mut work = pin!(member.work(brief, &shift, &stop));
         let end = tokio::select! {

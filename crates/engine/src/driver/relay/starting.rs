@@ -30,7 +30,7 @@ pub(in crate::driver) enum Subject<'a> {
 }
 
 /// A command that a relay can carry out.
-pub(in crate::driver) struct Commission {
+struct Commission {
     started: Instant,
     access: Access,
     brief: Brief,
@@ -60,7 +60,7 @@ impl Client {
     }
 
     /// The command as a relay is to carry it out, unless this process is to drive.
-    pub(in crate::driver) async fn commission(
+    async fn commission(
         &self,
         request: &SortRequest,
         subject: Subject<'_>,
@@ -71,17 +71,36 @@ impl Client {
             // A driver here meets any other obstacle itself, and knows more of what to do about it.
             _ => {
                 if self.settings.driver == Some(Driver::Cloud) {
-                    self.notice(format!("the driver runs on this machine: {error}"));
+                    self.say_why_here(&error);
                 }
                 Ok(None)
             }
         })
     }
 
-    /// Has a relay carry out `commission`, and watches it to its end.
-    pub(in crate::driver) async fn relay(&self, commission: Commission) -> Result<Sorted> {
-        let sorted = Box::pin(self.start(commission, Until::Ended)).await?;
-        Ok(sorted.expect("the relay has ended"))
+    /// Has a relay carry out `request`, and watches it to its end. Gives nothing if this process is to
+    /// drive instead.
+    pub(in crate::driver) async fn relay(
+        &self,
+        request: &SortRequest,
+        subject: Subject<'_>,
+    ) -> Result<Option<Sorted>> {
+        let Some(commission) = self.commission(request, subject).await? else {
+            return Ok(None);
+        };
+        let is_forbidden =
+            |it: &Error| it.kind() == ErrorKind::Setup && it.remedies() == [Remedy::DriveHere];
+        match Box::pin(self.start(commission, Until::Ended)).await {
+            Err(error) if is_forbidden(&error) => {
+                self.say_why_here(&error);
+                Ok(None)
+            }
+            end => end,
+        }
+    }
+
+    fn say_why_here(&self, cause: &Error) {
+        self.notice(format!("the driver runs on this machine: {cause}"));
     }
 
     /// Stops the relays in `output` that have yet to find or begin their jobs. Says whether that leaves

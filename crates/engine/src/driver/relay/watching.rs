@@ -244,6 +244,9 @@ impl<'a> Watcher<'a> {
             .elapsed();
         let is_refused = matches!(self.setback, Some(Setback::Refusal));
         let cause = match &self.setback {
+            Some(Setback::Failure(error)) if self.bulletin.is_none() => {
+                return Err(error.clone().with_remedy(Remedy::DriveHere));
+            }
             Some(Setback::Failure(error)) => return Err(error.clone()),
             Some(Setback::Refusal) => "Lambda's concurrency quota is full",
             Some(Setback::Loss(cause)) => cause,
