@@ -481,6 +481,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Stragglers](stragglers.md)
 - [How summaries reach the commit](summaries-and-the-commit.md)
 - [One state machine for a job](one-state-machine.md)
+- [A driver in a function](a-driver-in-a-function.md)
 - [A job's description, `resume` and the library](a-jobs-description.md)
 - [One transform between decoder and sorter](one-transform.md)
 - [Files whose columns drift](widening-types.md)
