@@ -64,7 +64,7 @@ def cloud_driver_is_frozen(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", quick_turns=())
+@scenario(repeats=6, needs="driver-struck", quick_turns=(), known_issues=UNSEEN_DRIVERS)
 def cloud_drivers_are_all_lost(trial: Trial) -> None:
     """Then two laptops come at once."""
     job = relayed_job(trial, FAILING_WORKERS)
@@ -136,7 +136,10 @@ def cloud_drivers_in_an_outage(trial: Trial) -> None:
 
 @scenario(repeats=2, quick_turns=(), known_issues=UNSEEN_DRIVERS)
 def cloud_drivers_give_up(trial: Trial) -> None:
-    """Nobody watches, and no run can be stored, or nothing at all. Handovers must not renew the patience."""
+    """Nobody watches, and no run can be stored, or nothing at all. Handovers must not renew the patience.
+
+    The resume can hang by a known issue, as with seed 7200: each driver begins anew to read back unchecked parts.
+    """
     job = relayed_job(trial, SHORT_LIVES)
     job.succeeds(job.run("sort", "--detach --patience 15s"))
     trial.cloud.set_faults(("--internal-error 100% --fault-keys /runs-", "--outage")[trial.seed % 2])

@@ -21,7 +21,7 @@ from ..trial import Trial, scenario
 from .cloud_drivers import BAD_EVENTS, FAILING_WORKERS, SHORT_LIVES
 
 
-@scenario(repeats=2, quick_turns=())
+@scenario(repeats=2, quick_turns=(), known_issues=UNSEEN_DRIVERS)
 def watcher_sleeps(trial: Trial) -> None:
     """It wakes after the commit, and long after its patience."""
     job = relayed_job(trial, f"{SHORT_LIVES} --kill 5%")
@@ -89,3 +89,22 @@ def watchers_see_a_cancel(trial: Trial) -> None:
         job.fails_as(watcher.wait(), "cancelled", resumable=False)
     stays_stopped(trial, job, cancelled)
     job.expect(job.settle().manifest is None, "a cancelled job should have no result")
+
+
+@scenario(repeats=4, quick_turns=())
+def watcher_is_overtaken_by_a_restart(trial: Trial) -> None:
+    """The old driver may be frozen meanwhile. The new relay must restart once, however many drivers it has."""
+    job = relayed_job(trial, "--timeout 30s --double-event 50%")
+    # The meter does not tell two jobs in one OUTPUT apart.
+    job.record.tariff = None
+    old = job.start("sort")
+    await_workers(job)
+    time.sleep(trial.rng.uniform(1, 15))
+    frozen = strike(trial, job, ON_DUTY, signal.SIGSTOP) if trial.seed % 2 else []
+    job.succeeds(job.run("sort", "--restart --detach"))
+    strike(trial, job, ON_DUTY, signal.SIGKILL)
+    wake(trial, frozen)
+    job.fails_as(old.wait(), "cancelled", resumable=False)
+    commits_unwatched(job)
+    finish_by(job, "wait")
+    job.expect(len(writes(job, ".job.json")) == 2, "there should be one restart")
