@@ -35,7 +35,8 @@ def many_parts_are_tallied_under_faults(trial: Trial) -> None:
     else:
         run.kill()
         job.finish()
-    tallies = (it["request"]["work"].get("commit", {}) for it in job.history().invocations)
+    works = (it["request"]["work"] for it in job.history().invocations)
+    tallies = (work["commit"] for work in works if "commit" in work)
     trial.struck["divided-tally"] += any((tally.get("cells") or {}).get("start") for tally in tallies)
 
 
