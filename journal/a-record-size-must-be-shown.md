@@ -22,7 +22,7 @@ by the 8 KiB that they already read to recognise other formats. So it costs no r
   bytes 20 to 27 of one, XOR bytes 10 to 17 of the next, are a constant, with skewed keys too.
 - That a line feed at every hundredth byte is enough. Records of 50 bytes have those too, so the shortest such period counts.
 
-**What is left.** A size that the user gives is believed ([why](bug-wrong-record-size.md)). A binary file of under six lines shows nothing, and needs the flag.
+**What is left.** A size that the user gives is believed ([why](bugs/wrong-record-size.md)). A binary file of under six lines shows nothing, and needs the flag.
 
 **Tests.** `crates/cli/tests/jobs/record_size.rs`, and those in `core/src/input/width.rs`. The other jobs' tests sort random records, so their
 harness gives the size. Their data, seeds and limits are unchanged.

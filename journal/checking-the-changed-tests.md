@@ -29,7 +29,7 @@ The verdicts are by reading, unless a line says that something was run.
 | `tables/tests/text/inference.rs` | The JSON string `"1,234"` is no longer text. | Fair: it is now refused, and `text_doubts.rs` tests that for amounts. |
 | `tables/tests/text/oracles.rs` | A later byte order mark, and an empty line after an escaped one, are not sound CSV. | Fair: both are now refused, with tests. |
 | `tables/tests/text/{limits,sorting}.rs`, `parquet/job.rs`, `local-cloud/tests/store/*`, `engine/src/**/tests.rs` | Messages, helpers and signatures. | As strict. |
-| `sim/tests/scheduling.rs`, `links_stay_busy…` | Its floor has one more pass, for reading parts back. In 0.4.0, one repeat was allowed in the last of three passes, where none had been. | The floor is fair. The repeat was **weaker. Restored:** [the scheduler was mended](bug-needless-theft.md), and only the floor now differs from ddc4e97. |
+| `sim/tests/scheduling.rs`, `links_stay_busy…` | Its floor has one more pass, for reading parts back. In 0.4.0, one repeat was allowed in the last of three passes, where none had been. | The floor is fair. The repeat was **weaker. Restored:** [the scheduler was mended](bugs/needless-theft.md), and only the floor now differs from ddc4e97. |
 | `core/tests/core/plans.rs` | A backed-up first pass is shown at 2 GB, in place of 10 GB. | Fair: the plan for 10 GB changed with the read-back, and all four cases remain. |
 | `sim/src/store/folder.rs` | Half of the lost parts survive their writer's read-back. | Fair: otherwise no loss would reach the commit. |
 | `sim/src/laptop/tests/bill.rs`, `promises/meter.py` | Cancelled jobs are held to 10% in place of 20%. A driver's unanswered requests are excused only in a stall. | Stricter. |
@@ -48,8 +48,8 @@ The verdicts are by reading, unless a line says that something was run.
 | Nothing metered the real worker. | `tests/interop/test_worker_memory.py` reads the kernel's figure. It peaked at 25 of 32 MiB for fixed-width records, and 39 of 64 MiB for tables (measured). |
 | `verify --input` was not tried on 32 MiB functions. | `the_smallest_functions_sort_and_verify` is the first test again. It passes. |
 | Two plain seeds failed, and were in no test. | Mended and pinned. |
-| The simulator counted each command's workers alone. | It counts those of a job's other drivers too, once they have records. That found [a bug](bug-creator-leads-beside-successor.md). |
-| `--quick` played one variant of each scenario. | It also plays the queue's stalls and slow answers, a dead and a garbled record, and a denied and a deleted bucket. The stalls found [a second cause](bug-ticket-stays.md) of tickets that stay. |
+| The simulator counted each command's workers alone. | It counts those of a job's other drivers too, once they have records. That found [a bug](bugs/creator-leads-beside-successor.md). |
+| `--quick` played one variant of each scenario. | It also plays the queue's stalls and slow answers, a dead and a garbled record, and a denied and a deleted bucket. The stalls found [a second cause](bugs/ticket-stays.md) of tickets that stay. |
 | The flags' fault did not have to strike. | A full run now needs a flag that was stored under its fault. |
 | `--quick` does not require a fault to strike. | Left: one trial can miss by chance, and would fail CI at random. |
 | The sweep's late jobs are in no test. | Left: they finish, and no promise is about speed. |
@@ -77,8 +77,8 @@ Another auditor (a model) read the first one's own changes to tests, and every r
 | `engine/src/aws/ini.rs` (955107f) | The expected text has no spaces around `=`. | As strict. It has the same keys and values. |
 | `promises/scenarios/sanity.py` (eb096d3); dcc6441 | One more forgery; formatting. | Stricter; the same. |
 
-None is weaker. Of the claims below, these have been mended since: [escaped line breaks](bug-escaped-line-break-in-one-column.md),
-[huge keys](bug-named-memory-too-little.md) and [a failing `credential_process`](bug-failing-credential-process.md).
+None is weaker. Of the claims below, these have been mended since: [escaped line breaks](bugs/escaped-line-break-in-one-column.md),
+[huge keys](bugs/named-memory-too-little.md) and [a failing `credential_process`](bugs/failing-credential-process.md).
 
 ## Testers' scripts that do not pass
 
@@ -113,7 +113,7 @@ cut connections let more than `--workers` run. Only its timeout bounds such a wo
 `without_records_a_worker_whose_connection_is_cut_holds_its_slot` is expected to fail, and the simulator's judge counts a command's such workers as one.
 
 In one history of tables (5300000056, when it was found), a job was restarted from elsewhere, and its driver ran one worker too many for 0.15 s.
-That [has been mended since](bug-takeover-of-a-cancelled-job.md). The seed is not pinned, since any change of timing draws its faults anew.
+That [has been mended since](bugs/takeover-of-a-cancelled-job.md). The seed is not pinned, since any change of timing draws its faults anew.
 `a_driver_that_takes_over_a_job_as_it_is_cancelled_starts_no_worker` plays that race at ten moments, with `cancel` in place of `--restart`, and allows no worker too many.
 
 ## Changes since 0.4.0
@@ -129,9 +129,9 @@ No seed changed, nor any judge or model of the simulator. So a simulated plain f
 | `sim/src/laptop/tests/bill.rs`, `stopping_at_the_limit…` | 5% in place of 12.5%, and two more sizes of job. | Stricter. The first size and all its moments are still played. |
 | `tables/tests/text/sorting.rs`, `a_result_is_what_a_stable_sort_gives` | A file that Spark could have written must be refused, and is then sorted with `--quote standard`. | Fair: the data are the same, the test works out by itself which files those are, and no other may be refused. |
 | `jobs/text_doubts.rs`, `a_guess_of_quoting_drops_and_joins_no_rows` | Its clear file has `"a#b"` for `"a,b"`. | Fair: the old file is now refused, and gives the old rows with `--quote standard` (measured). `text_signs.rs` tests that refusal. |
-| `jobs/floats.rs`, `both_spellings_of_a_key…` | With no `--type`, a column that has both spellings stays text. | Fair: to join them was [a bug](bug-two-numbers-become-one-double.md). Both cases are exact, and a key with one spelling must still be of doubles. |
+| `jobs/floats.rs`, `both_spellings_of_a_key…` | With no `--type`, a column that has both spellings stays text. | Fair: to join them was [a bug](bugs/two-numbers-become-one-double.md). Both cases are exact, and a key with one spelling must still be of doubles. |
 | `jobs/memory.rs`, `a_large_note_fits_an_invocation_or_ends_the_job` | Deleted. | Fair: the 10 MB note that had to fail must now sort, verify and merge. |
-| `engine/src/invoker/lambda.rs` | A 413 no longer has to end the job. | Fair: that was [the bug](bug-passing-faults-end-a-job.md), and the answer for each size of task is exact. |
+| `engine/src/invoker/lambda.rs` | A 413 no longer has to end the job. | Fair: that was [the bug](bugs/passing-faults-end-a-job.md), and the answer for each size of task is exact. |
 | `engine/src/worker/invocation/tests.rs`, `a_late_worker_deletes_no_part…` | With a cancel and no record of the job, the part must stay. | Fair: that is the fix, and a third case has the old assertion. |
 | `interop/test_deploy.py`, a function with another timeout | The write of tags is let through. | Fair: every other change is still refused. |
 | `interop/test_deploy.py`, policies for a given role | The locations of the whole policy are checked, in place of the words around it. | Stricter. |
@@ -145,20 +145,20 @@ No seed changed, nor any judge or model of the simulator. So a simulated plain f
 
 | claim | verdict |
 | --- | --- |
-| [A header of unusual words](bug-header-of-only-text.md) cannot be told from a row. | True of the bytes, and it is sorted as a row with exit 0 (measured). But **a fix exists:** to ask for `--header` or `--no-header` whenever keys are numbers and all columns are text. It was declined for what it would refuse, so this is a choice and no proof. |
-| [A database's `""`](bug-two-quotes-between-tabs.md) cannot be told from DuckDB's. | The same: true of the bytes, and a refusal was declined because it would stop common files. |
-| [A row that equals a header of numbers](bug-row-equals-header.md) must be refused. | Agreed that it is ambiguous, and nothing is committed (measured). No option lets such a file through, though one could. |
-| [Delta's files with no log in sight](bug-log-out-of-sight.md) look like a sound folder. | Agreed. Hudi's files that were named one by one did not (measured), and [have been mended since](bug-star-takes-hudi-partition.md). |
-| [A result of 0.3.0 that was sorted again](bug-old-result-joins-folder-values.md) cannot show its folders' spellings. | Agreed. With the first result, `4.10` beside `4.1` is refused with and without its records, and so is `012` beside `12` (measured). |
-| [A repair's write that is held up](bug-late-repair-overwrites-a-part.md) cannot be stopped. | Agreed, while a part keeps its name and its ETag: the store has no other condition for a write. A real attempt narrowed it. |
-| [`--restart` must delete the parts](bug-misread-outcome-deletes-parts.md) of a job whose outcome cannot be read. | **Not shown.** It must get past that outcome, but it could refuse while the job's lease is being renewed, which would leave only a driver that sleeps. Or it could refuse until the user has deleted the parts. Neither was tried. It is rightly a known issue. |
-| [A late manifest or part](bug-late-empty-manifest.md) can stay in an emptied OUTPUT. | Agreed: a write that is on its way cannot be called back, and no wrong result follows from either. |
-| [A worker with no record yet](bug-worker-unknown-to-the-next-driver.md) is unknown to the next driver. | **It has two fixes,** which were declined for their cost in time, by reasoning alone. Agreed that neither makes the limit hard. No data is at risk. |
-| [A table's empty result with only its job's record](bug-empty-result-needs-its-records.md) must be refused. | Agreed: it looks like a new job under a late manifest, and a refusal is the safe side. |
-| [A freeze after a worker's last request](bug-short-freeze-before-the-reply.md) cannot be billed. | Agreed, once its reply has no reader. |
-| [A stray folder at an upgraded fleet's first start](bug-stand-in-upgraded-fleet-takes-strays.md) looks like a sound one. | Agreed: the index has only a count. The case with [several copies](bug-stand-in-stray-folder-at-an-upgrade.md) has no test. |
-| [A star's `_backup_v=1/` beside plain files](bug-star-takes-hidden-partition.md) cannot be told from a request for it; [named files](bug-named-files-skip-their-markers.md) are sorted if their folder may not be listed. | Agreed. Both can give rows that were not meant, with exit 0. |
-| [Many large zstd files under misreads](bug-misreads-stop-a-large-split.md), [longer keys after a stop](bug-named-memory-too-little.md), and [a stopped deploy's alias](bug-lost-reply-ends-a-deploy.md). | Agreed that each ends in an explicit error or an unused alias. None is shown to have no fix. |
+| [A header of unusual words](bugs/header-of-only-text.md) cannot be told from a row. | True of the bytes, and it is sorted as a row with exit 0 (measured). But **a fix exists:** to ask for `--header` or `--no-header` whenever keys are numbers and all columns are text. It was declined for what it would refuse, so this is a choice and no proof. |
+| [A database's `""`](bugs/two-quotes-between-tabs.md) cannot be told from DuckDB's. | The same: true of the bytes, and a refusal was declined because it would stop common files. |
+| [A row that equals a header of numbers](bugs/row-equals-header.md) must be refused. | Agreed that it is ambiguous, and nothing is committed (measured). No option lets such a file through, though one could. |
+| [Delta's files with no log in sight](bugs/log-out-of-sight.md) look like a sound folder. | Agreed. Hudi's files that were named one by one did not (measured), and [have been mended since](bugs/star-takes-hudi-partition.md). |
+| [A result of 0.3.0 that was sorted again](bugs/old-result-joins-folder-values.md) cannot show its folders' spellings. | Agreed. With the first result, `4.10` beside `4.1` is refused with and without its records, and so is `012` beside `12` (measured). |
+| [A repair's write that is held up](bugs/late-repair-overwrites-a-part.md) cannot be stopped. | Agreed, while a part keeps its name and its ETag: the store has no other condition for a write. A real attempt narrowed it. |
+| [`--restart` must delete the parts](bugs/misread-outcome-deletes-parts.md) of a job whose outcome cannot be read. | **Not shown.** It must get past that outcome, but it could refuse while the job's lease is being renewed, which would leave only a driver that sleeps. Or it could refuse until the user has deleted the parts. Neither was tried. It is rightly a known issue. |
+| [A late manifest or part](bugs/late-empty-manifest.md) can stay in an emptied OUTPUT. | Agreed: a write that is on its way cannot be called back, and no wrong result follows from either. |
+| [A worker with no record yet](bugs/worker-unknown-to-the-next-driver.md) is unknown to the next driver. | **It has two fixes,** which were declined for their cost in time, by reasoning alone. Agreed that neither makes the limit hard. No data is at risk. |
+| [A table's empty result with only its job's record](bugs/empty-result-needs-its-records.md) must be refused. | Agreed: it looks like a new job under a late manifest, and a refusal is the safe side. |
+| [A freeze after a worker's last request](bugs/short-freeze-before-the-reply.md) cannot be billed. | Agreed, once its reply has no reader. |
+| [A stray folder at an upgraded fleet's first start](bugs/stand-in-upgraded-fleet-takes-strays.md) looks like a sound one. | Agreed: the index has only a count. The case with [several copies](bugs/stand-in-stray-folder-at-an-upgrade.md) has no test. |
+| [A star's `_backup_v=1/` beside plain files](bugs/star-takes-hidden-partition.md) cannot be told from a request for it; [named files](bugs/named-files-skip-their-markers.md) are sorted if their folder may not be listed. | Agreed. Both can give rows that were not meant, with exit 0. |
+| [Many large zstd files under misreads](bugs/misreads-stop-a-large-split.md), [longer keys after a stop](bugs/named-memory-too-little.md), and [a stopped deploy's alias](bugs/lost-reply-ends-a-deploy.md). | Agreed that each ends in an explicit error or an unused alias. None is shown to have no fix. |
 
 ## Changes since 0.5.0
 
@@ -172,7 +172,7 @@ A fourth auditor (a model) that wrote none of them read every removed or rewritt
 | `parquet/known_issues.rs`, and `a_week_whose_key_is_all_null…` | Two expected failures that demanded a merge of different types are gone. Their successors demand a refusal, and follow its advice. | Fair, but **the merge still fails.** 0.5.0 already named the column and both files, and only the advice is new (measured). That refusal is what [the docs](../docs/parquet.md) promise, so the old tests asked for a feature. Both their kinds of input are among the new cases. |
 | `jobs/together.rs`, duplicates that would fill over 64 files | The expected failure demanded a whole value. Its successor demands a refusal, on the same input. | Fair: the wrong result is gone, and the advice leads to a right one. But a sound job now fails, and no expected failure shows that. `--keep-together` is documented so. |
 | `jobs/other_jobs.rs`, an empty result with only its job's record | A plain test, with more commands. | Stricter. A result of 0.5.0 is still refused so, with a way on, and a plain test now demands that. |
-| `jobs/other_jobs.rs`, a deletion that is held up | It became a plain test, and is expected to fail again, since [its fix was undone](bug-late-take-back-stops-a-job.md). | As strict: it is the test of 0.5.0 again, and the bug that the fix brought has a new one. |
+| `jobs/other_jobs.rs`, a deletion that is held up | It became a plain test, and is expected to fail again, since [its fix was undone](bugs/late-take-back-stops-a-job.md). | As strict: it is the test of 0.5.0 again, and the bug that the fix brought has a new one. |
 | `jobs/choosing.rs`, `a_folder_that_may_be_hidden…` | A hidden folder is sorted alone first, where it was named beside the other input. | Fair: the old line is what a star gives, and is now refused. The error's advice is the new line (measured). |
 | `jobs/old_spellings.rs` | A plain test, on a fixture that was made again. | Stricter: it demands the refusal with and without the job's record. What remains is expected to fail. |
 | `jobs/floats.rs` | `12E3` for `4.1000000000`; two spellings of a tie for `4.0` and `3`. | Fair: the old values are now accepted, and the test of padding checks their type and order, and the value of the long one. |
@@ -192,12 +192,12 @@ Each test passed with its fix, and failed with only that fix switched off (measu
 
 | fix | tests that fail without it |
 | --- | --- |
-| [`--restart` keeps what may be a commit](bug-restart-deletes-a-commit.md) | `so_does_a_restart_if_the_job_commits_meanwhile`, `a_commit_whose_record_is_kept_damaged_is_not_published` |
-| [A refused claim stays](bug-late-take-back-stops-a-job.md), which has been undone since | `nor_from_one_that_begins_while_the_deletion_is_held_up` |
-| [An empty manifest's job is read](bug-empty-manifest-names-no-job.md) | `an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job` |
+| [`--restart` keeps what may be a commit](bugs/restart-deletes-a-commit.md) | `so_does_a_restart_if_the_job_commits_meanwhile`, `a_commit_whose_record_is_kept_damaged_is_not_published` |
+| [A refused claim stays](bugs/late-take-back-stops-a-job.md), which has been undone since | `nor_from_one_that_begins_while_the_deletion_is_held_up` |
+| [An empty manifest's job is read](bugs/empty-manifest-names-no-job.md) | `an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job` |
 | An empty manifest of 0.5.0 is made again without its job | `an_empty_manifest_is_stored_as_the_version_before_committed_it` |
-| [A divided small value fails the job](bug-duplicates-divide-a-small-value.md) | `a_small_value_that_cannot_be_kept_whole_is_refused` |
-| [Four like readings](bug-sound-input-called-damaged.md) | `two_like_misreads_of_a_short_stretch_do_not_confirm_it` |
+| [A divided small value fails the job](bugs/duplicates-divide-a-small-value.md) | `a_small_value_that_cannot_be_kept_whole_is_refused` |
+| [Four like readings](bugs/sound-input-called-damaged.md) | `two_like_misreads_of_a_short_stretch_do_not_confirm_it` |
 
 ### Claims that a bug is none, or has no fix
 
@@ -205,12 +205,12 @@ Each bug's own file has the reasons.
 
 | claim | verdict |
 | --- | --- |
-| [Over six passes](bug-more-than-six-passes.md) | Agreed that no bound can hold. It is a weaker statement, and has no test. |
-| [A resume under stalled records](bug-resume-under-stalled-records.md) | Agreed: it is slow, and ends. |
-| [A header of only text](bug-header-of-only-text.md), and [`""` between tabs](bug-two-quotes-between-tabs.md) | True of the bytes. But **each has a small, safe fix left to try,** a refusal, at the cost of an option for some common files. |
-| [A row that equals a header](bug-row-equals-header.md) | Agreed. |
-| [Two old results that were sorted again](bug-old-result-joins-folder-values.md) | True of the bytes. But **a refusal is left to try,** which would also stop some sound merges. |
-| [A repair's write that is held up](bug-late-repair-overwrites-a-part.md) | Agreed, unless a damaged part is to fail its job. |
+| [Over six passes](bugs/more-than-six-passes.md) | Agreed that no bound can hold. It is a weaker statement, and has no test. |
+| [A resume under stalled records](bugs/resume-under-stalled-records.md) | Agreed: it is slow, and ends. |
+| [A header of only text](bugs/header-of-only-text.md), and [`""` between tabs](bugs/two-quotes-between-tabs.md) | True of the bytes. But **each has a small, safe fix left to try,** a refusal, at the cost of an option for some common files. |
+| [A row that equals a header](bugs/row-equals-header.md) | Agreed. |
+| [Two old results that were sorted again](bugs/old-result-joins-folder-values.md) | True of the bytes. But **a refusal is left to try,** which would also stop some sound merges. |
+| [A repair's write that is held up](bugs/late-repair-overwrites-a-part.md) | Agreed, unless a damaged part is to fail its job. |
 
 ## The last changes before 0.6.0
 
@@ -220,7 +220,7 @@ A fifth auditor (a model) that wrote none of them read every removed or rewritte
 | --- | --- | --- |
 | `jobs/together.rs`, duplicates that would fill over 64 files | The input that had to be refused must now be sorted, with its value whole. The refusal is tested with 80,000 more duplicates. | Stricter: the refusal's assertions are the same, and an expected failure now shows that this sound job fails. That one takes any failure for the known issue, but its neighbour demands the exact error on the same input. Both were run. |
 | `jobs/together.rs`, `as_many_duplicates_of_one_row…` | It has those 80,000 too. | As strict: its input has to lie beyond the bound, which has moved. The old sizes are no longer played. |
-| `interop/test_engines.py`, ordered categories | Two plain tests and the expected failure for 1,001 values became one expected failure, with two rows. | Fair, since [the fix was undone](bug-ordered-categories.md), but **the bug is wider again.** A wrong value is still a real failure. **A little weaker:** the deleted tests also sorted such a column with a row group of nulls, an empty file, folders and a file that lacks it, and sorted its result again. Nothing took over those cases. |
+| `interop/test_engines.py`, ordered categories | Two plain tests and the expected failure for 1,001 values became one expected failure, with two rows. | Fair, since [the fix was undone](bugs/ordered-categories.md), but **the bug is wider again.** A wrong value is still a real failure. **A little weaker:** the deleted tests also sorted such a column with a row group of nulls, an empty file, folders and a file that lacks it, and sorted its result again. Nothing took over those cases. |
 | `jobs/text_signs.rs`, `a_duration_after_a_sample…` | Three more values. | Stricter. |
 | `local-cloud/tests/functions/harness.rs` | A fleet gets no `--no-sync`. | As strict: the two options conflict, so the one test with a fleet could not start. It syncs as in 0.5.0, and no other test is affected. So the last section's "fleets still sync" had missed this harness. |
 | `jobs/other_jobs.rs`, a deletion that is held up | Expected to fail again. Its twin that met a manifest is gone. | Fair: it is the test from before 6105849, line for line, and both cases are the same deletion now. |
@@ -234,7 +234,7 @@ The checker's `live-bill-of-many-workers` belongs to the line on the bill, and i
 
 - A lake table whose log the credentials may not see, and a database's `"#1"` between tabs.
 - A local worker that hangs on its disk.
-- The bill of a tiny job whose driver was killed. Its test passes since [the first requests are billed](bug-first-requests-unbilled.md), but those since the last save are still lost.
+- The bill of a tiny job whose driver was killed. Its test passes since [the first requests are billed](bugs/first-requests-unbilled.md), but those since the last save are still lost.
 - More than `--workers` beside a worker that is frozen for long.
 - A held-up write of a given role's tags, and a location that was named only to an earlier version.
 
@@ -246,6 +246,6 @@ All three were switched off in one build, and each test failed at the assertion 
 
 | fix | test that fails without it |
 | --- | --- |
-| [Cells from before an outage are dated](bug-gen-and-verify-take-patience-twice.md), which has been undone since | `without_records_cells_from_before_an_outage_do_not_renew_the_patience`: the run goes on. |
-| [A local worker's pulse is watched](bug-frozen-local-worker-outlasts-patience.md) | `a_frozen_worker_of_gen_is_replaced_after_the_patience`: it waits for over 60 s. |
-| [A lease names a driver](bug-first-requests-unbilled.md) | `a_driver_that_is_killed_with_only_its_lease_stored_makes_the_bill_an_estimate`: the bill is called exact. |
+| [Cells from before an outage are dated](bugs/gen-and-verify-take-patience-twice.md), which has been undone since | `without_records_cells_from_before_an_outage_do_not_renew_the_patience`: the run goes on. |
+| [A local worker's pulse is watched](bugs/frozen-local-worker-outlasts-patience.md) | `a_frozen_worker_of_gen_is_replaced_after_the_patience`: it waits for over 60 s. |
+| [A lease names a driver](bugs/first-requests-unbilled.md) | `a_driver_that_is_killed_with_only_its_lease_stored_makes_the_bill_an_estimate`: the bill is called exact. |

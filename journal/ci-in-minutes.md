@@ -16,7 +16,7 @@ The scripts are in the history: `git log -- benches/ci`.
 | the release build, with its dependencies | | | 2,459 | |
 | the same, of this project's crates alone | | | 1,058 | |
 | the lints, from nothing | | | 576 | |
-| `jobs` | 615 | 3,213 | 913 | 108, but for [one that hung](bug-out-of-memory-taken-for-bad-luck.md) |
+| `jobs` | 615 | 3,213 | 913 | 108, but for [one that hung](bugs/out-of-memory-taken-for-bad-luck.md) |
 | … of which `bill`, `patience`, `queue` and `report` | 46 | 706 | 133 | 87 |
 | the simulator | 105 | 690 | 1,307 | 78 |
 | the stand-in | 197 | 603 | 139 | 56 |
@@ -107,7 +107,7 @@ The `jobs` crate took 45 s of the 244 s of the tests' build, and the engine 164 
 - **That waits which parse the whole request log every 5 ms were a cause.** The process of `jobs` used 107 s of CPU for all its tests, making and checking data included. They are unchanged.
 - **Niceness 19 for the ordinary tests,** with the simulator left at the usual priority. On a machine that had about four cores to spare, its 32 threads took them all, and the browser's stage needed 480 s.
 - **That niceness holds for every child.** Linux gives each session a share of its own, so the interop tests' servers now get a process group, and no longer a session.
-- **That the two tests which failed had only been starved.** One had found [a bug](bug-out-of-memory-taken-for-bad-luck.md). The other, the checker's `rate-cut-to-a-tenth`, compares the bytes
+- **That the two tests which failed had only been starved.** One had found [a bug](bugs/out-of-memory-taken-for-bad-luck.md). The other, the checker's `rate-cut-to-a-tenth`, compares the bytes
   that two jobs read, as multiples of what each must read. It left the parts out of that, although workers read them back. When only one of the jobs compressed its intermediates, it got
   2.23 against 1.41, where the truth was 1.12 against 1.06. With equal codecs its bound is unchanged.
 

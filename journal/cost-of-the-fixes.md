@@ -9,5 +9,5 @@ Measured: 0.3.0 (ddc4e97) and 0ea21b4 ran alternately, three times each, on 32 o
 | 4 GB of local records | 5.1, 3.0, 3.4 s | 4.9, 3.2, 3.6 s |
 | 1 GB of local CSV, by two columns | 1.3, 1.1, 1.3 s | 1.1, 1.1, 1.4 s |
 
-The job on the stand-in takes 1.5 times as long. That fits [reading parts back](bug-part-kept-damaged.md), which is one more pass over the links, but the fixes were not timed one by one.
+The job on the stand-in takes 1.5 times as long. That fits [reading parts back](bugs/part-kept-damaged.md), which is one more pass over the links, but the fixes were not timed one by one.
 Reading local input twice does not show here, where the files had just been written. From a cold disk it was not measured.

@@ -3,7 +3,7 @@
 ## The problem
 
 A repair wrote over the damaged part under `If-Match`. A store that accepts the right bytes and keeps others gives the damaged part the ETag of a sound one, so that
-condition stopped nothing. A write that was held up could land on the committed part, and be damaged in turn. [Three earlier attempts](bug-late-repair-overwrites-a-part.md) showed that no
+condition stopped nothing. A write that was held up could land on the committed part, and be damaged in turn. [Three earlier attempts](bugs/late-repair-overwrites-a-part.md) showed that no
 order of writes to one name is safe.
 
 The commit also worked out each file's name from its job and its cell. That left no room for another name, nor for a cell with several files.

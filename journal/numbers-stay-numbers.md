@@ -22,7 +22,7 @@ A number fits a double if it is that double, printed to any number of digits. On
 - **The scale** is the least of 0, 9, 18 and 27 that fits. The exact scale would differ from week to week, and such results do not merge. A scale of 36 would have made profiles differ
   between splits wherever integers pass 99 (reasoned).
 - **Versions.** The old test of padding had 31 ways, and others for whole numbers and for `.5`. Four are left, for fractions of up to three places. Nothing short of [a set of the values](checking-the-rules-for-input.md#amounts-and-versions) tells `2.50` beside `3.1` from `4.10` beside `4.9`.
-- **Ties** [still go one way](bug-two-numbers-become-one-double.md). A column with both is now a decimal.
+- **Ties** [still go one way](bugs/two-numbers-become-one-double.md). A column with both is now a decimal.
 - **Digits alone** must equal the double, since they may be an id. With `.0` they need not, which replaced a special case for DuckDB's JSON.
 
 ## Keys
@@ -32,7 +32,7 @@ A key must read back as it was sorted, and rows are sorted before the column's t
 - A key whose sample has doubles in other than their shortest digits is sorted as doubles. If the first such value came later, it was at first stored as a decimal, [which was changed](checking-the-rules-for-input.md#a-keys-type-and-the-sample).
 - To sort every number as its double, where it has one, is wrong (reasoned): in a column that turns out to be decimals, `0.10000000000000001` would come before `0.100000000000000005`.
 - A key of booleans sorts as the text `false` and `true` in any spelling. As numbers, it would have been listed as `:number` in the advice of other errors, which its input cannot follow.
-- [An earlier attempt](bug-boolean-key-becomes-strings.md) at booleans was undone because a week of nulls no longer merged, and `--type paid=boolean` was refused for a key. That option now works, as for any other type.
+- [An earlier attempt](bugs/boolean-key-becomes-strings.md) at booleans was undone because a week of nulls no longer merged, and `--type paid=boolean` was refused for a key. That option now works, as for any other type.
   To widen booleans to strings in a merge was not built: one week of nulls would have turned them all back into text.
 
 ## `NULL` as a folder

@@ -3,7 +3,7 @@
 ## The problem
 
 A driver was killed just after its manifest, and someone deleted the manifest and the outcome. `cancel` and `--restart` then deleted all 4 parts of a result that `verify` had passed (measured on the stand-in).
-Three earlier fixes had each added a sign of a lost manifest: [the mark and a session](bug-cancel-deletes-a-swept-result.md), and [an old version](bug-cancel-overlooks-a-deleted-manifest.md). Each is written after the manifest, so each left a window.
+Three earlier fixes had each added a sign of a lost manifest: [the mark and a session](bugs/cancel-deletes-a-swept-result.md), and [an old version](bugs/cancel-overlooks-a-deleted-manifest.md). Each is written after the manifest, so each left a window.
 A job with no rows had the same hole from the other side: a restart over its damaged outcome was allowed because it had no parts to keep.
 
 ## The rule

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An ETag and a CRC say what a store received, and not what it has kept. So each part was [read back](bug-part-kept-damaged.md) through its worker's link.
+An ETag and a CRC say what a store received, and not what it has kept. So each part was [read back](bugs/part-kept-damaged.md) through its worker's link.
 That was 33 s of the 210 s of 10 TB of clicks, and 69 s of the 295 s of random records (simulated). The assurance had to stay.
 
 ## Options

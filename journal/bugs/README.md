@@ -1,0 +1,397 @@
+# Bugs
+
+Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.6.0 unless the page says otherwise, and some were made by those fixes.
+
+## Choosing and reading the input
+
+- [On moto, a file that was uploaded in parts could not be sorted](composite-crc-taken-for-whole.md)
+- [On MinIO, a marker `export10` beside a file `export9` hid its folder](minio-marker-beside-a-numbered-file.md)
+- [Text with a control character was sorted as fixed-width records](control-separated-text-as-records.md)
+- [An answer whose XML ended early was taken for all of it](cut-xml.md)
+- [Files that Databricks had replaced were sorted as rows](databricks-replaced-files.md)
+- [A shell's `t/*/*` took staged files](deeper-star-takes-staged-files.md)
+- [A store that ignored If-Match could pass off another version of the input](etag-not-compared.md)
+- [Files that the patterns left out stopped a sort](excluded-files-stop-a-sort.md)
+- [One small gzip file made every plain file indivisible](gzip-makes-plain-files-whole.md)
+- [Hive's transactions went unnoticed behind links, and with long ids](hive-behind-links.md)
+- [A late file's error offered only `--restart`](late-file-advice.md)
+- [A link hid a star that named a hidden folder](link-hides-a-star.md)
+- [A link to a part was not read as its manifest says](link-to-a-part-guessed.md)
+- [A link to a damaged part was merged](link-to-a-part-unchecked.md)
+- [A part that was itself a link went unchecked](linked-back-part-unchecked.md)
+- [A file with two names was sorted twice](linked-file-sorted-twice.md)
+- [A report's own name, and links, still led new files into the input](links-lead-logs-into-the-input.md)
+- [A local file that was rewritten in mid-sort committed as a mix](local-rewrite-unnoticed.md)
+- [A table whose log was out of sight was sorted with its replaced rows](log-out-of-sight.md)
+- [Logs and reports were written into the input](logs-written-into-the-input.md)
+- [A hidden `_backup_v=1/` with no partition beside it was sorted](lone-hidden-folder.md)
+- [A merge took a damaged or overwritten part of an earlier result](merge-takes-damaged-part.md)
+- [On MinIO, an empty object hid the folder of its name](minio-marker-hides-its-folder.md)
+- [On MinIO, ordinary empty files were taken for markers](minio-refuses-empty-files.md)
+- [Misreads stopped a file with a large row group](misread-in-large-row-group.md)
+- [Ten misreads in a row passed for damage in the store](misreads-called-damage.md)
+- [Frequent misreads stopped a job, and a rotten file was blamed on the workers](misreads-stop-a-large-split.md)
+- [Frequent misreads stopped a merge of many large `.dat.zst` files](misreads-stop-a-merge-of-zstd.md)
+- [Input that was deleted in mid-job had the kind `setup`](missing-input-called-setup.md)
+- [Replaced files were sorted if they were named as INPUTs](named-files-skip-their-markers.md)
+- [A numbered folder was taken for Hive's](numbered-folder-taken-for-hive.md)
+- [An empty object `raw` hid all of `raw/`](object-hides-folder.md)
+- [OUTPUT could lie behind a link in an INPUT](output-behind-link.md)
+- [Partitions lost their rows, or their column](partitions-lost.md)
+- [A pattern hid a broken or unfinished result](pattern-hides-broken-result.md)
+- [Patterns did not match as in a shell](patterns-drop-files.md)
+- [A shell's `*` made rows of skysort's records, and named parts skipped their manifest](shell-star-names-records.md)
+- [A small sound file that was always misread was called damaged](sound-input-called-damaged.md)
+- [Hidden copies of a partition were sorted as rows](staging-folders-become-rows.md)
+- [A shell's `t/*` took a hidden folder beside plain files, and `t/*/*` one inside a partition](star-takes-hidden-folder.md)
+- [A shell's `t/*` took a hidden copy of a partition](star-takes-hidden-partition.md)
+- [A shell's `p/*` sorted a partition of Hudi with its replaced rows](star-takes-hudi-partition.md)
+- [A tar of fixed-width records was sorted with its headers and padding](tar-sorted-as-records.md)
+- [INPUTs that were typed by hand were refused as a star's](typed-inputs-taken-for-a-star.md)
+- [A misread of input without a CRC was committed](unchecked-misread.md)
+- [Replaced and uncommitted files of other tools were sorted](unnoticed-tables.md)
+- [One misread made `verify --input` call a sound result damaged](verify-input-misread.md)
+- [A wrong `--record-size` that divides every file's size is sorted as given](wrong-record-size.md)
+
+## Text, and columns from folders
+
+- [Half of a TSV's first name was left out as a title](first-name-torn-as-a-title.md)
+- [The second line of pandas's header is sorted as a row (open)](second-header-line-as-row.md)
+- [Converted amounts with a `+` passed for phone numbers](signed-amounts-pass-for-phone-numbers.md)
+- [`--to parquet` gave one column the name of another](trimmed-name-takes-anothers.md)
+- [`--format lines` committed compressed bytes as lines](binary-files-as-lines.md)
+- [Blank lines that were rows, or the ends of rows, were dropped](blank-lines-dropped.md)
+- [Backslashes that Spark had doubled stayed doubled](doubled-backslashes.md)
+- [Durations in weeks or words, beside a stray word, or after the sample sorted as text](durations-in-weeks-or-words.md)
+- [Durations were sorted as text](durations-sort-as-text.md)
+- [Durations with bare days sorted as text](durations-with-bare-days.md)
+- [`--unique` dropped `c=/` for the null partition](empty-folder-dropped-for-null.md)
+- [A table's result with no rows could not be sorted again](empty-result-as-input.md)
+- [An escaped line break tore a row of one column](escaped-line-break-in-one-column.md)
+- [A result without a header could not be sorted by the number of its folder column](folder-column-has-no-number.md)
+- [A folder's value was respelt to join a result's integers](folder-value-respelt.md)
+- [`--unique` dropped the rows of one folder for another's](folders-equal-under-unique.md)
+- [Rows with one value, above the header, were left out as a title](rows-dropped-as-a-title.md)
+- [A header was sorted as a row, or a row was taken for the header](guessed-header.md)
+- [A guessed quoting of TSV still dropped and joined rows](guessed-quoting-drops-rows.md)
+- [A guessed quoting joined, tore or dropped rows](guessed-quoting.md)
+- [A wrong separator was guessed](guessed-separator.md)
+- [A header was a row if files had one row each, or a stray word stood below it](header-in-files-of-one-row.md)
+- [A header above columns of text was sorted as a row](header-of-only-text.md)
+- [A later header with a year in it was a row](header-with-years.md)
+- [JSON members `ID` and `id` beside a folder `id=` panicked a worker](json-key-beside-a-folder.md)
+- [A misspelt JSON key was accepted if the sample had no whole record](json-key-unchecked.md)
+- [Numbered labels were refused as durations](labels-refused-as-durations.md)
+- [The byte order mark of a joined file became part of a key](later-byte-order-mark.md)
+- [A header in a later file was sorted as a row](later-header-as-row.md)
+- [Latin-1 text was refused as zlib, ORC or Brotli](latin-1-taken-for-binary.md)
+- [A merge guessed how an earlier result was written](merge-guesses-a-result.md)
+- [A merge made one value of two folders, and sorted their numbers as text](merge-joins-folder-values.md)
+- [Durations of Polars and Go were still sorted as text](more-durations-sort-as-text.md)
+- [Numbers and dates were sorted as text, with no word](numbers-sort-as-text.md)
+- [Numbers with a unit were sorted as text](numbers-with-a-unit.md)
+- [A folder's `4.1` joined the `4.10` of a result of 0.3.0](old-result-joins-folder-values.md)
+- [A result was refused by the `--by` that made it](own-result-refused-for-units.md)
+- [A result's key was guessed again from its sorted start](result-key-guessed-again.md)
+- [A row that equals a header of numbers stops the job](row-equals-header.md)
+- [CSV lines of `,,"` held a job far beyond its patience, and no file was named](search-for-a-split-outlasts-workers.md)
+- [A tiny Arrow file, and gzip after text, were sorted as lines](small-binary-files-as-lines.md)
+- [Spark's TSV with a `#` was refused](spark-hash-refused.md)
+- [The record of another split's columns was believed](swapped-columns-record.md)
+- [A line above a header was left out with no note, if its worker died](title-note-lost.md)
+- [A database's `""` between tabs turned quoting on](two-quotes-between-tabs.md)
+- [CSV with a Windows folder before a blank line was refused, whatever the options](windows-path-refused.md)
+
+## Parquet
+
+- [A key of JSON's booleans was stored as strings](boolean-key-becomes-strings.md)
+- [`cat --key` refused a timestamp that `cat` had printed](cat-far-years.md)
+- [`cat --key` missed a float of 16 bits](cat-misses-half-floats.md)
+- [`cat` wrote other values than a Parquet result held, and missed keys](cat-parquet-values.md)
+- [Numbers that a conversion kept as text were later sorted as text](converted-numbers-sort-as-text.md)
+- [Converted ids that outgrew their padding sort as text (not fixed)](converted-padded-ids-sort-as-text.md)
+- [Converted phone numbers needed `:text` as a key](converted-phone-numbers-refused.md)
+- [A result that was converted later joined folder values](converted-result-joins-folders.md)
+- [`--type x=date` moved a value with an offset to another day](date-with-offset.md)
+- [Files that stored one decimal in two ways were refused](decimal-stored-two-ways.md)
+- [`--format parquet` panicked on an input with no bytes](empty-input-as-parquet.md)
+- [A Parquet result with no rows listed the type `text`](empty-result-lists-text.md)
+- [A Parquet result with no rows lost its columns when it was sorted again](empty-result-loses-columns.md)
+- [A folder's value could not join floats of 32 bits](folder-beside-32-bit-floats.md)
+- [Spark 2 and Spark 3 files were refused for the calendar of their folders](folder-date-has-a-calendar.md)
+- [Folders' values were refused, changed or merged in Parquet](folder-values-beside-parquet.md)
+- [A key that was guessed to be of doubles changed late values](guessed-double-changes-values.md)
+- [`--type x=json` took half of a surrogate pair from CSV](half-pair-as-json.md)
+- [A late value that did not fit its type was blamed on nanoseconds](late-misfit-blamed-on-nanoseconds.md)
+- [A late `3` among `4.0` failed a conversion](late-whole-number-among-doubles.md)
+- [The manifest garbled keys that are bytes or UUIDs](manifest-binary-keys.md)
+- [One NaN hid a file's rows from DataFusion](nan-hides-rows.md)
+- [DuckDB's `-nan` and `.0353` made strings of a column of doubles](negative-nan-makes-strings.md)
+- [A week whose text key was all null could not be merged](null-key-blocks-a-merge.md)
+- [Ordered categories became unordered](ordered-categories.md)
+- [Parquet's notes were dropped, or put on other files' rows](parquet-notes.md)
+- [A result with no note of Spark's refused files of Spark 2](plain-result-refuses-spark-2.md)
+- [A result of Spark 2 files refused later dates](results-dates-have-a-calendar.md)
+- [Results whose columns got different types were refused with no way on](results-with-different-types.md)
+- [`--to parquet` rounded whole numbers to doubles](rounded-whole-numbers.md)
+- [Two numbers became one double](two-numbers-become-one-double.md)
+- [Doubles that other engines printed became strings, and `cat` missed them](two-spellings-of-a-double.md)
+- [`--type` missed a JSON member in another case](type-misses-a-member.md)
+- [VARIANT columns that were shredded differently gave an unreadable result](variant-shredding.md)
+- [After `--to parquet`, `verify --input` said that another input matched](verify-forces-types.md)
+
+## The shuffle
+
+- [Blocks that change places passed every check](blocks-change-places.md)
+- [`--unique --keep-together` divided a small value that had very many duplicates](duplicates-divide-a-small-value.md)
+- [`--unique --keep-together` failed a sound job of 40 MB](duplicates-fail-a-sound-job.md)
+- [Empty parts could not be made again, or were made again and again](empty-parts-made-again.md)
+- [A flipped bit in an index's length failed a job for good](flipped-index-length.md)
+- [With no `--file-size`, `--keep-together` divided small values](keep-together-at-the-defaults.md)
+- [`--keep-together` divided small values](keep-together-divides.md)
+- [`--keep-together` made a file that slow workers never finished](keep-together-outlasts-slow-workers.md)
+- [A large split gave up under kills](large-split-gives-up.md)
+- [Workers seldom lived to the end of a long split](long-split-dies-at-its-records.md)
+- [A misread run was merged after its cuts had been placed](misread-runs.md)
+- [In a storm of refusals, a stored run was taken for lost](refused-heads-lose-a-run.md)
+- [A resumed job made finished cells again](resume-remakes-cells.md)
+- [In a storm of refusals, one slow HEAD had a stored run taken for lost](slow-head-in-a-storm-loses-a-run.md)
+- [A slow store failed a job on compressed files for good](slow-store-fails-job.md)
+
+## The commit, and clearing up
+
+- [`cancel` deleted every version of a result whose manifest could have been undeleted](cancel-overlooks-a-deleted-manifest.md)
+- [The half-written parts of a killed local job of 0.3.0 stayed](half-written-parts-of-early-versions.md)
+- [A cancel whose record the store lost deleted a committed result](lost-cancel-deletes-a-result.md)
+- [An OUTPUT in a scratch bucket was accepted, and `undeploy` deleted the result](output-in-a-scratch-bucket.md)
+- [Advice went in circles for a result without manifest and outcome](advice-for-a-lost-result-goes-in-circles.md)
+- [`cancel` deleted a result that had lost its manifest and its outcome](cancel-deletes-a-swept-result.md); now [the parts are the evidence](../parts-as-evidence.md)
+- [A changed part was committed when its evidence was lacking](changed-part-commits.md)
+- [A driver that woke deleted the record of a job that another was running](claim-taken-from-a-running-job.md)
+- [`clean` deleted what could have mended a lost part](clean-makes-loss-final.md)
+- [The clean-up deleted other programs' files, and missed one of its own](clean-up-by-prefix.md)
+- [A job that lost a part just before its clean-up could never end](commit-without-its-mark.md)
+- [A committed job that had lost a part could not end once its input had changed](committed-job-with-changed-input.md)
+- [Ending a copy of a job wiped the original, and a downloaded one panicked](copy-wipes-original.md)
+- [`clean` deleted the parts of a sort that exited 0, if the record of its commit was damaged](damaged-outcome-of-a-commit.md)
+- [An empty result was called damaged beside the bare record of its own job](empty-manifest-names-no-job.md)
+- [A table's empty result was called damaged once its outcome and its mark were gone](empty-result-needs-its-records.md)
+- [A result that had lost its records and one blank was cancelled](lost-blank-gives-up-result.md)
+- [Two ended jobs could not be cleared, and nothing said why](ended-jobs-that-stay.md)
+- [Records of one key could change places in a fixed-width result unnoticed](equal-keys-swapped-in-a-result.md)
+- [A label with a flipped bit was believed](flipped-label.md)
+- [After OUTPUT was emptied, two jobs shared one outcome](jobs-share-an-outcome.md)
+- [A refused sort kept its claim, and its retry committed beside another program's files](kept-claim-commits-beside-strangers.md)
+- [Where many workers were killed, a job stopped as its parts were being read](kills-stop-the-reading-of-parts.md)
+- [A late `cancel` deleted a committed result](late-cancel-deletes-result.md)
+- [Late commands deleted a moved result's files, or began a job beside it](late-commands-harm-a-result.md)
+- [A late manifest with no files passed for the next job's result](late-empty-manifest.md)
+- [Late objects blocked an OUTPUT that had been emptied](late-objects-block-an-emptied-output.md)
+- [A late repair wrote over a part that had been checked and committed](late-repair-overwrites-a-part.md)
+- [A claim that is taken back late stops the sort that has taken it up](late-take-back-stops-a-job.md)
+- [A late worker deleted parts of a result that was being moved](late-worker-deletes-moved-result.md)
+- [Pruning old versions undeleted an earlier job's records](latest-version-deleted.md)
+- [`cancel` of a local job failed beside running workers, and on a full disk](local-cancel-fails.md)
+- [Nothing compared more than 256 bytes of a key between two files](long-keys-between-files.md)
+- [An outcome that the store lost stopped the sort with a false reason](lost-outcome-stops-a-sort.md)
+- [One flipped bit in the manifest made `cat` answer wrongly](manifest-unchecked.md)
+- [A merge believed an earlier version's manifest that had a flipped bit](merge-believes-old-manifest.md)
+- [On MinIO, a sort into the name of an object blamed its own files](minio-object-hides-the-output.md)
+- [A misread outcome let `clean`, `cancel` and the driver delete a result](misread-outcome-deletes-parts.md)
+- [Misreads of a stage's record made a committed job count as failed](misread-stage-ends-a-job.md)
+- [A file with another extension passed for a part](other-extension-passes-for-a-part.md)
+- [Workers that always ran out of memory were tried again for the whole patience](out-of-memory-taken-for-bad-luck.md)
+- [A part that the store kept damaged was committed](part-kept-damaged.md)
+- [Another tool's partial download was taken for a stage](partial-download-taken-for-a-stage.md)
+- [`--dry-run` and `clean` overlooked parts that may be a result](preview-and-clean-overlook-kept-parts.md)
+- [An interrupted probe blocked its OUTPUT](probe-blocks-output.md)
+- [A refused `sort` first ran the whole old job again](refused-sort-redoes-a-job.md)
+- [`--restart` accepted other files, and another manifest](restart-beside-other-files.md)
+- [`--restart` over an unreadable outcome deleted a result that was being published](restart-deletes-a-commit.md)
+- [A restart over a damaged outcome left the old versions of its parts](restart-leaves-hidden-parts.md)
+- [`clean` left a killed driver's probe and temporary files](scraps-of-a-killed-driver.md)
+- [On a slow link, the workers never got through the parts that had no receipt](slow-reading-of-parts.md)
+- [A sound result was called damaged, and could not be finished](sound-result-cannot-finish.md)
+- [Late workers left records behind, or deleted too early](tally-leaves-record.md)
+- [Parts that were too much to download were called damaged](unchecked-called-damaged.md)
+- [A part that nobody had read back was committed](unread-part-commits.md)
+- [A part that was made again need not match its entry](wrong-part-under-manifest.md)
+
+## Memory and size
+
+- [The planner chose cells that no worker could finish in time](cells-outlast-the-timeout.md)
+- [A Parquet file of 101 columns failed on Lambda, and no `--memory` helped](decoder-memory.md)
+- [A forged Parquet page could exhaust a worker's memory](forged-page-exhausts-memory.md)
+- [After a hung upload, a warm worker passed its memory](hung-upload-keeps-memory.md)
+- [One large note overflowed every invocation, and the job was called resumable](large-note-overflows-a-task.md)
+- [Keys longer than the sampled ones killed every worker of a later cut](long-keys-after-the-sample.md)
+- [Long keys in Parquet killed every worker of the first pass](long-keys-kill-the-first-pass.md)
+- [Long rows failed a job for good when they came in a compressed file](long-rows-compressed.md)
+- [Thousands of columns killed small workers](many-columns.md)
+- [Parquet files with many schemas stalled the driver, or could never be sorted on Lambda](many-schemas.md)
+- [Errors about memory named values that did not work](memory-advice.md)
+- [A job took 8 passes, where the limits said 6](more-than-six-passes.md)
+- [With huge keys, the `--memory` that an error named was too little for a later merge](named-memory-too-little.md)
+- [Parquet with notes of over 4.5 MB failed on Lambda after its first pass](note-too-large-for-lambda.md)
+- [The kernel filled released memory again, and a warm worker was killed](released-memory-comes-back.md)
+- [A table was accepted with 50 to 58 MiB, and then failed as bad input](small-memory-table.md)
+- [Long spans passed a worker's memory, or Lambda's limit on replies](spans-without-a-bound.md)
+- [A job of many files could never commit, because its tally ran out of memory](tally-memory.md)
+
+## Scheduling, and what commands say
+
+- [A damaged record hides a killed driver's worker from its successor (open)](damaged-record-hides-a-worker.md)
+- [A local sort gave up when all its workers were frozen](frozen-local-workers-stop-a-sort.md)
+- [A repeated Parquet `gen` reported other bytes than it had stored](repeated-gen-reports-other-bytes.md)
+- [The report counted a worker that had ended beside the one that took its place](report-counts-workers-on-their-way.md)
+- [Tests that needed a quick machine](tests-that-needed-a-quick-machine.md)
+- [A blank line hid rows that guessed quotes joined](blank-line-hides-joined-rows.md)
+- [A damaged stage was called resumable](damaged-stage-resumable.md)
+- [Invocations went into a dead connection after a change of network](dead-lambda-connection.md)
+- [The docs promised that `--declare-lost` empties a disk from before an upgrade](declare-lost-and-a-disk-from-before-an-upgrade.md)
+- [What an earlier release left was misreported](earlier-versions-work-misreported.md)
+- [A cell's failures were held against its repair](failures-outlive-a-cell.md)
+- [Local `gen` and `verify` waited for a frozen worker, whatever the patience](frozen-local-worker-outlasts-patience.md)
+- [A full disk or a closed terminal behind the output made commands panic](full-output-stream.md)
+- [A full quota was waited for far beyond `--patience`](full-quota-outlasts-patience.md)
+- [`gen` and `verify` waited 15 minutes for workers that would never reply](gen-and-verify-outlast-patience.md)
+- [In an outage, `gen` and `verify` take twice the patience (open)](gen-and-verify-take-patience-twice.md)
+- [An interrupted `gen` could not always be completed](gen-is-not-completed.md)
+- [Workers that started after the patience had run out prolonged it](late-workers-prolong-the-patience.md)
+- [`deploy` put a lifecycle rule of the older form beside its own](lifecycle-rules-of-two-forms.md)
+- [A job that was finished with `--local` left its ticket](local-resume-leaves-ticket.md)
+- [A job that kept losing an intermediate did not always name it](lost-intermediate-not-named.md)
+- [A job whose replies were all lost waited two minutes for them](lost-replies-waited-for-twice.md)
+- [An idle slot took cells that their worker made all the same](needless-theft.md)
+- [A 413, or a time of misreads, failed a job for good](passing-faults-end-a-job.md)
+- [The proof did not check the checksum that the manifest lists for a fixed-width file](proof-misses-a-files-checksum.md)
+- [Random refusals of reads sank a job](random-refusals-sink-a-job.md)
+- [A repeated local `gen` took truncated files for its own](repeated-gen-accepts-truncated-files.md)
+- [`sort --restart --json` said `resumable: true`](restart-called-resumable.md)
+- [A resume reported an outage because an earlier driver's workers were silent](resume-gives-up-on-silent-workers.md)
+- [A driver with no worker of its own did not notice `cancel`](resume-misses-cancel.md)
+- [A resume failed with a denial that was over](resume-reports-a-stale-denial.md)
+- [A resume under stalled records seemed not to end](resume-under-stalled-records.md)
+- [The same local `gen` a second time called its sound files damaged](second-gen-calls-files-damaged.md)
+- [A second `sort` of over 1,000 files started a worker](second-sort-starts-a-worker.md)
+- [GeoParquet files in different coordinate systems were merged](shapes-of-two-systems.md)
+- [An outage shorter than the patience stopped `gen` after the store was back](short-outage-stops-gen.md)
+- [Simulated tables' manifests had a CRC of 0](simulated-crc-is-zero.md)
+- [The command that `status` printed was not the user's](status-command-is-not-the-users.md)
+- [The command that `status` printed failed for a key with a control character](status-command-with-control-characters.md)
+- [For a job of an earlier version, `status` printed guesses as the user's words](status-gives-old-guesses.md)
+- [`status` gave the wrong size, state or command](status-untrue.md)
+- [A job that had only its tally left got no turn in the queue](tally-gets-no-turn.md)
+- [A job's ticket stayed after it, and `jobs` listed a job that had been replaced](ticket-stays.md)
+- [`gen`, `jobs` and `cancel` took twice their patience](twice-the-patience.md)
+- [`deploy` called a versioned scratch bucket up to date](versioned-scratch-bucket.md)
+
+## The bill and the limits
+
+- [A job took the sessions of an earlier one for its own](earlier-sessions-counted.md)
+- [The bill lacked a killed driver's first requests](first-requests-unbilled.md)
+- [Seven bills that missed by over 5%](bills-that-missed.md)
+- [One hung upload of the session lost the bill](hung-save-loses-the-bill.md)
+- [Stopping at the cost limit deleted last records unread](last-records-deleted-at-the-limit.md)
+- [Probes of `gen` and `verify` can pass `--workers` (open)](probes-pass-workers.md)
+- [Forecasts and simulations left out the read-back](read-back-not-counted.md)
+- [Resumes that `--max-cost` refuses are in no bill (open)](refused-resumes-are-in-no-bill.md)
+- [A driver deleted the only trace of a frozen worker, and its successor passed `--workers`](replaced-worker-hidden-from-the-next-driver.md)
+- [A slow worker that had been replaced read its parts back, unbilled](replaced-worker-reads-on.md)
+- [Running a job again at its `--max-cost` passed the limit](reruns-pass-max-cost.md)
+- [A short freeze after a worker's last record was not billed](short-freeze-before-the-reply.md)
+- [The bill lacked silent workers, and did not say when it was a guess](silent-workers-unbilled.md)
+- [More workers ran than `--workers`](slot-freed-before-reply.md)
+- [A slow or stalled laptop link made the bill over twice the truth](slow-link-inflates-the-bill.md)
+- [A driver that took over a job as it was cancelled ran too many workers](takeover-of-a-cancelled-job.md)
+- [`verify` mispriced retrieval from cold storage classes](verify-misprices-retrieval.md)
+- [`verify` billed too few requests for cold files](verify-underbills-cold-requests.md)
+- [A worker that the next driver did not know of worked on beside its workers](worker-unknown-to-the-next-driver.md)
+
+## Deploying, credentials and connections
+
+- [After a change of the function's timeout, adding a location replaced the worker](adding-a-location-replaces-the-worker.md)
+- [`deploy` called an exposed scratch bucket up to date, and `undeploy` could not delete a versioned one](changed-scratch-bucket.md)
+- [Config files that the AWS CLI takes were refused or misread](config-values-cut-at-marks.md)
+- [A job's creator that had slept started workers beside its successor](creator-leads-beside-successor.md)
+- [A shell ran the `credential_process`, so skysort could act as another identity than the AWS CLI](credential-process-through-a-shell.md)
+- [A cut answer from IAM withdrew every earlier location](cut-policy-taken-for-none.md)
+- [`AWS_DEFAULT_PROFILE` was ignored](default-profile-ignored.md)
+- [A deleted output bucket failed every later `deploy`](deleted-bucket-blocks-deploy.md)
+- [`deploy` deleted the tags and lifecycle rules that others had given a scratch bucket](deploy-drops-bucket-tags.md)
+- [A failing STS stalled a job whose keys were still good](early-refresh-stalls-a-job.md)
+- [A `credential_process` that failed for a second stopped the job](failing-credential-process.md)
+- [Local `gen` and `verify` blamed a failing `credential_process` on the store](failing-process-is-blamed-on-the-store.md)
+- [FIPS and dual-stack settings missed the requests for credentials](fips-not-for-credentials.md)
+- [Five forms of a `credential_process`'s `Expiration` stopped every command](forms-of-an-expiry.md)
+- [With `--role`, adding an output took the KMS key off the scratch buckets](given-role-drops-scratch-key.md)
+- [With a given role, an added output made an earlier input writable](given-role-forgets-locations.md)
+- [The policy for a given role left an input writable, or lacked the scratch buckets' key](given-role-policy-incomplete.md)
+- [Three gaps in what a given role's function remembers](given-role-without-tags.md)
+- [An error of IAM skipped the guard on a return to skysort's own role](iam-error-skips-the-return-guard.md)
+- [A version that was published late gave an alias another size](late-publish-gives-another-size.md)
+- [A lost reply ended `deploy` or `undeploy` with an error](lost-reply-ends-a-deploy.md)
+- [Object Lock on MinIO was reported as an outage](object-lock-called-outage.md)
+- [Under Object Lock, clearing up brought a cancelled job's parts back](object-lock-undeletes-parts.md)
+- [One KMS key was refused as two](one-key-called-two.md)
+- [skysort could act as another identity than the AWS CLI](other-credentials-than-the-cli.md)
+- [A return to skysort's own role forgot an input](own-role-forgets-an-input.md)
+- [A profile's endpoint did not reach STS](profile-endpoint-lost-for-sts.md)
+- [A `credential_process` that prompts broke every `--local` command](prompting-credentials-stop-local-workers.md)
+- [A proxy whose password had `^`, `|`, `{` or `\` was passed over in silence](proxy-password-bypasses-proxy.md)
+- [Proxy settings were misread, and a password was sent in the clear](proxy-settings.md)
+- [Two deploys at once left scratch buckets without the output's KMS key](racing-deploys-leave-scratch-without-key.md)
+- [Seconds with no network stopped a job whose credentials needed refreshing](refresh-without-a-network.md)
+- [A rule that replicated only the intermediates was missed](replicated-intermediates.md)
+- [`retry_mode = legacy` made the program panic](retry-settings-panic.md)
+- [`undeploy --function Skysort` deleted the role of `skysort`](role-in-another-case.md)
+- [`undeploy` left every scratch bucket after a missing one](scratch-buckets-past-a-gap.md)
+- [Scratch buckets moved to a KMS key that the role could not use](scratch-key-not-granted.md)
+- [Requests to scratch buckets named no owner](scratch-owner-not-named.md)
+- [A store's self-signed certificate was refused though it was the CA bundle](self-signed-store-refused.md)
+- [A silent Lambda or STS held a command for a quarter of an hour](silent-lambda-or-sts.md)
+- [An `sso-session` whose name has a space was not found](sso-session-name.md)
+- [A stopped `deploy` left an alias that its repetition did not remove](stopped-deploy-leaves-an-alias.md)
+- [Ctrl-Z can stop a local `gen` whose keys run out meanwhile (open)](stopped-driver-lends-no-keys.md)
+- [A stopped return to skysort's own role erased the given role's locations](stopped-return-erases-locations.md)
+- [Two deploys at once lost a location](two-deploys-lose-a-location.md)
+- [Of two deploys at once, one undid the other's settings, or failed](two-deploys-undo-settings.md)
+- [With `--role`, `undeploy` could leave the scratch buckets for good](undeploy-with-a-given-role.md)
+- [A deploy that could not read the function's variables withdrew the scratch buckets](unreadable-function-variables.md)
+- [Without `iam:GetRole`, `deploy` left its role as it was and said "up to date"](unseen-role-called-up-to-date.md)
+- [Under a web identity, `undeploy` deleted in another account than the AWS CLI's](web-identity-loses-to-keys.md)
+
+## The stand-in cloud
+
+- [After a restore, one disk from before it erased the writes made since](stand-in-disk-from-before-a-restore.md)
+- [A store on another fleet's folder had its objects erased, and was sent uploads](stand-in-foreign-folder-takes-part.md)
+- [Audits vouched for an emptied store that still counted as a holder](stand-in-audit-misses-copies.md)
+- [Once its terminal was closed, a fleet never elected a leader again](stand-in-closed-terminal.md)
+- [CreateBucket took versioning and Object Lock off a bucket whose record was lost](stand-in-create-unlocks-a-bucket.md)
+- [The stand-in destroyed versions, locked ones too](stand-in-destroys-versions.md)
+- [After an empty file the AWS CLI stalled, or reported an upload that was not stored](stand-in-empty-upload.md)
+- [One failed disk made objects unreadable, though sound copies existed](stand-in-failed-disk-hides-copies.md)
+- [The objects of a store whose disk failed while it ran were never copied again](stand-in-failed-disk-not-copied.md)
+- [A folder from another fleet erased every acknowledged write of its group](stand-in-folder-of-another-fleet.md)
+- [A full disk could not be freed, and a failed one was not routed around](stand-in-full-or-failed-disk.md)
+- [One full store stopped a fleet's repairs](stand-in-full-store-stops-repair.md)
+- [Uploads to a disk that had just hung took every thread of a store](stand-in-hung-disk-takes-every-thread.md)
+- [One disk that hung made a fleet's requests hang, and stopped its repairs](stand-in-hung-disk.md)
+- [The stand-in said 200 to locks and checks that it does not serve](stand-in-ignores-locks.md)
+- [With a large table, a group that lost its leader never got a lasting one](stand-in-large-table-elections.md)
+- [A launcher whose list was in another order denied stored keys, and misplaced new ones](stand-in-list-in-another-order.md)
+- [One old version and one lost store made every leader of a group panic](stand-in-old-version-panics.md)
+- [With one copy, a folder of another fleet was served in silence](stand-in-one-copy-foreign-folder.md)
+- [With one copy, an empty or old disk could go unnoticed](stand-in-one-copy-old-disks.md)
+- [A stand-in on one machine acknowledged writes that a power cut could lose](stand-in-power-cut-on-one-machine.md)
+- [With a large table and clients that kept asking, a new leader lost its lease](stand-in-requests-starve-the-lease.md)
+- [A fleet with more launchers than `--scale-up` passed it](stand-in-scale-up.md)
+- [Of two bucket settings that were put together, the stand-in lost one](stand-in-settings-race.md)
+- [A long sync passed for a hung disk, and a hung disk could use up a store's threads](stand-in-slow-sync-taken-for-a-hang.md)
+- [At an upgrade, a folder of another fleet of 0.3.0 still erased its group](stand-in-stray-folder-at-an-upgrade.md)
+- [With a very large table, elections still never ended](stand-in-table-built-under-the-lease.md)
+- [The stand-in took operations that it does not serve for a plain PUT or DELETE](stand-in-unserved-operations.md)
+- [With one copy, a fleet from before 0.4.0 never learned to refuse another fleet's folder](stand-in-upgraded-fleet-takes-strays.md)
+- [With one copy, an upload for a frozen or cut-off store got no reply](stand-in-upload-hangs.md)
+- [An upload that was under way when versioning was enabled destroyed the object](stand-in-upload-outlasts-settings.md)
+- [A listing of versions left out one that existed throughout](stand-in-version-listing.md)
