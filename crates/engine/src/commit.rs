@@ -339,7 +339,7 @@ impl Parts {
     /// Adds the receipts in the attempts' `records`, of which it reads so many `at_once`.
     pub async fn load_records(&mut self, records: &[String], at_once: usize, keep: Keep) {
         let mut found = self.read_records(records, at_once);
-        while let Some(receipt) = found.next().await {
+        while let Some((_, receipt)) = found.next().await {
             self.add_receipts([receipt], keep);
         }
     }
@@ -350,28 +350,30 @@ impl Parts {
             return;
         }
         let mut found = self.read_records(records, at_once);
-        while let Some((cell, receipt)) = found.next().await {
+        while let Some((_, (cell, receipt))) = found.next().await {
             if self.recorded.contains(&cell) && receipt.later_edition().is_none() {
                 self.accept(cell, receipt);
             }
         }
     }
 
-    fn read_records(
+    /// The receipts in `records`, each with the place of its record among them.
+    pub fn read_records(
         &self,
         records: &[String],
         at_once: usize,
-    ) -> BoxStream<'static, (u32, Receipt)> {
+    ) -> BoxStream<'static, (usize, (u32, Receipt))> {
         let folder = self.expected.job.attempts_folder();
-        let read = |name: &String| {
+        let read = |(at, name): (usize, &String)| {
             // A worker that was killed early has left no record.
             let (store, name) = (self.store.at_a_glance(), format!("{folder}{name}"));
             async move {
                 let report = Box::pin(read_briefly::<Report>(&store, &name)).await;
-                stream::iter(Vec::from_iter(report.iter().flat_map(receipts)))
+                let found = report.iter().flat_map(receipts).map(|it| (at, it));
+                stream::iter(Vec::from_iter(found))
             }
         };
-        let reads = stream::iter(Vec::from_iter(records.iter().map(read)));
+        let reads = stream::iter(Vec::from_iter(records.iter().enumerate().map(read)));
         reads.buffer_unordered(at_once).flatten().boxed()
     }
 

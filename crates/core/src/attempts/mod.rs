@@ -12,6 +12,7 @@
 //! | `uplink` | how long invocations wait on the driver's link |
 //! | `peers` | what is usual for each kind of work |
 //! | `bill` | the cost as a sum over the rows, and what the next worker may spend |
+//! | `remakes` | which parts may have been made again |
 //! | `incidents` | what went wrong, and what that cost |
 //!
 //! Times are Unix times, from a clock that runs on while the laptop sleeps.
@@ -20,6 +21,7 @@ mod attempt;
 mod bill;
 mod incidents;
 mod peers;
+mod remakes;
 mod replay;
 mod table;
 #[cfg(test)]
@@ -32,5 +34,6 @@ pub use attempt::Ticket;
 pub(crate) use attempt::{Attempt, Demand, Role};
 pub use incidents::{Incident, Setback, setbacks};
 pub use peers::quantile;
+pub use remakes::Remakes;
 pub(crate) use table::LONGEST_GAP;
 pub use table::{AttemptTable, Event};

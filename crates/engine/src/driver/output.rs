@@ -22,7 +22,7 @@ use skysort_core::names::{
 };
 use skysort_core::step::{Kind, Step, StepId};
 
-pub(super) use self::result::{Whole, remade};
+pub(super) use self::result::Whole;
 use super::observing::recorded;
 use super::stages::Stages;
 use crate::error::{Error, ErrorKind, Remedy, Result};

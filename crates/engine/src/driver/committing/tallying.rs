@@ -1,8 +1,10 @@
 //! Having every part read back and tallied: in the driver, or on workers if that is sooner done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::StreamExt;
+use skysort_core::attempts::Remakes;
 use skysort_core::commit::{Finding, InspectTask, Inspection};
 use skysort_core::formats::session::{AttemptEntry, Fate, Reason};
 use skysort_core::step::{Kind, Span, Step};
@@ -11,7 +13,6 @@ use skysort_core::task::{Stop, Work};
 use super::dividing::{Round, are_too_many_for_a_driver, unless_given_up};
 use super::{Committer, MAX_REPAIRS};
 use crate::commit::{Draft, Keep, Tally};
-use crate::driver::output::remade;
 use crate::driver::run::{Run, RunResults};
 use crate::driver::sessions::RECORDS_AT_ONCE;
 use crate::error::{ErrorKind, Result};
@@ -88,7 +89,8 @@ impl Committer<'_> {
             return Ok(());
         }
         let table = &self.ledger.table;
-        let mut remade = remade(table);
+        let remakes = Remakes::of(table);
+        let mut remade = remakes.cells();
         remade.retain(|cell| !self.parts.has_receipt(*cell));
         let keep = match are_too_many_for_a_driver(&self.fleet.platform, self.parts.expected.parts)
         {
@@ -103,8 +105,31 @@ impl Committer<'_> {
                 .load_records(&records, RECORDS_AT_ONCE, keep)
                 .await;
         }
-        self.parts.doubt(remade);
+        self.parts.doubt(remade.iter().copied());
+        self.load_receipts_of_remade(&remade, &remakes).await;
         Ok(())
+    }
+
+    /// Adds those receipts for the `remade` cells that can vouch for them, so that no driver has a part
+    /// read again that was read for the one before.
+    async fn load_receipts_of_remade(&mut self, remade: &BTreeSet<u32>, remakes: &Remakes) {
+        let table = &self.ledger.table;
+        let has_receipts = has_receipts(table.passes());
+        let may_have_read = |it: &AttemptEntry| match it.kind {
+            Kind::Tally => !remade.is_empty(),
+            _ => (remade.range(it.first_cell..).next())
+                .is_some_and(|at| at - it.first_cell < it.cells),
+        };
+        let mut tickets = table.tickets(|it| has_receipts(it) && may_have_read(it));
+        tickets.retain(|ticket| ticket.session != table.session());
+        let records = Vec::from_iter(tickets.iter().map(ToString::to_string));
+        let mut found = self.parts.read_records(&records, RECORDS_AT_ONCE);
+        while let Some((at, (cell, receipt))) = found.next().await {
+            if remade.contains(&cell) && remakes.can_vouch(tickets[at], cell) {
+                self.parts.accept(cell, receipt);
+                self.inspected.insert(cell);
+            }
+        }
     }
 
     /// Adds the receipts that this driver's workers have left out of their replies.

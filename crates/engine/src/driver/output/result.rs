@@ -1,16 +1,15 @@
 //! Checking the result of a job that has committed, and storing its manifest, without workers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::TryFutureExt;
 use skysort_core::ENGINE_VERSION;
-use skysort_core::attempts::AttemptTable;
+use skysort_core::attempts::Remakes;
 use skysort_core::commit::{Etags, Finding};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex, Overview};
 use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, JobId, PART, Series};
-use skysort_core::scheduler::Reason;
 
 use super::{Output, StoredJob, load};
 use crate::commit::{
@@ -97,7 +96,7 @@ impl Output {
         reader: u32,
     ) -> Result<usize> {
         let mut sessions = Sessions::new(&self.store, stored.generation, stored.job()?.id);
-        let cells = remade(&sessions.table(reader, Purpose::Look).await?);
+        let cells = Remakes::of(&sessions.table(reader, Purpose::Look).await?).cells();
         if cells.is_empty() {
             return Ok(0);
         }
@@ -276,28 +275,6 @@ impl Output {
         let url = self.url();
         ErrorKind::Damaged.error(format!("the job at {url} has committed, but {cause}"))
     }
-}
-
-/// The cells whose parts may have been made again, going by the attempts in `table`: as a repair, or
-/// afresh by a second run or driver. Such a part can have the ETag of the one before it, and so seem to have
-/// been read back.
-pub fn remade(table: &AttemptTable) -> BTreeSet<u32> {
-    let passes = table.passes();
-    let (mut begun, mut remade) = (BTreeSet::new(), BTreeSet::new());
-    let mut makers = BTreeMap::new();
-    for session in table.sessions() {
-        let mut entries = table.entries_of(session);
-        entries.retain(|it| it.kind.is_bulk() && usize::from(it.pass) + 1 == passes);
-        for entry in entries {
-            let cells = entry.first_cell..entry.first_cell.saturating_add(entry.cells);
-            remade.extend(cells.filter(|&cell| {
-                *makers.entry(cell).or_insert(session) != session
-                    || entry.reason == Reason::Repair
-                    || entry.reason == Reason::First && !begun.insert(cell)
-            }));
-        }
-    }
-    remade
 }
 
 /// Whether `error`, from a check of a committed job's parts, is one that workers could get past.
