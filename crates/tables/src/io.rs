@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use skysort_core::records::Row;
+use skysort_core::records::{Pen, Row};
 
 /// One input file, for the reads that are out of order: a header, a footer, the bytes around a
 /// boundary. Each read may be a request to the store.
@@ -50,7 +50,9 @@ type Deliver<'a> = dyn FnMut(&mut Vec<u8>) -> io::Result<()> + 'a;
 
 /// Gathers rows into chunks.
 pub struct Rows<'a> {
+    /// The rows that are waiting, and then a little room.
     chunk: Vec<u8>,
+    filled: usize,
     chunk_bytes: usize,
     deliver: &'a mut Deliver<'a>,
 }
@@ -60,6 +62,7 @@ impl<'a> Rows<'a> {
     pub fn new(chunk_bytes: usize, deliver: &'a mut Deliver<'a>) -> Self {
         Self {
             chunk: Vec::new(),
+            filled: 0,
             chunk_bytes,
             deliver,
         }
@@ -68,15 +71,44 @@ impl<'a> Rows<'a> {
     /// Adds `row`, which must be no larger than [`Row::MAX_BYTES`].
     #[inline]
     pub fn push(&mut self, row: Row<'_>) -> io::Result<()> {
-        if self.chunk.len() + row.bytes() > self.chunk_bytes {
+        let mut pen = self.begin(row.key.len(), row.payload.len())?;
+        for bytes in [row.key, row.payload] {
+            pen.0
+                .split_off_mut(..bytes.len())
+                .expect("there is room")
+                .copy_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    /// Adds a row whose key and payload have these sizes, and gives the pen that must write both.
+    #[inline(always)]
+    pub(crate) fn begin(&mut self, key_bytes: usize, payload_bytes: usize) -> io::Result<Pen<'_>> {
+        /// Room is cleared just ahead of the rows, so that it is still in the cache.
+        const AHEAD_BYTES: usize = 4 << 10;
+        let bytes = Row::HEADER_BYTES + key_bytes + payload_bytes;
+        if self.filled + bytes > self.chunk_bytes {
             self.flush()?;
         }
-        row.write(&mut self.chunk);
-        Ok(())
+        let start = self.filled;
+        self.filled += bytes;
+        if self.chunk.len() < self.filled + Pen::SLACK_BYTES {
+            let most_bytes = self.chunk_bytes.max(self.filled) + AHEAD_BYTES;
+            if 2 * self.chunk.capacity() > most_bytes {
+                self.chunk.reserve_exact(most_bytes - self.chunk.len());
+            }
+            self.chunk.resize(self.filled + AHEAD_BYTES, 0);
+        }
+        let (header, room) = self.chunk[start..]
+            .split_first_chunk_mut()
+            .expect("there is room");
+        *header = Row::header(bytes, key_bytes);
+        Ok(Pen(room))
     }
 
     /// Delivers the rows that are waiting, if there are any.
     pub fn flush(&mut self) -> io::Result<()> {
+        self.chunk.truncate(std::mem::take(&mut self.filled));
         if self.chunk.is_empty() {
             return Ok(());
         }

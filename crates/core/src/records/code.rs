@@ -20,7 +20,7 @@ pub(super) fn first(key: &[u8]) -> u128 {
 }
 
 /// The code of `key` against `base`.
-#[inline]
+#[inline(always)]
 pub(super) fn against(base: &[u8], key: &[u8]) -> u128 {
     difference(base, key, 0).map_or(0, |(offset, _, own)| code(offset, own))
 }
@@ -49,15 +49,19 @@ fn code(offset: usize, word: u64) -> u128 {
 
 /// The first offset from `start` on at which two keys differ, and their words there. No key is the
 /// start of another, so if they differ, it is within the shorter.
-#[inline]
+#[inline(always)]
 fn difference(a: &[u8], b: &[u8], start: usize) -> Option<(usize, u64, u64)> {
-    (start..a.len().min(b.len()).div_ceil(WORD_BYTES))
-        .map(|offset| (offset, word(a, offset), word(b, offset)))
-        .find(|(_, a, b)| a != b)
+    for offset in start..a.len().min(b.len()).div_ceil(WORD_BYTES) {
+        let (a, b) = (word(a, offset), word(b, offset));
+        if a != b {
+            return Some((offset, a, b));
+        }
+    }
+    None
 }
 
 /// The word of `key` at `offset`, which must start inside it, with zeros after the key's end.
-#[inline]
+#[inline(always)]
 fn word(key: &[u8], offset: usize) -> u64 {
     let rest = &key[offset * WORD_BYTES..];
     if let Some(word) = rest.first_chunk() {

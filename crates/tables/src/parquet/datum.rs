@@ -12,6 +12,7 @@
 
 use parquet::basic::Type as Physical;
 use parquet::schema::types::ColumnDescriptor;
+use skysort_core::records::Pen;
 pub(super) use skysort_core::records::append;
 
 /// The size of the schema's id.
@@ -84,17 +85,30 @@ impl Leaf {
         &whole[..whole.len() - bytes.len()]
     }
 
-    /// Appends the entry for the bits of a boolean, an integer or a float.
+    /// Puts the entry for the bits of a boolean, an integer or a float.
     #[inline(always)]
-    pub fn put_number(self, bits: u64, out: &mut Vec<u8>) {
-        let size = (u64::BITS - bits.leading_zeros()).div_ceil(8) as u8;
-        out.push(self.defined + size);
-        let end = out.len() + usize::from(size);
-        out.extend_from_slice(&bits.to_le_bytes());
-        out.truncate(end);
+    pub fn write_number(self, bits: u64, pen: &mut Pen<'_>) -> Option<()> {
+        let size = significant_bytes(bits);
+        pen.byte(self.defined + size)?;
+        pen.block(&bits.to_le_bytes(), size.into())
     }
 
-    /// Appends the entry for any other value.
+    /// Puts the entry for any other value, which is the first `size` bytes of `source`.
+    #[inline(always)]
+    pub fn write_bytes(self, source: &[u8], size: usize, pen: &mut Pen<'_>) -> Option<()> {
+        varint(size as u64 + u64::from(self.defined), |byte| pen.byte(byte))?;
+        pen.bytes(source, size)
+    }
+
+    /// As [`write_number`](Self::write_number), at the end of `out`.
+    #[inline(always)]
+    pub fn put_number(self, bits: u64, out: &mut Vec<u8>) {
+        let size = significant_bytes(bits);
+        out.push(self.defined + size);
+        append(out, &bits.to_le_bytes(), size.into());
+    }
+
+    /// As [`write_bytes`](Self::write_bytes), at the end of `out`.
     #[inline(always)]
     pub fn put_bytes(self, value: &[u8], out: &mut Vec<u8>) {
         self.put_size(value.len(), out);
@@ -106,6 +120,12 @@ impl Leaf {
     pub fn put_size(self, size: usize, out: &mut Vec<u8>) {
         put_varint(size as u64 + u64::from(self.defined), out);
     }
+}
+
+/// How many bytes `bits` has without its high zeros.
+#[inline(always)]
+fn significant_bytes(bits: u64) -> u8 {
+    (u64::BITS + 7 - bits.leading_zeros()) as u8 / 8
 }
 
 /// The size of a value of a `physical` type that datums hold as a number, if it is one.
@@ -128,20 +148,34 @@ pub(super) fn number(value: &[u8]) -> u64 {
 /// read, masking it avoids a branch that would often be mispredicted.
 #[inline(always)]
 pub(super) fn leading_number(bytes: &[u8], size: usize) -> u64 {
+    const MASKS: [u64; 16] = {
+        let (mut masks, mut size) = ([u64::MAX; _], 0);
+        while size < size_of::<u64>() {
+            masks[size] = (1 << (8 * size)) - 1;
+            size += 1;
+        }
+        masks
+    };
     match bytes.first_chunk() {
-        Some(word) => u64::from_le_bytes(*word) & ((1u128 << (8 * size)) - 1) as u64,
+        Some(word) => u64::from_le_bytes(*word) & MASKS[size % MASKS.len()],
         None => number(&bytes[..size]),
     }
 }
 
-/// Appends `value` in seven bits a byte, the lowest first.
+/// Appends the [`varint`] of `value`.
 #[inline(always)]
-pub(super) fn put_varint(mut value: u64, out: &mut Vec<u8>) {
+pub(super) fn put_varint(value: u64, out: &mut Vec<u8>) {
+    varint(value, |byte| out.push(byte));
+}
+
+/// Has `value` `put` in seven bits a byte, the lowest first, and returns what came of the last.
+#[inline(always)]
+fn varint<T>(mut value: u64, mut put: impl FnMut(u8) -> T) -> T {
     while value >= 0x80 {
-        out.push(value as u8 | 0x80);
+        put(value as u8 | 0x80);
         value >>= 7;
     }
-    out.push(value as u8);
+    put(value as u8)
 }
 
 /// Takes the varint that `bytes` starts with, if it is whole and has at most five bytes.

@@ -13,7 +13,7 @@ pub(super) fn bit_width(max: u32) -> u32 {
     u32::BITS - max.leading_zeros()
 }
 
-/// Gives the values one at a time, so that a long run takes no memory.
+/// Gives the values a few at a time, so that a long run takes no memory.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reader {
     bytes: Bytes,
@@ -49,19 +49,40 @@ impl Reader {
 
     #[inline(always)]
     pub fn next(&mut self) -> Result<u32> {
-        while self.left == 0 {
-            (self.start_run())
-                .ok_or_else(|| Fault::damaged("a page ends before its last value"))?;
+        let mut value = [0];
+        self.fill(&mut value).map(|()| value[0])
+    }
+
+    /// Fills `values` with the next ones.
+    #[inline(always)]
+    pub fn fill(&mut self, mut values: &mut [u32]) -> Result<()> {
+        while !values.is_empty() {
+            while self.left == 0 {
+                (self.start_run())
+                    .ok_or_else(|| Fault::damaged("a page ends before its last value"))?;
+            }
+            let run;
+            (run, values) = values.split_at_mut(self.left.min(values.len()));
+            self.left -= run.len();
+            if let Some(value) = self.repeated {
+                run.fill(value);
+                continue;
+            }
+            let (bytes, width, mut bit) = (&self.bytes[..], self.width, self.bit);
+            for value in run {
+                let word = match bytes
+                    .get(bit / 8..bit / 8 + 8)
+                    .and_then(<[u8]>::first_chunk)
+                {
+                    Some(word) => u64::from_le_bytes(*word),
+                    None => number(&bytes[bit / 8..]),
+                };
+                *value = (word >> (bit % 8) & ((1 << width) - 1)) as u32;
+                bit += width;
+            }
+            self.bit = bit;
         }
-        self.left -= 1;
-        if let Some(value) = self.repeated {
-            return Ok(value);
-        }
-        let rest = &self.bytes[self.bit / 8..];
-        let word = (rest.first_chunk()).map_or_else(|| number(rest), |b| u64::from_le_bytes(*b));
-        let value = word >> (self.bit % 8) & ((1 << self.width) - 1);
-        self.bit += self.width;
-        Ok(value as u32)
+        Ok(())
     }
 
     fn start_run(&mut self) -> Option<()> {

@@ -1,19 +1,19 @@
 //! Turning one row group into rows.
 
-use skysort_core::records::Row;
+use skysort_core::records::{Pen, Row};
 use skysort_core::table::Table;
 
-use super::column::{Column, too_large};
+use super::column::{Batch, Column, too_large};
 use super::footer::{Chunk, RowGroup};
 use super::layout::Layout;
 use super::page::{Allowance, Pages};
 use super::source::GroupBytes;
-use super::values::Pieces;
+use super::values::{Pieces, Span};
 use super::window::Window;
 use crate::Rows;
 use crate::census::Counter;
 use crate::parquet::convert::AMONG_TEXT;
-use crate::parquet::datum::{NULL_DATUM, append};
+use crate::parquet::datum::{NULL_DATUM, number};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
 use crate::transform::{Account, BadRow, Condition, SET_ASIDE};
@@ -28,6 +28,8 @@ const MAX_REQUEST_BYTES: u64 = 4 << 20;
 
 /// No column has more datums ready, but a row may need none of them.
 const MAX_BATCH_ROWS: u64 = 8 << 10;
+
+const HAS_ROOM: &str = "a row has room for its datums";
 
 /// Reads the row groups of one file.
 pub(super) struct GroupReader<'a> {
@@ -48,29 +50,6 @@ pub(super) struct Outlet<'a, 'b> {
     pub counter: &'a mut Counter,
     pub account: &'a mut Account,
     pub rows: &'a mut Rows<'b>,
-}
-
-/// The datums that one leaf has in a batch of rows.
-#[derive(Clone, Copy)]
-struct Batch<'a> {
-    bytes: &'a [u8],
-    /// Where each starts, and the last ends. Without any, every row has all the `bytes`.
-    bounds: &'a [u32],
-}
-
-impl<'a> Batch<'a> {
-    fn constant(bytes: &'a [u8]) -> Self {
-        Self { bytes, bounds: &[] }
-    }
-
-    /// The bytes that start with the datum of the row at `index`, and its size.
-    #[inline(always)]
-    fn datum(self, index: usize) -> (&'a [u8], usize) {
-        match self.bounds.get(index..index + 2) {
-            Some(&[start, end]) => (&self.bytes[start as usize..], (end - start) as usize),
-            _ => (self.bytes, self.bytes.len()),
-        }
-    }
 }
 
 impl GroupReader<'_> {
@@ -131,7 +110,7 @@ impl GroupReader<'_> {
             )));
         }
 
-        let (mut done, mut buffers) = (0, Default::default());
+        let (mut done, mut keys) = (0, Pieces::default());
         loop {
             let row = group.first_row + done + 1;
             let mut ready = (count - done).min(MAX_BATCH_ROWS);
@@ -150,7 +129,7 @@ impl GroupReader<'_> {
             if ready == 0 {
                 return Ok(());
             }
-            self.assemble(&mut columns, ready as usize, row, &mut buffers, outlet)?;
+            self.assemble(&mut columns, ready as usize, row, &mut keys, outlet)?;
             done += ready;
         }
     }
@@ -161,7 +140,7 @@ impl GroupReader<'_> {
         columns: &mut [Option<Column<'_>>],
         count: usize,
         first_row: u64,
-        [keys, payloads]: &mut [Pieces; 2],
+        keys: &mut Pieces,
         Outlet {
             condition,
             counter,
@@ -169,12 +148,21 @@ impl GroupReader<'_> {
             rows,
         }: &mut Outlet<'_, '_>,
     ) -> Result<()> {
-        let decoded = columns.iter_mut().map(|column| {
-            let (bytes, bounds) = column.as_mut().map(|it| it.take(count)).unwrap_or_default();
-            Batch { bytes, bounds }
-        });
-        let batches =
-            Vec::from_iter(decoded.chain(self.constants.iter().map(|it| Batch::constant(it))));
+        let decoded =
+            (columns.iter_mut()).map(|it| it.as_mut().map(|it| it.take(count)).unwrap_or_default());
+        let whole = |datum: &Vec<u8>| {
+            vec![
+                Span {
+                    start: 0,
+                    size: datum.len() as u32
+                };
+                count
+            ]
+        };
+        let spans = Vec::from_iter(self.constants.iter().map(whole));
+        let constants =
+            (self.constants.iter().zip(&spans)).map(|(bytes, spans)| Batch { bytes, spans });
+        let batches = Vec::from_iter(decoded.chain(constants));
         let datum_of = |column: &KeyColumn, index| {
             column
                 .index
@@ -197,7 +185,7 @@ impl GroupReader<'_> {
         };
         // With a loop for each step, the processor works on several rows at once.
         let mut kept = Vec::with_capacity(count);
-        keys.drop_pieces();
+        keys.clear(usize::MAX);
         for index in 0..count {
             let start = keys.bytes.len();
             match admit(index, &mut keys.bytes) {
@@ -226,24 +214,27 @@ impl GroupReader<'_> {
             }
         }
         let sources = Vec::from_iter(self.layout.sources.iter().map(|&leaf| batches[leaf]));
-        payloads.drop_pieces();
-        for &index in &kept {
-            if self.table.has_parquet {
-                payloads.bytes.push(AMONG_TEXT);
+        let mut start = Vec::from_iter(self.table.has_parquet.then_some(AMONG_TEXT));
+        start.extend(self.layout.kept.id);
+        let mut sizes = vec![start.len(); count];
+        for source in &sources {
+            (sizes.iter_mut().zip(source.spans))
+                .for_each(|(size, span)| *size += span.size as usize);
+        }
+        let (start, start_bytes) = (number(&start).to_le_bytes(), start.len());
+        keys.bytes.extend_from_slice(&[0; Pen::SLACK_BYTES]);
+        for (index, key) in kept.into_iter().zip(keys.spans()) {
+            if Row::HEADER_BYTES + key.size as usize + sizes[index] > Row::MAX_BYTES {
+                return Err(too_large().at(&format!("row {}", first_row + index as u64)));
             }
-            payloads.bytes.extend_from_slice(&self.layout.kept.id);
+            let mut pen = rows.begin(key.size as usize, sizes[index])?;
+            pen.bytes(&keys.bytes[key.start as usize..], key.size as usize)
+                .expect(HAS_ROOM);
+            pen.block(&start, start_bytes).expect(HAS_ROOM);
             for source in &sources {
                 let (bytes, size) = source.datum(index);
-                append(&mut payloads.bytes, bytes, size);
+                pen.bytes(bytes, size).expect(HAS_ROOM);
             }
-            payloads.end_piece();
-        }
-        for (index, (key, payload)) in keys.iter().zip(payloads.iter()).enumerate() {
-            let row = Row { key, payload };
-            if row.bytes() > Row::MAX_BYTES {
-                return Err(too_large().at(&format!("row {}", first_row + kept[index] as u64)));
-            }
-            rows.push(row)?;
         }
         Ok(())
     }

@@ -9,14 +9,25 @@ use parquet::column::page::{Page, PageReader};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
+use skysort_core::records::Pen;
 
 use super::footer::Chunk;
 use super::inflate::{self, inflate};
-use super::values::{Pieces, Values};
+use super::values::{BATCH_ENTRIES, Pieces, Spelt, Values};
 use super::window::Window;
-use crate::parquet::datum::{Leaf, take_varint};
+use crate::parquet::datum::{Leaf, MAX_LEVEL, take_varint};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;
+
+/// The entry for a null of each level, and enough after those for any to be copied as a block.
+const NULLS: [u8; MAX_LEVEL as usize + Pen::SLACK_BYTES] = {
+    let (mut nulls, mut level) = ([0; _], 0);
+    while level < nulls.len() {
+        nulls[level] = level as u8;
+        level += 1;
+    }
+    nulls
+};
 
 /// The memory that the pages of a row group's columns share.
 pub(super) struct Allowance {
@@ -64,6 +75,7 @@ pub(super) struct Pages<'a> {
     allowance: &'a Allowance,
     /// What the last page of data took of the allowance.
     page_bytes: u64,
+    /// Its entries are followed by [`NULLS`].
     pub dictionary: Pieces,
 }
 
@@ -87,7 +99,10 @@ impl<'a> Pages<'a> {
             codec,
             allowance,
             page_bytes: 0,
-            dictionary: Pieces::default(),
+            dictionary: Pieces {
+                bytes: NULLS.into(),
+                ..Pieces::default()
+            },
         })
     }
 
@@ -149,14 +164,16 @@ impl<'a> Pages<'a> {
         // An entry is at most a byte longer than a plain value, and has a bound of four.
         let room = bytes.len() + count as usize;
         self.allowance.take(room as u64 + 4 * u64::from(count))?;
-        self.dictionary.bytes.reserve_exact(room + 64);
-        self.dictionary.bounds.reserve_exact(count as usize);
-        let (leaf, none) = (Leaf::of(&self.column), Pieces::default());
-        let mut values = Values::new(&self.column, Encoding::PLAIN, bytes, || Ok(count))?;
-        for _ in 0..count {
-            values.copy_next(leaf, &none, &mut self.dictionary.bytes)?;
-            self.dictionary.end_piece();
+        let (leaf, dictionary) = (Leaf::of(&self.column), &mut self.dictionary);
+        dictionary.bytes.clear();
+        dictionary.bytes.reserve_exact(room + NULLS.len());
+        dictionary.bounds.reserve_exact(count as usize);
+        let mut values = Spelt::new(&self.column, Encoding::PLAIN, bytes, || Ok(count))?;
+        let levels = [leaf.defined.into(); BATCH_ENTRIES];
+        while let left @ 1.. = count as usize - dictionary.count() {
+            values.fill(leaf, &levels[..left.min(BATCH_ENTRIES)], dictionary)?;
         }
+        dictionary.bytes.extend_from_slice(&NULLS);
         Ok(())
     }
 

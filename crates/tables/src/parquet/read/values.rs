@@ -5,19 +5,31 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use parquet::basic::{Encoding, Repetition, Type as Physical};
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::{AsBytes, DataType};
 use parquet::errors::Result as LibraryResult;
 use parquet::schema::types::{ColumnDescriptor, Type};
+use skysort_core::records::Pen;
 
 use crate::parquet::datum::{Leaf, append, leading_number, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;
 
-/// Entries, datums, keys or payloads, one after another.
+/// A batch ends at either of these, so that the batches of all columns stay in the cache.
+pub(super) const BATCH_ENTRIES: usize = 256;
+pub(super) const BATCH_BYTES: usize = 8 << 10;
+
+/// Where an entry or a datum lies among others.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Span {
+    pub start: u32,
+    pub size: u32,
+}
+
+/// Entries, datums or keys, one after another.
 #[derive(Debug)]
 pub(super) struct Pieces {
     pub bytes: Vec<u8>,
@@ -47,14 +59,63 @@ impl Pieces {
 
     /// Appends piece `index` to `out`, if there is one.
     #[inline(always)]
-    pub fn copy(&self, index: usize, out: &mut Vec<u8>) -> Option<()> {
+    fn copy(&self, index: usize, out: &mut Vec<u8>) -> Option<()> {
         let &[start, end] = self.bounds.get(index..)?.first_chunk()?;
         append(out, &self.bytes[start as usize..], (end - start) as usize);
         Some(())
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        (self.bounds.array_windows()).map(|&[start, end]| &self.bytes[start as usize..end as usize])
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        (self.bounds.array_windows()).map(|&[start, end]| Span {
+            start,
+            size: end - start,
+        })
+    }
+
+    /// Drops everything, and the memory beyond `kept_bytes`.
+    pub fn clear(&mut self, kept_bytes: usize) {
+        self.bytes.clear();
+        self.bytes.shrink_to(kept_bytes);
+        self.bounds.truncate(1);
+    }
+
+    /// Adds an entry of `leaf` for each of `levels`, of which `put` writes those that have a value, for as
+    /// long as it can within about so many `bytes`. Returns how many that was.
+    #[inline(always)]
+    fn add_entries(
+        &mut self,
+        (leaf, levels): (Leaf, &[u32]),
+        bytes: usize,
+        mut put: impl FnMut(&mut Pen<'_>) -> Option<()>,
+    ) -> usize {
+        let (first, start) = (self.bounds.len(), self.bytes.len());
+        self.bounds.resize(first + levels.len(), 0);
+        let ends = &mut self.bounds[first..];
+        let count = Pen::append(
+            &mut self.bytes,
+            bytes,
+            #[inline(always)]
+            |pen| {
+                let (limit, mut count) = (start + pen.0.len(), 0);
+                for (&level, end) in levels.iter().zip(ends) {
+                    let is_null = level < leaf.defined.into();
+                    if (if is_null {
+                        pen.byte(level as u8)
+                    } else {
+                        put(pen)
+                    })
+                    .is_none()
+                    {
+                        break;
+                    }
+                    (*end, count) = ((limit - pen.0.len()) as u32, count + 1);
+                }
+                count
+            },
+        );
+        self.bounds.truncate(first + count);
+        self.bytes.truncate(self.bounds[self.count()] as usize);
+        count
     }
 
     /// Drops the pieces, but not the bytes after the last.
@@ -65,12 +126,17 @@ impl Pieces {
 }
 
 pub(super) enum Values {
-    /// Plain values of four bytes, and where the next is.
-    Four(Bytes, usize),
-    Eight(Bytes, usize),
-    /// Plain values that each follow their size.
-    Sized(Bytes, usize),
     Indices(hybrid::Reader),
+    Spelt(Spelt),
+}
+
+/// What is left of the values that a page has itself.
+pub(super) enum Spelt {
+    /// Plain values of four bytes.
+    Four(Bytes),
+    Eight(Bytes),
+    /// Plain values that each follow their size.
+    Sized(Bytes),
     Other(Box<Decoded>),
 }
 
@@ -97,58 +163,92 @@ impl Values {
         bytes: Bytes,
         count: impl FnOnce() -> Result<u32>,
     ) -> Result<Self> {
+        Ok(match (encoding, bytes.first()) {
+            (Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY, width) => {
+                Self::Indices(match width {
+                    Some(&width @ 0..=32) => hybrid::Reader::new(bytes.slice(1..), width.into()),
+                    // A page of nulls needs no indices. Any other will run out of them.
+                    _ => hybrid::Reader::default(),
+                })
+            }
+            _ => Self::Spelt(Spelt::new(column, encoding, bytes, count)?),
+        })
+    }
+}
+
+impl Spelt {
+    /// As [`Values::new`].
+    pub fn new(
+        column: &ColumnDescriptor,
+        encoding: Encoding,
+        bytes: Bytes,
+        count: impl FnOnce() -> Result<u32>,
+    ) -> Result<Self> {
         Ok(match (encoding, column.physical_type()) {
-            (Encoding::PLAIN, Physical::INT32 | Physical::FLOAT) => Self::Four(bytes, 0),
-            (Encoding::PLAIN, Physical::INT64 | Physical::DOUBLE) => Self::Eight(bytes, 0),
-            (Encoding::PLAIN, Physical::BYTE_ARRAY) => Self::Sized(bytes, 0),
-            (Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY, _) => match bytes.first() {
-                Some(&width @ 0..=32) => {
-                    Self::Indices(hybrid::Reader::new(bytes.slice(1..), width.into()))
-                }
-                // A page of nulls needs no indices. Any other will run out of them.
-                _ => Self::Indices(hybrid::Reader::default()),
-            },
+            (Encoding::PLAIN, Physical::INT32 | Physical::FLOAT) => Self::Four(bytes),
+            (Encoding::PLAIN, Physical::INT64 | Physical::DOUBLE) => Self::Eight(bytes),
+            (Encoding::PLAIN, Physical::BYTE_ARRAY) => Self::Sized(bytes),
             _ => Self::Other(Box::new(Decoded::new(column, encoding, bytes, count()?)?)),
         })
     }
 
-    /// Appends the next value's entry.
-    #[inline(always)]
-    pub fn copy_next(&mut self, leaf: Leaf, dictionary: &Pieces, out: &mut Vec<u8>) -> Result<()> {
-        let short = || Fault::damaged("a page ends before its last value");
-        match self {
-            Self::Four(bytes, at) => {
-                let value = bytes[*at..].first_chunk().ok_or_else(short)?;
-                leaf.put_number(u32::from_le_bytes(*value).into(), out);
-                *at += 4;
-            }
-            Self::Eight(bytes, at) => {
-                let value = bytes[*at..].first_chunk().ok_or_else(short)?;
-                leaf.put_number(u64::from_le_bytes(*value), out);
-                *at += 8;
-            }
-            Self::Sized(bytes, at) => {
-                let (size, rest) = bytes[*at..].split_first_chunk().ok_or_else(short)?;
-                let size = u32::from_le_bytes(*size) as usize;
-                if size > rest.len() {
-                    return Err(short());
-                }
-                leaf.put_size(size, out);
-                append(out, rest, size);
-                *at += 4 + size;
-            }
-            Self::Indices(indices) => (dictionary.copy(indices.next()? as usize, out))
-                .ok_or_else(|| Fault::damaged("a value is not in its dictionary"))?,
-            Self::Other(decoded) => {
-                if decoded.next == decoded.entries.count() {
-                    decoded.refill(leaf)?;
-                }
-                decoded.entries.copy(decoded.next, out).ok_or_else(short)?;
-                decoded.next += 1;
-            }
+    /// Adds to `out` the entries of `leaf` for the first of `levels`: at least one, and about a batch at most.
+    pub fn fill(&mut self, leaf: Leaf, levels: &[u32], out: &mut Pieces) -> Result<()> {
+        let count = match self {
+            Self::Four(bytes) => fill_numbers::<4>(bytes, leaf, levels, out),
+            Self::Eight(bytes) => fill_numbers::<8>(bytes, leaf, levels, out),
+            Self::Sized(bytes) => fill_sized(bytes, leaf, levels, out),
+            Self::Other(decoded) => decoded.fill(leaf, levels, out)?,
+        };
+        match count {
+            0 => Err(Fault::damaged("a page ends before its last value")),
+            _ => Ok(()),
         }
-        Ok(())
     }
+}
+
+fn fill_numbers<const N: usize>(
+    bytes: &mut Bytes,
+    leaf: Leaf,
+    levels: &[u32],
+    out: &mut Pieces,
+) -> usize {
+    let mut rest = &bytes[..];
+    let count = out.add_entries(
+        (leaf, levels),
+        levels.len() * (1 + N),
+        #[inline(always)]
+        |pen| {
+            let (value, mut word);
+            ((value, rest), word) = (rest.split_first_chunk::<N>()?, [0; 8]);
+            word[..N].copy_from_slice(value);
+            leaf.write_number(u64::from_le_bytes(word), pen)
+        },
+    );
+    bytes.advance(bytes.len() - rest.len());
+    count
+}
+
+fn fill_sized(bytes: &mut Bytes, leaf: Leaf, levels: &[u32], out: &mut Pieces) -> usize {
+    let mut rest = &bytes[..];
+    let first_bytes = rest.first_chunk().map_or(0, |it| u32::from_le_bytes(*it)) as usize;
+    // An entry is no larger than its plain value.
+    let room = BATCH_BYTES.max(first_bytes).min(rest.len() + levels.len());
+    let count = out.add_entries(
+        (leaf, levels),
+        room,
+        #[inline(always)]
+        |pen| {
+            let (size, onward) = rest.split_first_chunk()?;
+            let size = u32::from_le_bytes(*size) as usize;
+            let next = onward.get(size..)?;
+            leaf.write_bytes(onward, size, pen)?;
+            rest = next;
+            Some(())
+        },
+    );
+    bytes.advance(bytes.len() - rest.len());
+    count
 }
 
 impl Decoded {
@@ -196,6 +296,28 @@ impl Decoded {
             entries: Pieces::default(),
             next: 0,
         })
+    }
+
+    fn fill(&mut self, leaf: Leaf, levels: &[u32], out: &mut Pieces) -> Result<usize> {
+        let (first, limit) = (out.count(), out.bytes.len() + BATCH_BYTES);
+        for &level in levels {
+            if level < leaf.defined.into() {
+                out.bytes.push(level as u8);
+            } else {
+                if self.next == self.entries.count() {
+                    self.refill(leaf)?;
+                }
+                if self.entries.copy(self.next, &mut out.bytes).is_none() {
+                    return Ok(0);
+                }
+                self.next += 1;
+            }
+            out.end_piece();
+            if out.bytes.len() >= limit {
+                break;
+            }
+        }
+        Ok(out.count() - first)
     }
 
     fn refill(&mut self, leaf: Leaf) -> Result<()> {

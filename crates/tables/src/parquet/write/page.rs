@@ -104,6 +104,8 @@ impl Page {
     /// Takes the next datum of each of the `rows`.
     pub fn take_datums(&mut self, rows: &mut [&[u8]]) {
         match self.width {
+            Width::Number(4) if self.leaf.depth == 0 => self.take_numbers::<4>(rows),
+            Width::Number(8) if self.leaf.depth == 0 => self.take_numbers::<8>(rows),
             Width::Number(width) => self.take_with(rows, |plain, from, size| {
                 let bits = leading_number(from, size);
                 let end = plain.len() + width;
@@ -120,6 +122,28 @@ impl Page {
                 },
             ),
         }
+    }
+
+    /// For a leaf outside lists, whose values have `N` bytes. No branch depends on a size, or on a null.
+    fn take_numbers<const N: usize>(&mut self, rows: &mut [&[u8]]) {
+        let (first, start) = (self.definitions.len(), self.plain.len());
+        self.definitions.resize(first + rows.len(), 0);
+        self.plain.resize(start + N * rows.len(), 0);
+        let (values, defined, mut count) = (
+            self.plain[start..].as_chunks_mut::<N>().0,
+            self.leaf.defined,
+            0,
+        );
+        for (row, level) in rows.iter_mut().zip(&mut self.definitions[first..]) {
+            let (&head, rest) = row.split_first().expect("a datum is whole");
+            let size = usize::from(head.saturating_sub(defined));
+            values[count].copy_from_slice(&leading_number(rest, size).to_le_bytes()[..N]);
+            count += usize::from(head >= defined);
+            (*level, *row) = (head.min(defined), &rest[size..]);
+        }
+        self.plain.truncate(start + N * count);
+        self.rows += rows.len();
+        self.value_count += count;
     }
 
     /// `put` is given the page's values, the bytes from a new one onwards, and its size.
