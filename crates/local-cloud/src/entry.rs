@@ -198,6 +198,9 @@ pub fn history_name(name: &str, version: &str) -> String {
     format!("{}\0{version}", history_prefix(name))
 }
 
+/// What the names of open uploads' parts begin with.
+pub const PARTS: &str = ".parts/";
+
 /// The name whose history `record` is part of.
 pub fn name_of_history(record: &str) -> Option<&str> {
     Some(

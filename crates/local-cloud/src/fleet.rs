@@ -40,6 +40,9 @@ const ERRAND_HEADER: &str = "x-fleet-errand";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PING_INTERVAL: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection is idle before the kernel probes it. A member has two to each of the
+/// others, so in a fleet of 1,000 this is 80 probes a second, and as many to answer.
+const KEEPALIVE: Duration = Duration::from_secs(25);
 const UPLOAD_POOL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds what a shard sends ahead on a stream that the worker is not reading.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
@@ -129,7 +132,7 @@ impl Fleet {
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         // A member that loses power closes nothing.
-        connector.set_keepalive(Some(PING_TIMEOUT));
+        connector.set_keepalive(Some(KEEPALIVE));
         connector.set_keepalive_interval(Some(PING_INTERVAL));
         connector.set_keepalive_retries(Some(3));
         let mut builder = Client::builder(TokioExecutor::new());
@@ -353,7 +356,7 @@ impl Fleet {
         let client = match errand {
             Errand::Read(..) => &self.downloads,
             Errand::Put(_) => &self.uploads,
-            Errand::Call | Errand::Batch | Errand::Functions => &self.calls,
+            Errand::Call | Errand::Batch | Errand::Copy(..) | Errand::Functions => &self.calls,
         };
         match client.request(request).await {
             Ok(response) => Ok(response.map(Body::from)),

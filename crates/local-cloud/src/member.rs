@@ -61,6 +61,7 @@ impl Member {
                     )
                     .await?,
             ),
+            Errand::Copy(put, source) => json(self.store.copy_here(*put, source).await?),
             Errand::Batch => {
                 let calls: Vec<Call> =
                     serde_json::from_slice(&collect(body).await?).map_err(Refusal::unavailable)?;

@@ -20,6 +20,16 @@ pub enum Errand {
     Functions,
     Read(BlobId, Range<u64>),
     Put(Box<Put>),
+    /// A [`Put`] whose bytes the store fetches for itself.
+    Copy(Box<Put>, Extent),
+}
+
+/// Some bytes of a blob, and the stores that hold it.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Extent {
+    pub blob: BlobId,
+    pub range: Range<u64>,
+    pub holders: Vec<usize>,
 }
 
 #[derive(Deserialize, Serialize)]

@@ -208,7 +208,7 @@ impl Buckets {
 
     async fn look_up(&self, bucket: &str) -> Result<Settings> {
         let name = record(bucket);
-        let settings = match self.first_under(name.clone()).await? {
+        let settings = match self.store.summary(&name).await? {
             Some(summary) if summary.bytes > 0 => {
                 Some(self.store.get_record(&name).await?.unwrap_or_default())
             }

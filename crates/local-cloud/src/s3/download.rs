@@ -17,7 +17,8 @@ use tokio::time::sleep;
 use super::{address::object_name, exchange::Exchange, parts};
 use crate::{
     checksum::{Checksum, Coverage},
-    entry::{Entry, Summary},
+    entry::{Entry, Put, Summary},
+    messages::Extent,
     refusal::{Refusal, Result},
     store::Chunks,
 };
@@ -97,6 +98,11 @@ impl Found {
     }
 }
 
+fn time_to_copy(exchange: &Exchange, range: &Range<u64>) -> Duration {
+    let rate = exchange.shared.state.conditions.copy_rate;
+    Duration::from_secs_f64((range.end - range.start) as f64 / rate)
+}
+
 impl Wanted {
     pub fn name(&self) -> String {
         object_name(&self.bucket, &self.key)
@@ -125,6 +131,17 @@ impl Wanted {
     }
 
     pub async fn open(&self, exchange: &Exchange) -> Result<(Found, Chunks)> {
+        let store = &exchange.shared.store;
+        self.with_bytes(exchange, |extent| store.read(extent)).await
+    }
+
+    /// Finds the object and has `reader` read it, which fails with `NoSuchKey` if it came too late.
+    async fn with_bytes<T, Read: Future<Output = Result<T>>>(
+        &self,
+        exchange: &Exchange,
+        reader: impl Fn(Extent) -> Read,
+    ) -> Result<(Found, T)> {
+        let store = &exchange.shared.store;
         for _ in 0..OPEN_TRIES {
             let found = self.find(exchange).await?;
             let class = found.entry.summary.storage_class.as_deref();
@@ -134,12 +151,7 @@ impl Wanted {
                     "The operation is not valid for the object's storage class",
                 ));
             }
-            match exchange
-                .shared
-                .store
-                .read(&self.name(), &found.entry, found.range.clone())
-                .await
-            {
+            match reader(store.extent(&self.name(), &found.entry, found.range.clone())).await {
                 Err(refusal) if refusal.is(S3ErrorCode::NoSuchKey) => {}
                 opened => return Ok((found, opened?)),
             }
@@ -150,10 +162,17 @@ impl Wanted {
     /// Opens the source of a copy, and waits for as long as copying it takes.
     pub async fn open_to_copy(&self, exchange: &Exchange) -> Result<(Found, Chunks)> {
         let (found, chunks) = self.open(exchange).await?;
-        let bytes = (found.range.end - found.range.start) as f64;
-        let rate = exchange.shared.state.conditions.copy_rate;
-        sleep(Duration::from_secs_f64(bytes / rate)).await;
+        sleep(time_to_copy(exchange, &found.range)).await;
         Ok((found, chunks))
+    }
+
+    /// Copies the source to `put`, and takes as long as that would.
+    pub async fn copy_to(&self, exchange: &Exchange, put: &Put) -> Result<Summary> {
+        let copy = |source: Extent| async move {
+            sleep(time_to_copy(exchange, &source.range)).await;
+            exchange.shared.store.copy(put.clone(), source).await
+        };
+        Ok(self.with_bytes(exchange, copy).await?.1)
     }
 
     async fn entry(&self, exchange: &Exchange) -> Result<Entry> {

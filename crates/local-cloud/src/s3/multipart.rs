@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::{
+    address::object_name,
     checksums::{self, claimed_checksum, with_checksum},
     download::{Wanted, copy_source},
     exchange::Exchange,
@@ -18,7 +19,7 @@ use super::{
 };
 use crate::{
     checksum::{Algorithm, Checksum, Coverage},
-    entry::{Assembly, Change, Entry, Put, Summary},
+    entry::{Assembly, Change, Entry, PARTS, Put, Summary},
     messages::Access,
     refusal::{Refusal, Result},
     store::Store,
@@ -32,6 +33,10 @@ const MAX_PARTS: i32 = 10_000;
 struct Multipart {
     record: String,
     id: String,
+    /// Its bucket and a slash, so that its parts have as many copies as that bucket's objects. An
+    /// upload that 0.6.0 or earlier opened has none.
+    #[serde(default)]
+    folder: String,
     object: Put,
     /// The algorithm that the client chose for every part.
     algorithm: Option<Algorithm>,
@@ -57,6 +62,7 @@ pub async fn create(
     let upload = Multipart {
         record: record(&input.bucket, &input.key, &id),
         id,
+        folder: object_name(&input.bucket, ""),
         object: new_object!(input).approve(exchange).await?,
         algorithm,
         coverage,
@@ -126,17 +132,12 @@ pub async fn copy_part(
             "The source range is malformed.",
         )
     })?;
-    let (_, chunks) = Wanted {
+    let source = Wanted {
         range,
         ..copy_source!(input)
-    }
-    .open_to_copy(exchange)
-    .await?;
-    let summary = exchange
-        .shared
-        .store
-        .put(upload.part(input.part_number)?, chunks)
-        .await?;
+    };
+    let part = upload.part(input.part_number)?;
+    let summary = source.copy_to(exchange, &part).await?;
     let result = with_checksum!(
         upload.shown(&summary),
         CopyPartResult {
@@ -194,7 +195,11 @@ pub async fn complete(
     let reader = store.clone();
     let bodies = stream::iter(parts).then(move |(name, entry)| {
         let store = reader.clone();
-        async move { store.read(&name, &entry, 0..entry.summary.bytes).await }
+        async move {
+            store
+                .read(store.extent(&name, &entry, 0..entry.summary.bytes))
+                .await
+        }
     });
     let chunks = bodies.try_flatten().chain(stream::iter([Ok(table.into())]));
     let chunks = chunks.chain(write::unless_outdated(exchange, &input.bucket, &put));
@@ -286,7 +291,7 @@ impl Multipart {
     }
 
     fn part_prefix(&self) -> String {
-        format!(".parts/{}/", self.id)
+        format!("{PARTS}{}{}/", self.folder, self.id)
     }
 
     fn part(&self, number: i32) -> Result<Put> {

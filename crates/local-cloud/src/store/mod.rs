@@ -47,7 +47,7 @@ use self::{
 use crate::{
     entry::{Action, BlobId, Change, Changed, Condition, Entry, PartTable, Put, Summary},
     fleet::Fleet,
-    messages::{Call, Errand, Page, Query},
+    messages::{Call, Errand, Extent, Page, Query},
     refusal::{Refusal, Result},
     setup::Setup,
 };
@@ -142,18 +142,35 @@ impl Store {
         Ok(self.list(query).await?.objects)
     }
 
+    /// What a listing would show for `name`. With one copy the index is asked, which answers even
+    /// while the name's shard is down.
+    pub async fn summary(&self, name: &str) -> Result<Option<Summary>> {
+        Ok(match self.scheme {
+            Scheme::Single(_) => (self.list_all(name.to_owned()).await?.into_iter())
+                .find_map(|(listed, summary)| (listed == name).then_some(summary)),
+            Scheme::Copies(_) => self.stat(name, None).await?.map(|entry| entry.summary),
+        })
+    }
+
+    pub fn extent(&self, name: &str, entry: &Entry, range: Range<u64>) -> Extent {
+        Extent {
+            blob: entry.blob,
+            range,
+            holders: match self.scheme {
+                Scheme::Single(_) => vec![self.owner(name)],
+                Scheme::Copies(_) => entry.holders.clone(),
+            },
+        }
+    }
+
     /// Fails with `NoSuchKey` if the entry has been replaced or deleted since it was looked up.
-    pub async fn read(&self, name: &str, entry: &Entry, range: Range<u64>) -> Result<Chunks> {
-        let holders = match self.scheme {
-            Scheme::Single(_) => vec![self.owner(name)],
-            Scheme::Copies(_) => entry.holders.clone(),
-        };
+    pub async fn read(&self, extent: Extent) -> Result<Chunks> {
         let reading = Reading {
             fleet: self.fleet.clone(),
             blobs: self.blobs.clone(),
-            blob: entry.blob,
-            range,
-            holders: holders.into_iter(),
+            blob: extent.blob,
+            range: extent.range,
+            holders: extent.holders.into_iter(),
         };
         reading.start().await
     }
@@ -165,11 +182,7 @@ impl Store {
     /// Stores the object once `chunks` has ended well and the condition holds; otherwise nothing
     /// changes.
     pub async fn put(&self, put: Put, chunks: Chunks) -> Result<Summary> {
-        let store = match &self.scheme {
-            Scheme::Single(_) => self.owner(&put.name),
-            Scheme::Copies(copies) => Box::pin(copies.first_holder(&put.name)).await?,
-        };
-        match self.fleet.stores()[store] {
+        match self.taker(&put.name).await? {
             member if member == self.fleet.me() => self.put_here(put, chunks).await,
             member => {
                 let errand = Errand::Put(Box::new(put));
@@ -179,6 +192,26 @@ impl Store {
                 }
             }
         }
+    }
+
+    /// Stores the bytes of `source`, which go straight from store to store. Fails as `read` does.
+    pub async fn copy(&self, put: Put, source: Extent) -> Result<Summary> {
+        let member = self.taker(&put.name).await?;
+        let errand = Errand::Copy(Box::new(put), source);
+        self.fleet.ask(member, &errand, Body::empty()).await
+    }
+
+    pub async fn copy_here(&self, put: Put, source: Extent) -> Result<Summary> {
+        self.put_here(put, self.read(source).await?).await
+    }
+
+    /// The member that is to take the bytes of a new object.
+    async fn taker(&self, name: &str) -> Result<usize> {
+        let store = match &self.scheme {
+            Scheme::Single(_) => self.owner(name),
+            Scheme::Copies(copies) => Box::pin(copies.first_holder(name)).await?,
+        };
+        Ok(self.fleet.stores()[store])
     }
 
     /// An upload's own connection has no pings, and would wait for ever for a store that is frozen
@@ -298,7 +331,7 @@ impl Store {
         range: Range<u64>,
     ) -> Result<T> {
         let chunks = self
-            .read(name, entry, range)
+            .read(self.extent(name, entry, range))
             .await
             .map_err(Refusal::unavailable)?;
         let json = chunks.map_ok(Vec::from).try_concat().await?;

@@ -3,7 +3,11 @@
 
 use std::collections::HashSet;
 
-use crate::{entry::name_of_history, options::Conditions, store::layout::home_of};
+use crate::{
+    entry::{PARTS, name_of_history},
+    options::Conditions,
+    store::layout::home_of,
+};
 
 /// A group's entries outlast the loss of any minority of this many stores. More would only add to
 /// the cost of each write.
@@ -56,6 +60,7 @@ impl Placement {
     /// How many stores should hold a name's bytes.
     pub fn copies_of(&self, name: &str) -> usize {
         let name = name_of_history(name).unwrap_or(name);
+        let name = name.strip_prefix(PARTS).unwrap_or(name);
         let bucket = name.split('/').next().unwrap_or_default();
         match self.scratch_buckets.contains(bucket) {
             true => 1,

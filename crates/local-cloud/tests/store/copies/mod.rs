@@ -178,6 +178,39 @@ async fn objects_have_two_copies_or_in_scratch_one_and_a_delete_removes_all() {
 }
 
 #[tokio::test]
+async fn copied_parts_have_the_copies_of_their_bucket_and_outlast_a_holder_of_their_source() {
+    let mut rig = Rig::start(3, "").await;
+    let (data, body) = (rig.front(), pattern(700_000));
+    data.put("source", body.clone()).send().await.unwrap();
+    let expected = data.put("tail", &body[1000..]).send().await.unwrap().e_tag;
+    let copy_parts = async |bucket: &str| {
+        let opening = data.s3.create_multipart_upload().bucket(bucket).key("k");
+        let upload = opening.send().await.unwrap().upload_id;
+        for number in 1..=9 {
+            let copy = (data.s3.upload_part_copy().bucket(bucket).key("k"))
+                .set_upload_id(upload.clone())
+                .part_number(number)
+                .copy_source("data/source")
+                .copy_source_range("bytes=1000-699999");
+            let copied = copy.send().await.unwrap().copy_part_result.unwrap();
+            assert_eq!(copied.e_tag, expected);
+        }
+    };
+    // The records of the bucket and of each upload are objects too.
+    copy_parts("skysort-scratch-0").await;
+    until_blobs_number(&rig, 2 * 4 + 9).await;
+    copy_parts("data").await;
+    until_blobs_number(&rig, 2 * 5 + 9 + 2 * 9).await;
+    for store in 0..2 {
+        rig.kill(store).await;
+        rig.store_all("after").await;
+        copy_parts("data").await;
+        rig.boot(store).await;
+        rig.until_it_answers(store).await;
+    }
+}
+
+#[tokio::test]
 async fn a_store_that_is_cut_off_acknowledges_nothing_and_uploads_go_around_it() {
     let rig = Rig::start(3, "").await;
     let bucket = &rig.front();
