@@ -21,6 +21,8 @@ def run(options: argparse.Namespace) -> int:
         sys.exit("set the AWS_* variables that skysort local-cloud printed")
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     env = {name: value for name, value in os.environ.items() if name.startswith("AWS_")}
+    # Only a driver on this machine can be killed from here.
+    env["SKYSORT_DRIVER"] = "laptop" if options.kills else options.driver
     rng, folder = random.Random(options.seed), options.folder.resolve()
     folder.mkdir(parents=True)
     dataset = data.draw(rng, options.megabytes * 1_000_000, data.STANDARD, options.keys)
@@ -78,7 +80,8 @@ def main() -> int:
     runner.add_argument("--keys", choices=data.KEY_SHAPES, default="hot")
     runner.add_argument("--seed", type=int, default=0)
     runner.add_argument("--sort-options", default="", help="pairs, as in --sort-options='--workers 16 --passes 3'")
-    runner.add_argument("--kills", type=int, default=0, help="how many drivers to kill first")
+    runner.add_argument("--driver", choices=["cloud", "laptop"], default="cloud")
+    runner.add_argument("--kills", type=int, default=0, help="how many drivers to kill first; the laptop then drives")
     runner.add_argument("--kill-within", type=float, default=10, metavar="SECONDS")
     runner.add_argument("--tries", type=int, default=5, help="how many more may fail")
     runner.add_argument("--pause-seconds", type=float, default=5, help="between tries, and before the last look")

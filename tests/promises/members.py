@@ -61,6 +61,18 @@ class Fleet:
         with self.members.pop(member) as process:
             process.kill()
 
+    def kill_driver(self) -> None:
+        """Kills the member through which the driver on duty last wrote its bulletin."""
+
+        def last_bulletin(member: int) -> float:
+            lines = (self.folder / f"requests-{member}").read_text().split("\n")[:-1]
+            requests = (json.loads(line) for line in lines if "bulletin.json" in line)
+            return max((it["at"] for it in requests if (it["op"], it["status"]) == ("put", 200)), default=0.0)
+
+        host = max(self.members, key=last_bulletin)
+        assert last_bulletin(host), "no driver runs in the cloud"
+        self.kill(host)
+
     def crash(self, member: int) -> None:
         self.kill(member)
         time.sleep(DOWN_SECONDS)
@@ -106,6 +118,9 @@ SCENARIOS = {
         SCRATCH,
         ("both",) * 8,
     ),
+    "tls-destroy-the-driver-twice": Scenario(
+        {MERGING: Fleet.kill_driver, FINISHING: Fleet.kill_driver}, f"{SCRATCH} --tls", ("both",) * 8
+    ),
     "one-copy-crash-store": Scenario({MERGING: lambda fleet: fleet.crash(STORE)}, ONE_COPY),
     "one-copy-crash-index": Scenario({MERGING: lambda fleet: fleet.crash(INDEX)}, ONE_COPY),
     "one-copy-pause-index": Scenario({MERGING: lambda fleet: fleet.pause(INDEX)}, ONE_COPY),
@@ -122,7 +137,7 @@ def trial(options: argparse.Namespace, folder: Path, name: str) -> bool:
     try:
         env = [fleet.start(member) for member in range(len(scenario.roles))][FRONT]
         run = [*checker, "run", str(folder / "job"), "--binary", str(binary), f"--sort-options={SORT}"]
-        run += ["--megabytes", str(MEGABYTES), "--seed", str(seed), "--tries", "3"]
+        run += ["--megabytes", str(MEGABYTES), "--seed", str(seed), "--tries", "3", "--driver", options.driver]
         run += ["--kills", "2", "--kill-within", "20"] if name.endswith("drivers") else []
         with subprocess.Popen(run, env={"PATH": os.environ["PATH"], **env}) as job:
             for moment, strike in scenario.strikes.items():
@@ -134,7 +149,7 @@ def trial(options: argparse.Namespace, folder: Path, name: str) -> bool:
         for member in list(fleet.members):
             fleet.kill(member)
     judge = [*checker, "judge", str(folder / "job"), *([] if "pause" in name else ["--lost-machines"])]
-    judge += ["--remade"] if scenario.options == SCRATCH else []
+    judge += ["--remade"] if SCRATCH in scenario.options else []
     for log in ("requests", "invocations"):
         judge += [f"--{log}", *map(str, folder.glob(f"{log}-*"))]
     verdict = subprocess.run(judge, stdout=subprocess.PIPE, text=True, check=False)
@@ -146,6 +161,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises.members", description=__doc__)
     parser.add_argument("scenarios", nargs="*", help=f"any of {', '.join(SCENARIOS)} [default: all]")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
+    parser.add_argument("--driver", choices=["cloud", "laptop"], default="cloud")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--first-port", type=int, default=11_000, help="below those of outgoing connections")
     options = parser.parse_args()
