@@ -5,13 +5,14 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from pathlib import Path
 
 from rig.product import Json, is_driver
 from rig.timeline import step_name
 
 # The totals that a request counts towards if it is not refused, as in the product's bill.
-SERVED = {"get": "reads", "head": "reads", "put": "writes"}
+SERVED = {"get": "reads", "head": "reads", "put": "writes", "copy-part": "copies"}
 
 
 def digest(logs: Path, start: float, end: float) -> Json:
@@ -52,8 +53,12 @@ def digest(logs: Path, start: float, end: float) -> Json:
     ticks, busy, disk_wait = (samples[-1][key] - samples[0][key] for key in ("ticks", "busy_ticks", "disk_wait_ticks"))
     return {
         "totals": totals,
+        "spans": _spans(logs, start, end),
+        "cpu_busy_by_period": _busy_by_period(samples, start, end),
         "running_by_second": [running[second] for second in range(math.ceil(end - start))],
-        "stored_by_second": [_stored_at(samples, start + second) for second in range(math.ceil(end - start))],
+        "stored_by_second": [
+            _nearest(samples, start + second)["stored_bytes"] for second in range(math.ceil(end - start))
+        ],
         "worker_peak_bytes": worker_peak_bytes,
         "driver_peak_bytes": driver_peak_bytes,
         "cpu_busy": busy / ticks,
@@ -63,16 +68,7 @@ def digest(logs: Path, start: float, end: float) -> Json:
 
 def steps(logs: Path, start: float, end: float) -> Json:
     """For each kind of work: its invocations, and the seconds at which the first began, half had ended, and all had."""
-    times: dict[str, list[tuple[float, float]]] = {}
-    for invocation in _between(logs / "invocations.jsonl", "start", start, end):
-        name = "driver" if is_driver(invocation) else step_name(invocation["request"]["work"])
-        times.setdefault(name, []).append((invocation["start"] - start, invocation["end"] - start))
-
-    def summary(spans: list[tuple[float, float]]) -> list[float]:
-        starts, ends = zip(*spans, strict=True)
-        return [len(spans), *(round(moment, 1) for moment in (min(starts), statistics.median(ends), max(ends)))]
-
-    return {name: summary(spans) for name, spans in times.items()}
+    return _steps([_spans(logs, start, end)])
 
 
 def combine(job: Json, digests: Sequence[Json]) -> Json:
@@ -81,8 +77,11 @@ def combine(job: Json, digests: Sequence[Json]) -> Json:
     for machine in digests:
         totals.update(machine["totals"])
 
-    def peak_of_sum(series: str) -> int:
-        return max(sum(second) for second in zip(*(machine[series] for machine in digests), strict=True))
+    def across(series: str) -> list[tuple[float, ...]]:
+        return list(zip(*(machine[series] for machine in digests), strict=True))
+
+    def peak_of_sum(series: str) -> float:
+        return max(map(sum, across(series)))
 
     busy = [machine["cpu_busy"] for machine in digests]
     return {
@@ -98,7 +97,32 @@ def combine(job: Json, digests: Sequence[Json]) -> Json:
         "cpu_busy_median": round(statistics.median(busy), 2),
         "cpu_busy_highest": round(max(busy), 2),
         "disk_wait_median": round(statistics.median(machine["disk_wait"] for machine in digests), 2),
+        "cpu_busy_median_every_30_s": [round(statistics.median(busy), 2) for busy in across("cpu_busy_by_period")],
+        "running_every_10_s": list(map(sum, across("running_by_second")[5::10])),
+        "steps": _steps([machine["spans"] for machine in digests]),
     }
+
+
+def _spans(logs: Path, start: float, end: float) -> Json:
+    """For each kind of work: the seconds at which each of its invocations began and ended."""
+    spans: Json = {}
+    for invocation in _between(logs / "invocations.jsonl", "start", start, end):
+        name = "driver" if is_driver(invocation) else step_name(invocation["request"]["work"])
+        spans.setdefault(name, []).append([round(invocation[edge] - start, 1) for edge in ("start", "end")])
+    return spans
+
+
+def _steps(machines: Sequence[Json]) -> Json:
+    def summary(name: str) -> list[float]:
+        starts, ends = zip(*(span for spans in machines for span in spans.get(name, [])), strict=True)
+        return [len(starts), min(starts), round(statistics.median(ends), 1), max(ends)]
+
+    return {name: summary(name) for name in dict.fromkeys(name for spans in machines for name in spans)}
+
+
+def _busy_by_period(samples: Sequence[Json], start: float, end: float) -> list[float]:
+    edges = [_nearest(samples, start + second) for second in range(0, math.ceil(end - start), 30)]
+    return [round((b["busy_ticks"] - a["busy_ticks"]) / max(b["ticks"] - a["ticks"], 1), 2) for a, b in pairwise(edges)]
 
 
 def _between(path: Path, field: str, start: float, end: float) -> Iterator[Json]:
@@ -108,5 +132,5 @@ def _between(path: Path, field: str, start: float, end: float) -> Iterator[Json]
         yield from (entry for entry in entries if start <= entry[field] <= end)
 
 
-def _stored_at(samples: Sequence[Json], moment: float) -> int:
-    return int(min(samples, key=lambda sample: abs(sample["at"] - moment))["stored_bytes"])
+def _nearest(samples: Sequence[Json], moment: float) -> Json:
+    return min(samples, key=lambda sample: abs(sample["at"] - moment))
