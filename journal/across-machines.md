@@ -117,3 +117,18 @@ The earlier jobs with one copy, at 5b0ffe6, had links of 1 MiB/s that need 89 s:
 | --- | --- |
 | a disk held to 20 operations a second for 45 s; three machines cut off for 30 s; the one with the listing index cut off for 20 s | committed in 184 s |
 | the driver killed; four power cuts of 10 s that lose unsynced writes, one of them on the machine with the index | committed by the second command, in 145 s |
+
+## With a cloud driver, two copies and TLS
+
+Since those runs the product has gained a cloud driver, events, several functions, checks by UploadPartCopy, receipts, and divided listings and tallies.
+
+### The questions
+
+One machine of 32 cores, with members as processes, leaves these open. They were written before any other machine was used.
+
+| question | why one machine cannot answer it | the fewest machines |
+| --- | --- | --- |
+| A1. Over a network and TLS, with the main job's links and cells, is a job within 1.25 times the simulator? What does losing a machine at the peak cost? | Loopback hid the stalled streams. A killed process also closes its connections, and a lost machine does not. | 16 of 4 cores, for 8 workers of 75 MiB/s |
+| A2. Does that hold with several groups of stores, and with a hundred sources on different machines? How much processor time would C need? | The same, and its members would share their cores. | 100 of 1 core |
+| B. Can one cloud driver keep 10,000 live workers busy, through a handover? | They need about 200 GB of memory. | 20 of 8 cores |
+| C. Does 1 TB commit and verify with two copies, a 30% key, killed and slow workers, and machines that are lost on the way? | It needs 7 TB of disk, and the last try failed for reasons that only its size brought out. | 1,000 of 1 core, once, and only if A2 passes |
