@@ -73,3 +73,20 @@ Processor seconds of skysort / DuckDB in `benches/transform.py`. [The docs](../d
 | `--max-bad-rows` | 0.71 / 0.42 | 0.59 / 0.39 |  | 5.53 / 5.32 | 3.04 / 2.87 |  |
 
 DuckDB gains more from a filter or a projection. skysort finds a compared or selected field by walking the record again, and decodes all kept columns of Parquet before it filters.
+
+## A file that has its folder's column too
+
+A file's own column wins over its folder, and `--where` skipped by folders unless the sample had such a column. So the rows depended on the sample.
+
+| option | verdict |
+| --- | --- |
+| skip a file only once it is shown to lack the column | Reasoned, not built. Any record of JSON can have it, so a week of a year's Firehose would read all 52 |
+| let the folder replace the value, as DuckDB does | Reasoned, not built. It changes values unasked |
+| skip by the path alone, and make a bad row of one that is read and contradicts it | Built. Any answer has DuckDB's rows, and files that repeat their folder's value are now skipped too |
+
+A contradiction inside a skipped file stays unseen, as in DuckDB. No rule can both see it and leave the file unread.
+
+## JSON that readers take differently
+
+- **A name twice** made a bad row only of a top-level key. It now does wherever an option reads a value.
+- **A cut object** is followed by a good one if a `{"` breaks its grammar and starts an object that ends the line. Any last object would have made a row of `{"id":5}` in `{"id":1,"user":{"id":5}`.

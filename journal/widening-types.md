@@ -21,3 +21,8 @@ So the sample pins it, and a key that widens only later is refused, with the `--
 **CSV** rows are positional, so the columns must be known before the first pass. The survey reads more headers for that. Rows that name their columns would lift the limit, but a result of text needs one header too.
 
 **Text beside Parquet** first takes the Parquet's types where it fits them, since text can still become anything: this week's postcodes may all be digits. It then counts as one more schema.
+
+**A week of only `NA`** is stored as strings, since that may be Namibia. Storing nulls would lose it. Its statistics show the words, so it gives way to numbers and timestamps and to nothing else, as in one sort of all the text.
+Treating it as a column with no values was the first idea, and would have let an empty column of doubles erase it. A key whose sample has only such words is guessed as an empty one is.
+
+**`fee` and `Fee` in JSON** are profiled apart, and joined at the end unless one record had both. Joining them at first sight would give `"e":"trade","E":17` one type, depending on the split.

@@ -148,6 +148,14 @@ def test_a_column_may_be_missing_from_the_sample_but_not_from_the_input(place, o
     assert json.loads(place.text(option, "--restart").splitlines()[0])["n"] == -1
 
 
+@pytest.mark.parametrize("key", ["user", "user:number"])
+@pytest.mark.parametrize(("kind", "content"), [("parquet", {"id": [1]}), ("csv", "id,n\n1,2\n")])
+def test_a_key_that_no_file_has_is_refused_though_few_are_sampled(place, key, kind, content):
+    for name in range(9):
+        place.put(f"{name}.{kind}", content)
+    assert "no column is named `user`" in place.refusal(f"--by {key}")
+
+
 def test_a_nested_key_reads_back_as_it_was_sorted_unless_a_column_has_its_name(place):
     place.put("a.jsonl", [{"a": {"b": 9, "c": 1}, "a.c": 2}, {"a": {"b": 10, "c": 2}, "a.c": 1}])
     assert place.table("--by A.B:text --to parquet")["a"].to_pylist() == [{"b": "10", "c": 2}, {"b": "9", "c": 1}]
@@ -204,10 +212,73 @@ def test_a_result_whose_unnamed_columns_were_rearranged_does_not_name_those_of_r
         assert "the columns `v`, `id`" in place.run("sort", "week", "in", "out", *merge.split(), status=1)
 
 
-def test_a_files_own_column_is_compared_in_place_of_its_folders(place):
-    place.put("day=1/a.jsonl", [{"id": 1, "day": 2}])
-    place.put("day=2/a.jsonl", [{"id": 2, "day": 1}])
-    assert place.text("--by id --where day=2") == '{"id": 1, "day": 2}\n'
+@pytest.mark.parametrize("kind", ["csv", "jsonl", "parquet"])
+@pytest.mark.parametrize("odd", [0, 1], ids=["sampled", "unsampled"])
+def test_folders_choose_the_files_whichever_have_that_column_too(place, kind, odd):
+    def put(folder, n, **own):
+        frame = pd.DataFrame([{"id": n} | own])
+        forms = {"csv": frame.to_csv(index=False), "jsonl": frame.to_dict("records"), "parquet": frame.to_dict("list")}
+        place.put(f"day={folder}/{n}.{kind}", forms[kind])
+
+    for n in range(9):
+        put(2, n, **({"day": 2} if n == odd else {}))
+    put(3, 9, day=2)
+    peer = duckdb.sql(f"FROM read_{kind.rstrip('l')}('in/*/*', union_by_name = true) WHERE day::int = 2 ORDER BY id")
+    options = "--by id --to parquet --where day=2"
+    assert place.table(options, output="alike")["id"].to_pylist() == list(peer.df()["id"]) == list(range(9))
+    put(2, odd, day=3)
+    assert "own `day` differs from its folder `day=2`" in place.refusal(options)
+    assert place.table(options, "--no-folder-columns", "--restart")["id"].to_pylist() == [9]
+
+
+@pytest.mark.parametrize("by", ["id", "x"])
+@pytest.mark.parametrize("converted", [[1, 2], [1]])
+@pytest.mark.parametrize("later", [["10", "9"], ["2.5", ""], ["2026-03-01", "NA"], ["DE", "NA"], ["", ""]])
+def test_a_week_of_only_words_for_null_merges_as_if_all_were_sorted_at_once(place, by, converted, later):
+    place.put("1/a.csv", "id,x\n1,NA\n2,NULL\n")
+    place.put("2/a.csv", "id,x\n3,{}\n4,{}\n".format(*later))
+    options = f"--by {by} --to parquet"
+    for week in converted:
+        place.sort(options, inputs=[f"in/{week}"], output=f"week{week}")
+    merged = place.table(options, inputs=[f"week{week}" if week in converted else f"in/{week}" for week in (1, 2)])
+    assert merged == place.table(options, output="once")
+    assert ("NULL" in merged["x"].to_pylist()) == (later[0] in ("DE", ""))
+
+
+def test_a_key_whose_sample_has_only_words_for_null_takes_later_numbers(place):
+    place.put("a.csv", "x,pad\n" + f"NA,{'x' * 999}\n" * 1500 + "20,\n10,\n")
+    assert place.table("--by x --to parquet")["x"].to_pylist() == [10, 20] + [None] * 1500
+
+
+def test_json_members_that_differ_in_case_are_one_unless_a_record_has_both(place):
+    place.put("a.jsonl", [{"id": 1, "fee": 1, "car": {"seats": 4}, "e": "x"}, {"id": 2, "FEE": 2, "E": 5}])
+    place.put("b.jsonl", [{"id": 3, "Fee": 2.5, "Car": {"Seats": 2}, "e": "y", "E": 7, "m": {"a": 1, "A": 2}}])
+    assert place.table("--by id --to parquet").to_pydict() == {
+        "id": [1, 2, 3],
+        "fee": [1, 2, 2.5],
+        "car": [{"seats": 4}, None, {"seats": 2}],
+        "e": ["x", None, "y"],
+        "E_5": [None, 5, 7],
+        "m": [None, None, '{"a": 1, "A": 2}'],
+    }
+
+
+@pytest.mark.parametrize("option", ["--by a.v", "--by id --where a.v=1", "--by id --where a.v=2"])
+@pytest.mark.parametrize("twice", ['"a":{"v":1,"v":2}', '"a":{"v":1},"a":{"v":2}'])
+def test_a_member_that_is_read_and_is_there_twice_makes_a_bad_row(place, option, twice):
+    place.put("a.jsonl", f'{{"id":1,"a":{{"v":1}}}}\n{{"id":2,{twice}}}\n')
+    assert "twice. Keep one" in place.refusal(option)
+    assert twice not in place.text(option, "--max-bad-rows=1")
+    assert place.rejected("line") == [(2,)]
+
+
+def test_a_column_of_json_has_only_standard_json(place):
+    values = [float("nan"), {"NaN": [float("-inf"), -1e-7, '"NaN', float("inf")]}, "NaN"]
+    place.put("a.jsonl", [{"id": n, "x": x} for n, x in enumerate(values)])
+    found = [json.loads(text) for text in place.table("--by id --to parquet")["x"].to_pylist()]
+    assert found == ["NaN", {"NaN": ["-Infinity", -1e-7, '"NaN', "Infinity"]}, "NaN"]
+    said = place.run("sort", "in", "typed", "--by=id", "--to=parquet", "--type=x=json", status=1)
+    assert "`NaN`, which does not fit" in said
 
 
 @pytest.mark.parametrize(("condition", "cause"), [("id >", "cannot be read"), ("id + 1 = 2", "cannot have `id + 1`")])

@@ -177,6 +177,10 @@ fn a_byte_order_mark_of_a_joined_file_does_not_join_a_key() {
 #[test]
 fn words_for_a_null_say_nothing_of_the_rows_that_were_not_sampled() {
     let world = unsampled("a", b"k,v\n10,a\n9,b\n", "k,v\n\\N,a\n");
+    world.run("sort in out --by k").ok();
+    let sorted_rows = world.get(&format!("out/{}", world.manifest("out").files[0].path));
+    assert!(sorted_rows.starts_with(b"k,v\n9,b\n10,a\n\\N,a\n"));
+    let world = unsampled("a", b"k,v\n10,a\n9,b\n", "k,v\nn/a,a\n");
     world.run("sort in out --by k").fails(1, &["--by k:text"]);
     let all = "k,v\nnone,a\n-,b\n";
     assert_eq!(sorted("a", all, "--by k"), "k,v\n-,b\nnone,a\n");

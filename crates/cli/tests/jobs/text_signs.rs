@@ -365,7 +365,7 @@ fn a_result_that_found_text_does_not_vouch_for_other_keys() {
     for (old, new) in [
         ("09:30", "9:45,1\n10:15"),
         ("NULL", "03/04/2026,1\n12/25/2025"),
-        ("N/A", "9,1\n10"),
+        ("n/a", "9,1\n10"),
         ("N/A", "9 kg,1\n10 kg"),
     ] {
         let [old, new] = [old, new].map(|keys| format!("k,v\n{keys},1\n"));

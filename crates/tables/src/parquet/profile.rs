@@ -1,6 +1,6 @@
 //! What a [`Profile`] holds, and the schema of the result that follows from it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use arrow_schema::DataType;
@@ -10,7 +10,7 @@ use skysort_core::table::{Column, FileProfile, Format, Profile, Table};
 
 use super::drift::Drift;
 use super::fault::{self, Fault};
-use super::from_text::{self, Breadth, Causes, Fields};
+use super::from_text::{self, Causes, Fields};
 use super::hints::Hints;
 use super::keys::check_widened;
 use super::layouts::Layouts;
@@ -34,7 +34,14 @@ pub(super) enum Seen {
     /// The fields of text records.
     Fields(Fields),
     /// Those of records in which two names differ only in case, and the names of their columns.
-    Renamed { fields: Fields, names: Vec<String> },
+    Renamed {
+        fields: Fields,
+        names: Vec<String>,
+        /// Those names, in lower case, of which no record has had two spellings. If none of the whole input
+        /// has, they become one column.
+        #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+        alike: BTreeSet<String>,
+    },
     /// What the text of an input has shown, and what that adds up to with its Parquet files.
     Mixed { text: Box<Seen>, all: Box<Seen> },
 }
@@ -57,6 +64,18 @@ impl Seen {
         match schemas.iter().all(|(_, hints)| hints.0.is_empty()) {
             true => Self::Hinted(schemas).without_hints(),
             false => Self::Hinted(schemas),
+        }
+    }
+
+    /// That of text with these `fields`, which keep their names unless others are given.
+    pub fn of_text(fields: Fields, names: Option<Vec<String>>, alike: BTreeSet<String>) -> Self {
+        match names.or_else(|| (!alike.is_empty()).then(|| fields.names())) {
+            Some(names) => Self::Renamed {
+                fields,
+                names,
+                alike,
+            },
+            None => Self::Fields(fields),
         }
     }
 
@@ -121,18 +140,18 @@ impl Seen {
             Self::Mixed { all, .. } => return all.schema(),
             Self::Union { schema, .. } => Schema::from_text(schema),
             Self::Fields(fields) => from_text::schema(fields),
-            Self::Renamed { fields, names } => from_text::schema(&fields.renamed(names)),
+            Self::Renamed { fields, names, .. } => from_text::schema(&fields.renamed(names)),
         }
         .map_err(of_input)
     }
 }
 
-/// Whether `profile` is of text records in which the column `name` has nothing but nulls.
+/// Whether `profile` is of text records in which the column `name` has nothing but nulls and words for them.
 pub(super) fn has_only_nulls(profile: &Profile, name: &str) -> bool {
     let Ok(Some(Seen::Fields(fields) | Seen::Renamed { fields, .. })) = Seen::parse(profile) else {
         return false;
     };
-    fields.breadth_of(name) == Some(Breadth::Unknown)
+    fields.has_only_nulls(name)
 }
 
 /// The causes in `profile`. One of Parquet files has none.
@@ -226,6 +245,16 @@ fn merge_text_files(
             telling.push(next);
         }
     }
+    if let Some(Seen::Renamed {
+        mut fields, alike, ..
+    }) = Seen::parse(&sum)?
+    {
+        fields.join(alike);
+        sum = merge_profiles(
+            table,
+            &[&Seen::Fields(fields).into_profile_with(&causes(&sum)?)],
+        )?;
+    }
     Ok((telling, sum))
 }
 
@@ -311,11 +340,15 @@ fn mixed() -> io::Error {
 /// Merging in stages gives the same answer. Without any, it is the profile of no rows.
 pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, Error> {
     let (mut merged, mut all_causes) = (None, Causes::default());
+    let mut apart = BTreeSet::new();
     for profile in profiles {
-        let seen = Seen::parse(profile)?.map(|seen| match seen {
-            Seen::Renamed { fields, .. } => Seen::Fields(fields),
-            other => other,
-        });
+        let (seen, alike) = match Seen::parse(profile)? {
+            Some(Seen::Renamed { fields, alike, .. }) => (Some(Seen::Fields(fields)), alike),
+            other => (other, BTreeSet::new()),
+        };
+        if let Some(Seen::Fields(fields)) = &seen {
+            apart.extend(&fields.twins() - &alike);
+        }
         match (&mut merged, seen) {
             (_, None) => {}
             (None, seen) => (merged, all_causes) = (seen, causes(profile)?),
@@ -326,10 +359,10 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
         }
     }
     let mut merged = merged.map(|seen| match seen {
-        Seen::Fields(mut fields) => match fields.settle_twins(&table.keys) {
-            Some(names) => Seen::Renamed { fields, names },
-            None => Seen::Fields(fields),
-        },
+        Seen::Fields(mut fields) => {
+            let (names, alike) = (fields.settle_twins(&table.keys), &fields.twins() - &apart);
+            Seen::of_text(fields, names, alike)
+        }
         other => other,
     });
     if let Some(Seen::Fields(fields) | Seen::Renamed { fields, .. }) = &mut merged {

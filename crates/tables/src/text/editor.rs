@@ -61,21 +61,26 @@ impl Place {
         Self { path, index }
     }
 
-    /// Its value in `record` as it is written, which is empty if it is missing.
+    /// Its value in `record` as it is written, which is empty if it is missing. It must have only one.
     #[inline]
-    pub fn find<'a>(&self, table: &Table, record: &'a [u8]) -> &'a [u8] {
+    pub fn find<'a>(&self, table: &Table, record: &'a [u8]) -> Result<&'a [u8], String> {
         let found = match (table.format, Syntax::of(table)) {
-            (Format::Jsonl, _) => json::find(record, &self.path).map(|(value, _)| value),
+            (Format::Jsonl, _) => match json::find(record, &self.path) {
+                Some(found) if found.is_repeated => {
+                    return Err(json::repeated(record, &self.path.join(".")));
+                }
+                found => found.map(|it| it.value),
+            },
             (_, Some(syntax)) => syntax.written_fields(record).nth(self.index),
             (_, None) => lines::fields(record, table.folders.len()).nth(self.index),
         };
-        found.unwrap_or_default()
+        Ok(found.unwrap_or_default())
     }
 }
 
 impl Editor {
-    /// For the records of `table`, unless all are kept as they are.
-    pub fn new(table: &Table) -> Result<Option<Self>, String> {
+    /// For the records of the file of `table` at `path`, unless all are kept as they are.
+    pub fn new(table: &Table, path: &str) -> Result<Option<Self>, String> {
         let converts = table.output == Format::Parquet;
         let is_asked = !table.edits.is_empty() || !table.guesses.unseen.is_empty();
         let may_have_half_pairs = converts && table.format == Format::Jsonl;
@@ -83,7 +88,8 @@ impl Editor {
             return Ok(None);
         }
         let table = table.as_read().into_owned();
-        let (mut condition, projection) = (Condition::of(&table)?, Projection::of(&table));
+        let (mut condition, projection) =
+            (Condition::of_file(&table, path)?, Projection::of(&table));
         let compared = condition.iter_mut().flat_map(Condition::columns);
         let compared = compared.map(|(name, _)| {
             let is_text = table.guesses.compared_text.contains(name);
@@ -171,7 +177,7 @@ impl Editor {
         };
         for (&(ref place, is_text), (_, cell)) in self.compared.iter().zip(condition.columns()) {
             let is_json = table.format == Format::Jsonl;
-            match Value::new(place.find(table, record), table, KeyType::Text) {
+            match Value::new(place.find(table, record)?, table, KeyType::Text) {
                 Value::Null => cell.set(Kind::Null, &[]),
                 Value::Nested => cell.set(Kind::Unordered, &[]),
                 Value::Untyped(text) | Value::String(text) if is_text == Some(false) => {
@@ -211,7 +217,7 @@ impl Editor {
             };
             match self.table.format {
                 Format::Jsonl => each_at(record, &place.path, 0, &check)?,
-                _ => check(place.find(&self.table, record))?,
+                _ => check(place.find(&self.table, record)?)?,
             }
         }
         Ok(())
@@ -295,7 +301,8 @@ fn each_at(
             json::elements(value).try_for_each(|it| each_at(it, path, depth + 1, visit))
         }
         _ => match json::find(value, &path[..1]) {
-            Some((inner, true)) => each_at(inner, &path[1..], depth + 1, visit),
+            Some(found) if found.is_repeated => Err(json::repeated(value, &path[0])),
+            Some(found) if found.is_exact => each_at(found.value, &path[1..], depth + 1, visit),
             _ => Ok(()),
         },
     }

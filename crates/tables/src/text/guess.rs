@@ -19,7 +19,7 @@ use crate::{Error, Listing, doubt_about};
 /// What the values of one key have shown.
 #[derive(Clone, Default)]
 struct Column {
-    /// The types that they all fit, apart from words such as `N/A`, if there are any others.
+    /// The types that they all fit, apart from placeholders such as `-`, if there are any others.
     types: Option<Types>,
     has_placeholder: bool,
 }
@@ -28,6 +28,7 @@ impl Column {
     fn add(&mut self, value: &Value<'_>) {
         match value {
             Value::Null | Value::Nested => {}
+            _ if value.is_null_word() => {}
             Value::Untyped(text) | Value::String(text)
                 if lookalike::is_placeholder(text.trim_ascii()) =>
             {
@@ -37,7 +38,7 @@ impl Column {
         }
     }
 
-    /// A word for a null does not make text of numbers. It is refused in whichever file it is.
+    /// A placeholder does not make text of numbers. It is refused in whichever file it is.
     fn key_type(&self) -> KeyType {
         match self.types {
             None if self.has_placeholder => KeyType::Text,

@@ -11,7 +11,7 @@ use super::csv::dialect::{Detector, is_made_to_separate};
 use super::csv::{Syntax, escapes, first_line, header, quoting};
 use super::earlier;
 use super::fault::excerpt;
-use super::folders::{is_own_column, with_columns};
+use super::folders::with_columns;
 use super::guess::{guess_types, judge_sample};
 use super::head::Head;
 use super::keys::RowMaker;
@@ -113,11 +113,7 @@ pub fn infer(
         });
     }
     check_spellings(&table).map_err(in_file)?;
-    for name in Pruner::before_sampling(listing).into_folders() {
-        if !is_own_column(&table, &name, heads)? {
-            table.guesses.pruning.push(name);
-        }
-    }
+    table.guesses.pruning = Pruner::before_sampling(listing).into_folders();
     name_edits(&mut table, request, &known, listing, heads)?;
     let has_kept_rows = has_rows(&table, heads)?;
     if !has_kept_rows {

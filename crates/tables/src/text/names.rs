@@ -193,7 +193,10 @@ fn guess_compared(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) -> R
         for head in heads {
             head.scan(&unedited, |record: Record<'_>| {
                 add(Value::new(
-                    place.find(table, record.bytes()).trim_ascii(),
+                    place
+                        .find(table, record.bytes())
+                        .unwrap_or_default()
+                        .trim_ascii(),
                     table,
                     KeyType::Number,
                 ));

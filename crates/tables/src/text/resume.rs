@@ -1,7 +1,7 @@
 //! Where a malformed record ends, and reading goes on.
 //!
 //! That is at the end of its first line. JSON also goes on where one object follows another in a line,
-//! and passes over the indented lines of an object that is printed on several.
+//! even one that is cut short, and passes over the indented lines of an object that is printed on several.
 //!
 //! No malformed record passes a place where [a file is divided](super::align), so the same rows are bad
 //! however that is done.
@@ -9,6 +9,7 @@
 use skysort_core::table::Format;
 
 use super::json::boundary::find_seam;
+use super::json::grammar::{skip_space, skip_value};
 
 /// Where the malformed record ends that starts `text`, or nothing if more is needed to tell.
 pub fn end_of_malformed(format: Format, text: &[u8], is_last: bool) -> Option<usize> {
@@ -24,5 +25,24 @@ pub fn end_of_malformed(format: Format, text: &[u8], is_last: bool) -> Option<us
     let end = endings
         .find(|at| !is_indented || starts_record(at))
         .or(last);
-    find_seam(text, end.unwrap_or(text.len())).or(end)
+    let end = find_seam(text, end.unwrap_or(text.len())).or(end)?;
+    Some(start_after_cut(&text[..end]).unwrap_or(end))
+}
+
+/// Where the object starts that ends `text`, if only cut ones precede it. Its `{"` must be what breaks
+/// their grammar. Where a value may stand, it could as well be the last that the cut has left.
+fn start_after_cut(text: &[u8]) -> Option<usize> {
+    let mut start = text.starts_with(b"{").then_some(0)?;
+    loop {
+        let broken = match skip_value(text, start) {
+            Ok(end) => return (start > 0 && skip_space(text, end) == text.len()).then_some(start),
+            Err(at) => at,
+        };
+        let brace = memchr::memrchr(b'{', text.get(..=broken)?).filter(|&at| at > start)?;
+        let after = text.get(brace + 1..broken);
+        after
+            .is_none_or(|it| it.trim_ascii() == b"\"")
+            .then_some(())?;
+        start = brace;
+    }
 }

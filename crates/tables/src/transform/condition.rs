@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use regex::bytes::Regex;
 use skysort_core::table::{ColumnType, Table, key};
 
-use super::sql;
+use super::{pruning, sql};
 use crate::text::fault::excerpt;
 use crate::types::{given, value};
 
@@ -115,6 +116,16 @@ enum Truth {
 pub struct Condition {
     pub(super) test: Test,
     pub(super) values: Values,
+    pub(super) folders: Vec<Folder>,
+}
+
+/// A folder of the file in hand that gives one of the condition's columns.
+pub(super) struct Folder {
+    /// Like `day=1`.
+    name: String,
+    /// The cell of the column, and those of the values that the folder can stand for.
+    cell: usize,
+    readings: Range<usize>,
 }
 
 /// The cells of a condition.
@@ -136,6 +147,36 @@ impl Condition {
             .transpose()
     }
 
+    /// The same, for the rows of the file at `path`. Files are chosen by their folders, so a row that
+    /// contradicts one of those cannot be judged.
+    pub fn of_file(table: &Table, path: &str) -> Result<Option<Self>, String> {
+        let Some(mut condition) = Self::of(table)? else {
+            return Ok(None);
+        };
+        let in_path = crate::folders::Values::in_path(path).unwrap_or_default();
+        let Values { cells, names } = &mut condition.values;
+        let columns =
+            (names.iter().enumerate()).filter_map(|(cell, it)| Some((cell, it.as_ref()?)));
+        for (cell, name) in columns {
+            let (folders, nulls) = (&table.guesses.pruning, &table.edits.nulls);
+            let Some(readings) = pruning::readings(&in_path, name, folders, nulls) else {
+                continue;
+            };
+            condition.folders.push(Folder {
+                name: format!("{name}={}", in_path.get(name).unwrap_or("NULL")),
+                cell,
+                readings: cells.len()..cells.len() + readings.len(),
+            });
+            cells.extend(readings.into_iter().map(|(kind, text)| Cell {
+                kind,
+                text: text.into(),
+                ..Cell::default()
+            }));
+        }
+        names.resize(cells.len(), None);
+        Ok(Some(condition))
+    }
+
     pub fn parse(text: &str) -> Result<Self, String> {
         sql::parse(text).map_err(|what| format!("--where {what}"))
     }
@@ -150,6 +191,7 @@ impl Condition {
     /// error says why a value cannot be compared.
     #[inline]
     pub fn holds(&mut self) -> Result<bool, String> {
+        (self.folders.iter()).try_for_each(|folder| self.values.check_folder(folder))?;
         Ok(self.values.judge(&self.test, Truth::True)? == Truth::True)
     }
 }
@@ -214,6 +256,26 @@ impl Values {
                 (self.compare(both)?).map_or(Truth::Unknown, |order| Truth::of(is_meant(order)))
             }
         })
+    }
+
+    /// Fails unless the column of `folder` has its value.
+    #[inline]
+    fn check_folder(&mut self, folder: &Folder) -> Result<(), String> {
+        let agrees = folder.readings.clone().any(|reading| {
+            let [own, given] = [folder.cell, reading].map(|it| &self.cells[it]);
+            (own.kind, given.kind) == (Kind::Null, Kind::Null)
+                || !own.text.is_empty() && own.text == given.text
+                || self.compare([folder.cell, reading]) == Ok(Some(Ordering::Equal))
+        });
+        if agrees {
+            return Ok(());
+        }
+        Err(format!(
+            "the row's own `{}` differs from its folder `{}`, and --where skips files by their folders. To \
+             compare the rows' own values, pass --no-folder-columns",
+            self.names[folder.cell].as_deref().unwrap_or_default(),
+            folder.name
+        ))
     }
 
     /// The test whether `cell` equals any of the `others`.

@@ -1,6 +1,8 @@
 //! Which fields `--select` and `--drop` leave.
 
-use skysort_core::table::{Table, is_same_name};
+use skysort_core::table::Table;
+
+use crate::text::json::is_spelling_of;
 
 /// What is kept of a row, or of an object or a struct inside it.
 #[derive(Clone, Debug)]
@@ -80,10 +82,7 @@ impl Projection {
     /// The rank in the result of the member `name`, which may be in another case, and what is kept of it.
     #[inline]
     pub fn member(&self, name: &[u8]) -> Option<(usize, &Self)> {
-        let is_respelt = |own: &String| match own.is_ascii() {
-            true => own.as_bytes().eq_ignore_ascii_case(name),
-            false => str::from_utf8(name).is_ok_and(|name| is_same_name(own, name)),
-        };
+        let is_respelt = |own: &String| is_spelling_of(name, own);
         let exact = self
             .members
             .iter()

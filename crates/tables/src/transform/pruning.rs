@@ -1,4 +1,7 @@
 //! Telling from a file's folders that none of its rows can satisfy `--where`.
+//!
+//! Only its path decides that. A row that is read and has another value of its own is
+//! [bad](Condition::of_file).
 
 use skysort_core::table::{Edits, Table, is_same_name};
 
@@ -13,7 +16,7 @@ const MAX_FOLDERS: usize = 5;
 /// Finds the files that need not be read.
 pub struct Pruner {
     condition: Option<Condition>,
-    /// The columns that only folders give.
+    /// The columns that folders give.
     folders: Vec<String>,
     /// The user's words for null.
     nulls: Vec<String>,
@@ -27,7 +30,7 @@ impl Pruner {
         Self::by(&table.edits, table.guesses.pruning.clone())
     }
 
-    /// For those of `listing`, on the assumption that none has a folder's column itself.
+    /// For those of `listing`.
     pub fn before_sampling(listing: &Listing) -> Self {
         let folders = listing.folders.all.iter().map(|it| it.name.clone());
         Self::by(&listing.request.edits, folders.collect())
@@ -67,16 +70,8 @@ impl Pruner {
         }
         let values = Values::in_path(path).unwrap_or_default();
         let readings = Vec::from_iter(condition.columns().map(|(name, _)| {
-            let is_folder =
-                self.folders.iter().any(|it| is_same_name(it, name)) && values.has(name);
-            match values.get(name) {
-                _ if !is_folder => vec![(Kind::Open, String::new())],
-                None => vec![(Kind::Null, String::new())],
-                Some(value) if self.nulls.iter().any(|it| it == value) => {
-                    vec![(Kind::Open, String::new())]
-                }
-                Some(value) => readings(value),
-            }
+            readings(&values, name, &self.folders, &self.nulls)
+                .unwrap_or(vec![(Kind::Open, String::new())])
         }));
         let skips = !may_hold(condition, &readings);
         self.last = Some((parent.to_owned(), skips));
@@ -84,14 +79,25 @@ impl Pruner {
     }
 }
 
-/// Each value that a row can have from a folder with this `text`, whatever its format and the column's type.
-fn readings(text: &str) -> Vec<(Kind, String)> {
+/// Each value that the column `name` can have from the `values` in a path, whatever the file's format and
+/// the column's type, if it is one of these `folders`. The user's words for null are `nulls`.
+pub(super) fn readings(
+    values: &Values,
+    name: &str,
+    folders: &[String],
+    nulls: &[String],
+) -> Option<Vec<(Kind, String)>> {
+    (folders.iter().any(|it| is_same_name(it, name)) && values.has(name)).then_some(())?;
+    let Some(text) = values.get(name) else {
+        return Some(vec![(Kind::Null, String::new())]);
+    };
     let mut all = Vec::from(
         [Kind::Text, Kind::Untyped, Kind::of_figure(text.as_bytes())]
             .map(|kind| (kind, text.to_owned())),
     );
     let may_be_null = text.is_empty()
         || text.eq_ignore_ascii_case("null")
+        || nulls.iter().any(|it| it == text)
         || value::is_null_word(text.as_bytes());
     all.extend(may_be_null.then(|| (Kind::Null, String::new())));
     all.extend(value::boolean(text.as_bytes()).map(|it| (Kind::Boolean, it.to_string())));
@@ -101,7 +107,7 @@ fn readings(text: &str) -> Vec<(Kind, String)> {
             .filter(|it| it != text)
             .map(|it| (Kind::Untyped, it)),
     );
-    all
+    Some(all)
 }
 
 /// Whether `condition` may hold, or cannot be told, with any of these `readings` of its first columns.

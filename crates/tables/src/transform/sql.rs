@@ -44,7 +44,11 @@ pub(super) fn parse(text: &str) -> Result<Condition, String> {
     parser.expect_token(&Token::EOF).map_err(unreadable)?;
     let mut values = Values::default();
     let test = values.test(&whole)?;
-    Ok(Condition { test, values })
+    Ok(Condition {
+        test,
+        values,
+        folders: Vec::new(),
+    })
 }
 
 fn unsupported(part: &Expr) -> String {

@@ -69,6 +69,13 @@ fn files_outside_the_sample_are_checked_too() {
         &job.refusal("code", &[example(), other]),
         &["file-1", "INT64", "`text`"],
     );
+    let keyless = write(&batch([("note", Arc::new(Int64Array::from(vec![1])))]));
+    let ids = read(&job.sort("id", &[example(), keyless.clone()]).unwrap())["id"].clone();
+    assert_eq!((ids.null_count(), ids.is_null(ids.len() - 1)), (1, true));
+    assert_has(
+        &job.refusal("id", &[keyless.clone(), keyless]),
+        &["no column is named `id`"],
+    );
     for end in [3, 9, example().len() - 1] {
         assert_has(
             &job.refusal("id", &[example(), example().slice(..end)]),

@@ -190,6 +190,24 @@ fn json_that_no_one_type_holds_stays_as_it_was_written() {
 }
 
 #[test]
+fn half_of_a_surrogate_pair_is_replaced_wherever_it_stands() {
+    for record in [
+        r#"{"k":"\uHALF"}"#,
+        r#"{"k":"b","v":"\uHALF"}"#,
+        r#"{"k":"b","v":[1,"\uHALF"]}"#,
+        r#"{"k":"b","\uHALF":1}"#,
+        r#"{"k":"b","v":{"\uHALF\u0041":1}}"#,
+    ] {
+        let result = |half| {
+            let text = format!("{{\"k\":\"\u{e000}\"}}\n{}\n", record.replace("HALF", half));
+            read(&JOB.sort("k", &[text.into()]).unwrap())
+        };
+        assert_eq!(result("d83d"), result("fffd"), "{record}");
+        assert_eq!(result("DE00"), result("fffd"), "{record}");
+    }
+}
+
+#[test]
 fn json_that_parquet_cannot_hold_is_refused_with_its_line() {
     let wide: String = (0..10_001).map(|name| format!(",\"{name}\":1")).collect();
     let cases = [

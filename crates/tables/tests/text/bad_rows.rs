@@ -88,6 +88,32 @@ fn a_malformed_record_takes_no_later_line_with_it() {
     }
 }
 
+#[test]
+fn a_cut_object_takes_the_next_along_only_if_that_could_be_its_value() {
+    let (whole, next) = (
+        r#"{"a":12,"b":["x\"{y",true,{"a":5}],"c":{"a":6}}"#,
+        r#"{"a":2}"#,
+    );
+    for cut in (1..whole.len()).map(|end| &whole[..end]) {
+        let (kept, bad) = sift_everywhere(Format::Jsonl, "", &format!("{cut}{next}{next}\n"));
+        let awaits_value = cut.ends_with([':', '[']) || cut.ends_with("\",") || cut.ends_with("e,");
+        let taken = usize::from(awaits_value);
+        assert_eq!(kept, vec![next; 2 - taken], "{cut}");
+        assert_eq!(bad, [(1, cut.to_owned() + &next.repeat(taken))]);
+    }
+}
+
+/// So no reader of the end alone can tell where a record starts, and such a file is not divided.
+#[test]
+fn the_same_lines_of_csv_pair_up_either_way_after_different_starts() {
+    let end = ",,\"\n1,,\"\n".repeat(3);
+    let (even, none) = sift_everywhere(Format::Csv, "a,b,c\n", &end);
+    let (odd, last) = sift_everywhere(Format::Csv, "a,b,c\n", &format!("1,,\"\n{end}"));
+    assert_eq!(even, [",,\"\n1,,\""; 3]);
+    assert_eq!(odd, ["1,,\"\n,,\""; 3]);
+    assert_eq!((none.len(), last.len()), (0, 1));
+}
+
 proptest! {
     #![proptest_config(seeded(300))]
 

@@ -6,7 +6,7 @@ use skysort_core::table::find_columns;
 
 use super::shape::{Fields, Shape};
 use crate::parquet::cast::is_utc;
-use crate::parquet::hints::{Hint, Hints};
+use crate::parquet::hints::{Hint, Hints, are_null_words};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::schema::{members, physical};
 use crate::types::{Type, Types};
@@ -50,6 +50,8 @@ fn conform(shape: &mut Shape, stored: &Field) {
             }
         }
         (Shape::List(_), _) => {}
+        (Shape::Scalar(types) | Shape::Fractions(types, _), _)
+            if are_null_words(stored) && types.best() != Type::Boolean => {}
         (Shape::Scalar(types) | Shape::Fractions(types, _), Some(LogicalType::Decimal(_)))
             if types.has(Type::Decimal) =>
         {

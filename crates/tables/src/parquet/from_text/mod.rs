@@ -17,8 +17,8 @@ use skysort_core::table::{Format, GivenType, KeyType, Table};
 
 pub(super) use self::causes::Causes;
 pub use self::profiler::Profiler;
+pub(super) use self::shape::Fields;
 use self::shape::Shape;
-pub(super) use self::shape::{Breadth, Fields};
 pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;

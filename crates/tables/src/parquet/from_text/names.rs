@@ -1,12 +1,14 @@
 //! Names for the result's columns that every engine can tell apart.
 //!
-//! Spark and DuckDB ignore case, so `Url` and `url` are one name to them.
+//! Spark and DuckDB ignore case, so `Url` and `url` are one name to them. In JSON they are one field, unless
+//! some object has both.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use skysort_core::table::Key;
+use skysort_core::table::{Key, is_same_name};
 
 use super::shape::{Fields, Shape};
+use crate::text::json::is_spelling_of;
 
 /// `names`, with the column's number added to one that is empty or was used before, in any case.
 /// The `keys` keep theirs.
@@ -30,12 +32,15 @@ pub(super) fn distinct(names: &[String], keys: &[Key]) -> Vec<String> {
 }
 
 impl Fields {
-    /// Keeps each object in which two names differ only in case as JSON. If columns do, returns
+    /// Joins the members of each inner object whose names differ only in case. If columns do, returns
     /// the names that all the columns must have in the result.
     pub fn settle_twins(&mut self, keys: &[Key]) -> Option<Vec<String>> {
         self.0.iter_mut().for_each(|(_, shape)| settle(shape));
-        let names = || self.0.iter().map(|(name, _)| name.clone());
-        (self.has_twins()).then(|| distinct(&names().collect::<Vec<_>>(), keys))
+        (!self.twins().is_empty()).then(|| distinct(&self.names(), keys))
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.0.iter().map(|(name, _)| name.clone()).collect()
     }
 
     /// The same fields with other `names`.
@@ -44,17 +49,78 @@ impl Fields {
         Self(names.iter().cloned().zip(shapes).collect())
     }
 
-    fn has_twins(&self) -> bool {
+    /// The names, in lower case, that it has in several spellings.
+    pub fn twins(&self) -> BTreeSet<String> {
         let mut seen = HashSet::new();
-        !(self.0.iter()).all(|(name, _)| seen.insert(name.to_lowercase()))
+        let names = self.0.iter().map(|(name, _)| name.to_lowercase());
+        names.filter(|name| !seen.insert(name.clone())).collect()
+    }
+
+    /// Makes one field of all the spellings of each of `twins`, under the first. Those with a `--type` in
+    /// them stay as they are, since that names one spelling.
+    pub fn join(&mut self, mut twins: BTreeSet<String>) {
+        for (name, _) in self.0.iter().filter(|(_, shape)| has_type(shape)) {
+            twins.remove(&name.to_lowercase());
+        }
+        let mut firsts = HashMap::new();
+        for (name, shape) in std::mem::take(&mut self.0) {
+            let twin = twins.get(&name.to_lowercase());
+            let first = twin.map(|twin| *firsts.entry(twin).or_insert(self.0.len()));
+            match first.and_then(|first| self.0.get_mut(first)) {
+                Some((_, first)) => first.merge(shape),
+                None => self.0.push((name, shape)),
+            }
+        }
+    }
+}
+
+/// Watches for an object that has one name in two spellings.
+#[derive(Default)]
+pub(super) struct Twins {
+    /// The indexes of two such fields, in whichever object.
+    pairs: BTreeSet<[usize; 2]>,
+}
+
+impl Twins {
+    /// Notes that the last of `fields` is new.
+    pub fn add_last(&mut self, fields: &Fields) {
+        let ((new, _), earlier) = fields.0.split_last().expect("one has been added");
+        let alike = (0..earlier.len()).filter(|&at| is_spelling_of(earlier[at].0.as_bytes(), new));
+        self.pairs.extend(alike.map(|at| [at, earlier.len()]));
+    }
+
+    /// The names of which an object with these `fields` `has` two spellings.
+    #[inline(always)]
+    pub fn together<'a>(
+        &'a self,
+        fields: &'a Fields,
+        has: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = &'a String> {
+        let present = self.pairs.iter().filter(move |&&[a, b]| has(a) && has(b));
+        let names = present.map(|pair| pair.map(|at| &fields.0[at].0));
+        names.filter_map(|[a, b]| is_same_name(a, b).then_some(a))
+    }
+}
+
+fn has_type(shape: &Shape) -> bool {
+    match shape {
+        Shape::Given(..) => true,
+        Shape::List(element) => has_type(element),
+        Shape::Struct(fields) => fields.0.iter().any(|(_, shape)| has_type(shape)),
+        _ => false,
     }
 }
 
 fn settle(shape: &mut Shape) {
     match shape {
         Shape::List(element) => settle(element),
-        Shape::Struct(fields) if fields.has_twins() => *shape = Shape::JSON,
-        Shape::Struct(fields) => fields.0.iter_mut().for_each(|(_, shape)| settle(shape)),
+        Shape::Struct(fields) => {
+            fields.join(fields.twins());
+            match fields.twins().is_empty() {
+                true => fields.0.iter_mut().for_each(|(_, shape)| settle(shape)),
+                false => *shape = Shape::JSON,
+            }
+        }
         _ => {}
     }
 }

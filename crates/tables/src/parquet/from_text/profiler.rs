@@ -1,8 +1,11 @@
 //! Learning the columns of text records, and their types, from all of them.
 
+use std::collections::BTreeSet;
+
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Profile, Table, is_same_name};
 
 use super::causes::Causes;
+use super::names::Twins;
 use super::settled::Settled;
 use super::shape::{Breadth, Fields, MAX_STRUCT_FIELDS, Shape, position};
 use super::{
@@ -27,6 +30,9 @@ pub struct Profiler {
     settled: Settled,
     fields: Fields,
     causes: Causes,
+    twins: Twins,
+    /// The columns that a record has had beside another spelling.
+    apart: BTreeSet<String>,
     /// That of each of the `fields` so far.
     roles: Vec<Role>,
     /// The index of the field that each pinned lead names, in its own object, once that is known.
@@ -64,6 +70,8 @@ impl Profiler {
                 _ => least_fields(table),
             },
             causes: Causes::default(),
+            twins: Twins::default(),
+            apart: BTreeSet::new(),
             roles: Vec::new(),
             indexes: vec![None; typer.leads().count()],
             spare_fields: MAX_TRACKED_FIELDS,
@@ -93,6 +101,7 @@ impl Profiler {
             leads,
             settled: &self.settled,
             causes: &mut self.causes,
+            twins: &mut self.twins,
             roles: &mut self.roles,
             indexes: &mut self.indexes,
             spare_fields: &mut self.spare_fields,
@@ -110,19 +119,31 @@ impl Profiler {
                 return Err(too_many_columns());
             }
         }
-        outcome.map_err(|why| match why {
+        let seen = outcome.map_err(|why| match why {
             Unfit::TooManyFields => too_many_columns(),
             Unfit::Repeats(name) => unfit(&format!("the record has `{name}` twice")),
-        })
+        })?;
+        for name in self.twins.together(&self.fields, |it| seen.has(it)) {
+            if !self.apart.contains(name) {
+                self.apart.insert(name.clone());
+            }
+        }
+        Ok(())
     }
 
     /// What the records since the last call have shown.
     pub fn take(&mut self) -> Profile {
         let Self {
-            mut fields, causes, ..
+            mut fields,
+            causes,
+            apart,
+            ..
         } = std::mem::replace(self, Self::new(&self.table));
         add_named(&self.table, &mut fields);
-        Seen::Fields(fields).into_profile_with(&causes)
+        let mut alike = fields.twins();
+        let is_json = self.table.format == Format::Jsonl;
+        alike.retain(|name| is_json && !apart.iter().any(|it| it.to_lowercase() == *name));
+        Seen::of_text(fields, None, alike).into_profile_with(&causes)
     }
 }
 
@@ -217,6 +238,7 @@ struct Walk<'a> {
     leads: &'a Leads,
     settled: &'a Settled,
     causes: &'a mut Causes,
+    twins: &'a mut Twins,
     roles: &'a mut Vec<Role>,
     indexes: &'a mut [Option<u32>],
     /// Each new field is counted against this.
@@ -294,7 +316,7 @@ impl<'a> Walk<'a> {
         reader: &mut Reader<'a>,
         max_fields: usize,
         observe: impl Fn(&mut Self, Slot<'_>, Item<'a>, &mut Reader<'a>),
-    ) -> Result<(), Unfit> {
+    ) -> Result<SeenFields, Unfit> {
         let (mut next, mut seen) = (0, SeenFields::default());
         while let Some(item) = reader.value() {
             let index = match self.indexes.get(usize::from(item.token.column)) {
@@ -308,7 +330,7 @@ impl<'a> Walk<'a> {
             observe(self, (index, name, shape), item, reader);
             next = index + 1;
         }
-        Ok(())
+        Ok(seen)
     }
 
     /// The index of the member `item` among `fields`, which is likely to be the `next`.
@@ -326,7 +348,9 @@ impl<'a> Walk<'a> {
             None if fields.0.len() == max_fields => return Err(Unfit::TooManyFields),
             None => {
                 *self.spare_fields = self.spare_fields.saturating_sub(1);
-                fields.find_or_add(&String::from_utf8_lossy(&name), 0)
+                let index = fields.find_or_add(&String::from_utf8_lossy(&name), 0);
+                self.twins.add_last(fields);
+                index
             }
         };
         if let Some(known) = self.indexes.get_mut(usize::from(item.token.column)) {
@@ -418,7 +442,10 @@ impl<'a> Walk<'a> {
                 let member = |walk: &mut Self, (_, name, shape): Slot<'_>, item, reader: &mut _| {
                     walk.member(shape, item, reader, walk.path(path, name));
                 };
-                (self.object(fields, &mut inside, MAX_STRUCT_FIELDS, member)).is_ok()
+                let seen = self.object(fields, &mut inside, MAX_STRUCT_FIELDS, member);
+                seen.is_ok_and(|seen| {
+                    (self.twins.together(fields, |it| seen.has(it)).next()).is_none()
+                })
             }
             (kind::ARRAY, Shape::List(element)) => {
                 while let Some(item) = inside.value() {
@@ -523,6 +550,13 @@ struct SeenFields {
 }
 
 impl SeenFields {
+    fn has(&self, index: usize) -> bool {
+        match index.checked_sub(u128::BITS as usize) {
+            None => self.first >> index & 1 == 1,
+            Some(later) => self.rest.get(later) == Some(&true),
+        }
+    }
+
     /// Adds `index`, and says whether it is new.
     #[inline]
     fn insert(&mut self, index: usize) -> bool {

@@ -159,7 +159,7 @@ impl Shape {
         }
     }
 
-    fn merge(&mut self, other: Self) {
+    pub(super) fn merge(&mut self, other: Self) {
         match (&mut *self, other) {
             (_, Self::Null) => {}
             (Self::Null, other) => *self = other,
@@ -251,9 +251,12 @@ impl Fields {
         }
     }
 
-    /// That of the one called `name`.
-    pub fn breadth_of(&self, name: &str) -> Option<Breadth> {
-        position(&self.0, name.as_bytes(), 0).map(|index| self.0[index].1.breadth())
+    /// Whether the one called `name` has nothing but nulls and words for them.
+    pub fn has_only_nulls(&self, name: &str) -> bool {
+        position(&self.0, name.as_bytes(), 0).is_some_and(|index| match self.0[index].1 {
+            Shape::Scalar(types) => types.are_null_words(),
+            ref shape => *shape == Shape::Null,
+        })
     }
 
     /// Whether the result has a value of a given type at this `path`, such as `cart.price`.

@@ -278,9 +278,10 @@ impl Node {
         let takes_any = self.is_key && scalar.stored_as == Type::Text;
         let is_null = || value::is_null_word(&json::unescape(written));
         (takes_any || scalar.suits_json(is_string) || is_null()).then_some(())?;
-        match is_string && scalar.stored_as != Type::Json {
-            true => scalar.put(&json::unescape(written), leaf, out),
-            false => scalar.put(written, leaf, out),
+        match (scalar.stored_as, is_string) {
+            (Type::Json, _) => scalar.put(&json::quote_named_doubles(written), leaf, out),
+            (_, true) => scalar.put(&json::unescape(written), leaf, out),
+            (_, false) => scalar.put(written, leaf, out),
         }
     }
 
@@ -314,7 +315,11 @@ impl Node {
                     let index = match datums.indexes.get_mut(usize::from(item.token.column)) {
                         Some(Some(index)) => *index as usize,
                         unknown => {
-                            let index = position(members, &item.name(datums.leads), next)?;
+                            let name = item.name(datums.leads);
+                            let respelt = || {
+                                (members.iter()).position(|it| json::is_spelling_of(&name, &it.0))
+                            };
+                            let index = position(members, &name, next).or_else(respelt)?;
                             unknown.into_iter().for_each(|it| *it = Some(index as u32));
                             index
                         }

@@ -122,7 +122,10 @@ impl Footer {
             let footer =
                 decode(&thrift, &options).or_else(|_| decode(&thrift, &without_statistics))?;
             for group in footer.row_groups().iter().filter(|g| g.num_rows() != 0) {
-                hints.merge(&Hints::of_group(group));
+                hints.merge(&Hints::of_group(
+                    group,
+                    file.created_by() == Some(CREATED_BY),
+                ));
                 times.retain(|&(leaf, nanos)| {
                     (group.columns().get(leaf)).is_some_and(|chunk| is_modern(chunk, nanos))
                 });

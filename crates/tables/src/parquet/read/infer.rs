@@ -18,6 +18,7 @@ use crate::census::Counter;
 use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
+use crate::parquet::hints::are_null_words;
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::Meaning;
 use crate::parquet::profile::of_input;
@@ -97,10 +98,6 @@ pub(crate) fn infer(
     }
     let schemas = files.iter().map(|file| &file.schema);
     let columns = folders::columns(folders, schemas, request)?;
-    let mut pruning = Pruner::before_sampling(listing).into_folders();
-    pruning.retain(|name| {
-        (files.iter()).all(|it| it.schema.find(std::slice::from_ref(name)).is_none())
-    });
     for file in &mut files {
         let added = file.add_columns(&columns, folders.path(file.sample));
         added.map_err(|fault| fault.of_file(&file.sample.name))?;
@@ -111,7 +108,7 @@ pub(crate) fn infer(
         compression: request.compression.unwrap_or(Compression::Zstd),
         ..Table::new(Format::Parquet)
     };
-    table.guesses.pruning = pruning;
+    table.guesses.pruning = Pruner::before_sampling(listing).into_folders();
     let named = name_columns(&mut table, request, listing, &files);
     named.map_err(|what| Fault::Refused(what).of_file(&samples[0].name))?;
     let mut layouts = Vec::new();
@@ -210,6 +207,7 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
     for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
         match needed
             .find(table.path(name))
+            .filter(|it| !are_null_words(it.field))
             .and_then(|it| natural_type(Meaning::of(it.field)))
         {
             Some(KeyType::Text) => table.guesses.compared_text.push(name.clone()),

@@ -13,6 +13,7 @@ use crate::parquet::notes;
 use crate::parquet::schema::{Schema, leaf_count, members, physical, repetition};
 use crate::parquet::union::rebuild;
 use crate::transform::{Cell, Condition, Kind, Projection};
+use crate::types::value::is_null_word;
 
 /// What follows from a file's schema.
 pub(super) struct Layout {
@@ -35,6 +36,8 @@ pub(super) struct Compared {
     defined: u8,
     kind: Kind,
     is_uuid: bool,
+    /// Whether other files have numbers or timestamps in it, among which some words are null.
+    is_of_figures: bool,
 }
 
 impl Layout {
@@ -59,7 +62,7 @@ impl Layout {
         Ok(Self {
             keys: KeyColumn::all(table, &own),
             compared: names
-                .map(|(name, _)| Compared::new(name, table.path(name), &own))
+                .map(|(name, _)| Compared::new(table, name, &own))
                 .collect(),
             own,
             kept,
@@ -123,7 +126,8 @@ fn project(
 }
 
 impl Compared {
-    fn new(name: &str, path: &[String], schema: &Schema) -> Self {
+    fn new(table: &Table, name: &String, schema: &Schema) -> Self {
+        let path = table.path(name);
         let found = schema.find(path);
         let field = found.as_ref().map(|it| it.field);
         let single = field.filter(|it| repetition(it) != Repetition::REPEATED);
@@ -147,6 +151,8 @@ impl Compared {
                 Some(KeyType::Timestamp) => Kind::Instant,
             },
             is_uuid: single.and_then(logical) == Some(LogicalType::Uuid),
+            is_of_figures: table.guesses.compared_figures.contains(name)
+                && !table.guesses.compared_text.contains(name),
         }
     }
 
@@ -160,6 +166,9 @@ impl Compared {
             (Entry::Value(_), Kind::Boolean) => cell.set(Kind::Boolean, b"true"),
             (Entry::Value(bytes), Kind::Text) if self.is_uuid => {
                 cell.set(Kind::Text, uuid(bytes).as_bytes())
+            }
+            (Entry::Value(word), Kind::Text) if self.is_of_figures && is_null_word(word) => {
+                cell.set(Kind::Null, &[])
             }
             (Entry::Value(text), Kind::Text) => cell.set(Kind::Text, text),
             (Entry::Value(_), kind) => self.column.encode(datum, cell.set_key(kind))?,

@@ -90,7 +90,7 @@ impl Decoder {
         (counter, account): (&mut Counter, &mut Account),
         rows: &mut Rows<'_>,
     ) -> std::result::Result<(), Error> {
-        let condition = Condition::of(&self.table).map_err(Error::Input)?;
+        let condition = Condition::of_file(&self.table, file.path()).map_err(Error::Input)?;
         let outcome = self.read(
             file,
             range,

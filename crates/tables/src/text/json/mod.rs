@@ -10,6 +10,8 @@ use grammar::{skip_name, skip_space, skip_value};
 pub(super) use scanner::Scanner;
 use skysort_core::table::is_same_name;
 
+use super::fault::excerpt;
+
 /// The members of a well-formed `object`: each name, [unescaped](unescape), and its value as it is
 /// written.
 #[inline]
@@ -40,22 +42,89 @@ pub fn elements(array: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// What a path leads to.
+pub struct Found<'a> {
+    pub value: &'a [u8],
+    /// Whether every name on the way is spelt as in the path.
+    pub is_exact: bool,
+    /// Whether an object on the way has its name twice, so that other readers may take another value.
+    pub is_repeated: bool,
+}
+
 /// What the well-formed `value` has at `path`, which passes only through objects. Each name is matched
-/// exactly, or else ignoring case, and the second answer says whether all were exact.
+/// exactly, or else ignoring case.
 #[inline]
-pub fn find<'a>(mut value: &'a [u8], path: &[String]) -> Option<(&'a [u8], bool)> {
-    let mut is_exact = true;
-    for wanted in path {
-        value.starts_with(b"{").then_some(())?;
-        let exact = members(value).find(|(name, _)| **name == *wanted.as_bytes());
-        is_exact &= exact.is_some();
-        let is_respelt =
-            |name: &[u8]| str::from_utf8(name).is_ok_and(|it| is_same_name(it, wanted));
-        value = exact
-            .or_else(|| members(value).find(|(name, _)| is_respelt(name)))?
-            .1;
+pub fn find<'a>(value: &'a [u8], path: &[String]) -> Option<Found<'a>> {
+    let whole = Found {
+        value,
+        is_exact: true,
+        is_repeated: false,
+    };
+    path.iter().try_fold(whole, |outer, wanted| {
+        outer.value.starts_with(b"{").then_some(())?;
+        let inner = find_among(members(outer.value), wanted)?;
+        Some(Found {
+            value: inner.value,
+            is_exact: outer.is_exact && inner.is_exact,
+            is_repeated: outer.is_repeated || inner.is_repeated,
+        })
+    })
+}
+
+#[inline]
+fn find_among<'a>(
+    members: impl Iterator<Item = (Cow<'a, [u8]>, &'a [u8])>,
+    wanted: &str,
+) -> Option<Found<'a>> {
+    let mut best: Option<Found<'_>> = None;
+    for (name, value) in members.filter(|(name, _)| is_spelling_of(name, wanted)) {
+        let is_exact = *name == *wanted.as_bytes();
+        match &mut best {
+            Some(best) if best.is_exact == is_exact => best.is_repeated = true,
+            Some(best) if best.is_exact => {}
+            _ => {
+                best = Some(Found {
+                    value,
+                    is_exact,
+                    is_repeated: false,
+                })
+            }
+        }
     }
-    Some((value, is_exact))
+    best
+}
+
+/// Whether `written` is `name`, in any case.
+#[inline]
+pub fn is_spelling_of(written: &[u8], name: &str) -> bool {
+    match name.is_ascii() {
+        true => name.as_bytes().eq_ignore_ascii_case(written),
+        false => str::from_utf8(written).is_ok_and(|it| is_same_name(it, name)),
+    }
+}
+
+/// The fault of an `object` in which a member that an option reads is [repeated](Found::is_repeated).
+#[cold]
+pub fn repeated(object: &[u8], name: &str) -> String {
+    format!("{} has `{name}` twice. Keep one of them", excerpt(object))
+}
+
+/// `json` with quotes around each `NaN`, `Infinity` and `-Infinity`, which the standard does not have.
+#[inline]
+pub fn quote_named_doubles(json: &[u8]) -> Cow<'_, [u8]> {
+    if memchr::memchr2(b'N', b'I', json).is_none() {
+        return Cow::Borrowed(json);
+    }
+    let (mut quoted, mut at) = (Vec::with_capacity(json.len()), 0);
+    while at < json.len() {
+        let starts_value = b"\"NI-".contains(&json[at]);
+        let end = starts_value.then(|| skip_value(json, at).ok()).flatten();
+        let piece = &json[at..end.unwrap_or(at + 1)];
+        let quote = matches!(piece, b"NaN" | b"Infinity" | b"-Infinity").then_some(&b'"');
+        quoted.extend(quote.into_iter().chain(piece).chain(quote));
+        at += piece.len();
+    }
+    Cow::Owned(quoted)
 }
 
 /// The value of the string that is `written` so, with its quotes. That is UTF-8, unless half of a

@@ -6,11 +6,11 @@
 use std::ops::Range;
 
 use serde::de::IgnoredAny;
-use skysort_core::table::{Table, is_same_name};
+use skysort_core::table::Table;
 use wide::u8x32;
 
 use super::grammar::{Skipped, is_space, padded, skip_byte, skip_name, skip_space, skip_value};
-use super::{find, unescape};
+use super::{find, is_spelling_of, repeated, unescape};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::scanner::{Record, Visit};
 
@@ -108,16 +108,17 @@ impl Scanner {
             }
             for (key, rest) in &self.nested {
                 let outer = self.values[*key].clone();
+                let name = || format!("{}.{}", self.names[*key], rest.join("."));
                 self.values[*key] = match find(&text[outer], rest) {
                     None => 0..0,
-                    Some((value, true)) => {
-                        let at = value.as_ptr().addr() - text.as_ptr().addr();
-                        at..at + value.len()
+                    Some(found) if found.is_repeated => {
+                        return Err(Stop::row(start, repeated(&text[start..end], &name())));
                     }
-                    Some((_, false)) => {
-                        let name = format!("{}.{}", self.names[*key], rest.join("."));
-                        return Err(Stop::row(start, respelt(&text[start..end], &name)));
+                    Some(found) if found.is_exact => {
+                        let at = found.value.as_ptr().addr() - text.as_ptr().addr();
+                        at..at + found.value.len()
                     }
+                    Some(_) => return Err(Stop::row(start, respelt(&text[start..end], &name()))),
                 };
             }
             visit(Record::new(text, start..end, &self.values))?;
@@ -181,10 +182,7 @@ impl Scanner {
     }
 
     fn role(&self, name: &[u8]) -> Role {
-        let is_misspelt = |key: &String| match key.is_ascii() {
-            true => key.as_bytes().eq_ignore_ascii_case(name),
-            false => str::from_utf8(name).is_ok_and(|name| is_same_name(key, name)),
-        };
+        let is_misspelt = |key: &String| is_spelling_of(name, key);
         let exact = self.names.iter().position(|key| key.as_bytes() == name);
         (exact.map(Role::Key))
             .or_else(|| self.names.iter().position(is_misspelt).map(Role::Misspelt))
