@@ -6,7 +6,7 @@ use skysort_engine::job::Share;
 use skysort_engine::plan::{Plan, Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_engine::result::{Checksum, Column, Manifest, REJECTED, Rejected, Table, Totals};
 use skysort_engine::spec::{Format, JobSpec};
-use skysort_engine::{Error, ErrorKind, Location, Preview, SortOptions, Sorted};
+use skysort_engine::{Client, Error, ErrorKind, Location, Preview, SortOptions, Sorted};
 
 use crate::advice::Adviser;
 use crate::exit::Unfinished;
@@ -29,11 +29,22 @@ Examples:
 The result is the files that OUTPUT/_manifest.json lists. Equal keys keep their input order.
 On Lambda the job goes on if this machine sleeps or dies. After Ctrl-C, run the same command again to resume.";
 
-// clap can fill a list before a last argument only if no flag stands between them. So the list
-// comes last here, and `locations` takes OUTPUT from its end.
 #[derive(Args)]
 #[command(after_help = EXAMPLES, override_usage = "skysort sort [OPTIONS] <INPUT>... <OUTPUT>")]
 pub struct Sort {
+    /// Return once the job runs in the cloud; `skysort wait OUTPUT` follows it
+    #[arg(long, conflicts_with = "dry_run")]
+    detach: bool,
+    #[command(flatten)]
+    flags: SortFlags,
+    #[command(flatten)]
+    layout: LayoutFlags,
+}
+
+// clap can fill a list before a last argument only if no flag stands between them. So the list
+// comes last here, and `locations` takes OUTPUT from its end.
+#[derive(Args)]
+pub struct SortFlags {
     /// A file, a folder, s3://bucket/key or s3://bucket/prefix/; several are taken in turn
     #[arg(value_hint = ValueHint::AnyPath)]
     input: String,
@@ -46,12 +57,27 @@ pub struct Sort {
     /// End files only where the first column of the key changes
     #[arg(long)]
     keep_together: bool,
+    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on
+    /// the way
+    #[arg(long, hide_short_help = true)]
+    allow_unchecked_input: bool,
+    /// Take an INPUT such as t/_old beside others, though a shell's * may have named it
+    #[arg(long, hide_short_help = true)]
+    allow_hidden: bool,
+    #[command(flatten)]
+    run: RunFlags,
+    #[command(flatten)]
+    table: TableFlags,
+    #[command(flatten)]
+    filter: FilterFlags,
+}
+
+// How a command goes about its sorts.
+#[derive(Args)]
+pub struct RunFlags {
     /// Print the plan with its time and cost, and start nothing
     #[arg(long)]
-    dry_run: bool,
-    /// Return once the job runs in the cloud; `skysort wait OUTPUT` follows it
-    #[arg(long, conflicts_with = "dry_run")]
-    detach: bool,
+    pub dry_run: bool,
     /// Refuse a job that is forecast to cost more, and stop one that does; counts earlier runs of
     /// the job
     #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
@@ -64,62 +90,67 @@ pub struct Sort {
     prefer: Prefer,
     /// Size of the result's files [default: the planner chooses]
     #[arg(long, value_name = "SIZE", value_parser = parse_positive_size)]
-    file_size: Option<u64>,
+    pub file_size: Option<u64>,
     /// How many times each record is read and written
     #[arg(long, default_value = "auto", value_name = "auto|N")]
     passes: Passes,
     /// Print the outcome as one JSON object
     #[arg(long)]
-    json: bool,
-    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on
-    /// the way
-    #[arg(long, hide_short_help = true)]
-    allow_unchecked_input: bool,
-    /// Take an INPUT such as t/_old beside others, though a shell's * may have named it
-    #[arg(long, hide_short_help = true)]
-    allow_hidden: bool,
-    #[command(flatten)]
-    table: TableFlags,
-    #[command(flatten)]
-    filter: FilterFlags,
-    #[command(flatten)]
-    layout: LayoutFlags,
+    pub json: bool,
     #[command(flatten)]
     place: PlaceFlags,
     #[command(flatten)]
     access: AccessFlags,
 }
 
-impl Sort {
-    pub async fn run(mut self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
+impl SortFlags {
+    pub fn into_spec(mut self) -> (JobSpec, RunFlags) {
         let output = self.output.pop().expect("clap requires one");
         let mut spec = JobSpec::new([self.input].into_iter().chain(self.output), &output);
         self.table.describe(&mut spec);
-        self.layout.describe(&mut spec);
         spec.source.filter = self.filter.into();
         spec.source.allow_hidden = self.allow_hidden;
         spec.source.allow_unchecked_input = self.allow_unchecked_input;
         spec.order.ties.unique = self.unique;
         spec.order.ties.keep_together = self.keep_together;
-        spec.sink.file_bytes = self.file_size;
-        let options = SortOptions {
+        spec.sink.file_bytes = self.run.file_size;
+        (spec, self.run)
+    }
+}
+
+impl RunFlags {
+    pub fn options(&self) -> SortOptions {
+        SortOptions {
             passes: self.passes.0,
             prefer: self.prefer,
             max_dollars: self.max_cost,
             restart: self.restart,
-        };
-        let output = Location::parse_output(&output)
+        }
+    }
+
+    pub fn client(&self, display: &Display) -> std::io::Result<Client> {
+        self.access
+            .clone()
+            .client(self.place.clone(), display.clone())
+    }
+}
+
+impl Sort {
+    pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
+        let (mut spec, run) = self.flags.into_spec();
+        self.layout.describe(&mut spec);
+        let output = Location::parse_output(&spec.sink.output)
             .map_err(|why| ErrorKind::Usage.error(format!("OUTPUT {why}")))?;
         let display = Display::new(Work::Sort, &output);
-        let client = self.access.client(self.place, display.clone())?;
-        if self.dry_run {
+        let (client, options) = (run.client(&display)?, run.options());
+        if run.dry_run {
             let preview = client.preview(&spec, options).await?;
-            print_preview(&output, &preview, display.saw_assumption(), self.json);
+            print_preview(&output, &preview, display.saw_assumption(), run.json);
             return Ok(());
         }
         if self.detach {
             display.during(client.detach(&spec, options)).await?;
-            print_detached(&output, adviser, self.json);
+            print_detached(&output, adviser, run.json);
             return Ok(());
         }
         watch(
@@ -127,7 +158,7 @@ impl Sort {
             &display,
             adviser,
             &output,
-            self.json,
+            run.json,
         )
         .await
     }
@@ -218,6 +249,19 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
             bill.price_clause()
         ),
     }
+    print_left_out(output, manifest);
+    let converts = |table: &Table| table.output == Format::Parquet && table.format != table.output;
+    if manifest.form.table().is_some_and(converts) {
+        print_types(&manifest.schema);
+    }
+    for line in manifest.schema.iter().flat_map(|column| &column.drift) {
+        println!("  {}", human::printable(line));
+    }
+    println!("Manifest: {}", sorted.manifest_path);
+}
+
+/// The rows of its input that the job in `output`, which has this `manifest`, has not kept.
+pub fn print_left_out(output: &Location, manifest: &Manifest) {
     if let Some(dropped) = manifest.dropped {
         println!(
             "Left out {} whose key had come before.",
@@ -229,14 +273,6 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
         println!("  That includes {nulls} with a null in the key, since nulls count as equal.");
     }
     print_sifted(output, manifest);
-    let converts = |table: &Table| table.output == Format::Parquet && table.format != table.output;
-    if manifest.form.table().is_some_and(converts) {
-        print_types(&manifest.schema);
-    }
-    for line in manifest.schema.iter().flat_map(|column| &column.drift) {
-        println!("  {}", human::printable(line));
-    }
-    println!("Manifest: {}", sorted.manifest_path);
 }
 
 /// The rows that the job with this `manifest` filtered, and those that it set aside under `output`.
@@ -302,7 +338,7 @@ fn warning_for_spark(column: &Column) -> Option<String> {
     ))
 }
 
-fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, json: bool) {
+pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, json: bool) {
     #[derive(Serialize)]
     struct Json<'a> {
         #[serde(flatten)]

@@ -2,6 +2,7 @@
 //! the AWS CLI finds them.
 
 mod cached;
+mod caller;
 mod ini;
 pub mod loan;
 mod process;
@@ -33,6 +34,7 @@ use aws_sdk_s3::config::{RequestChecksumCalculation, ResponseChecksumValidation}
 use aws_types::service_config::ServiceConfigKey;
 
 pub(crate) use self::cached::CachedCredentials;
+pub use self::caller::Caller;
 use self::profile::{Origin, Profiles};
 use self::source::CredentialSource;
 pub(crate) use self::variant::Variant;
