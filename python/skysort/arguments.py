@@ -12,7 +12,7 @@ Path: TypeAlias = str | os.PathLike[str]
 """A local path, or an `s3://` URL."""
 
 KEY_OPTIONS = {"key", "from", "through"}
-LISTS_WITH_COMMAS = {"by", "unique-by", "select", "drop", "names"}
+LISTS_WITH_COMMAS = {"by", "unique-by", "partition-by", "select", "drop", "names"}
 FLAGS_WITH_NO = {"header", "folder-columns"}
 """The flags that are turned off by `--no-…`, and not by leaving them out."""
 MISSING_VALUES = {"nan", "NaN", "NaT", "<NA>"}

@@ -51,7 +51,18 @@ class Result:
         if listed["s3"] and filesystem is None:
             filesystem = self._s3(listed["s3"])
         files = [file.removeprefix("s3://") for file in listed["files"]]
-        return pyarrow.dataset.dataset(files, format="parquet", filesystem=filesystem)
+        bare = pyarrow.dataset.dataset(files, format="parquet", filesystem=filesystem)
+        levels = listed.get("partitions", [])
+        lacking = [(it["name"], _folder_type(it["type"])) for it in levels if it["name"] not in bare.schema.names]
+        if not (files and lacking):
+            return bare
+        return pyarrow.dataset.dataset(
+            files,
+            format="parquet",
+            filesystem=filesystem,
+            partitioning=pyarrow.dataset.partitioning(pyarrow.schema(lacking), flavor="hive"),
+            partition_base_dir=files[0].rsplit("/", len(levels) + 1)[0],
+        )
 
     def _list(self, **keys: object) -> Json:
         return program.run_for_json("files", [self.output], self._options | keys)
@@ -75,6 +86,15 @@ class Sorted(Figures, Result):
     def __init__(self, output: Path, figures: Json, **options: object) -> None:
         Figures.__init__(self, figures)
         Result.__init__(self, output, **{name: options[name] for name in ACCESS_OPTIONS & options.keys()})
+
+
+def _folder_type(name: str) -> "pyarrow.DataType":
+    """Folders give integers, dates, booleans, and strings of any kind."""
+    import pyarrow
+
+    if name.startswith(("Int", "UInt")):
+        return pyarrow.type_for_alias(name.lower())
+    return pyarrow.type_for_alias({"Date32": "date32", "Date64": "date32", "Boolean": "bool"}.get(name, "string"))
 
 
 def _keys(key: object, from_: object, through: object) -> dict[str, object]:

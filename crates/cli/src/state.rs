@@ -175,6 +175,7 @@ fn sort_words(spec: &JobSpec, request: Option<&Request>) -> Vec<String> {
     words.extend(flags("--null", &transform.nulls));
     words.extend(flags("--max-bad-rows", transform.max_bad_rows));
     words.extend(flags("--unique-by", &order.unique_by));
+    words.extend(flags("--partition-by", &sink.partition_by));
     words.extend(flags("--compress", sink.compression));
     words.extend(flags(
         "--file-size",

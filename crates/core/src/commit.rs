@@ -45,15 +45,49 @@ impl Receipt {
         self.files.iter().any(|file| file.etag.is_empty())
     }
 
-    /// The name of the file that a repair has made, if it lists one.
-    pub fn later_edition(&self) -> Option<&String> {
-        let mut names = self.files.iter().map(|file| &file.name);
-        names.find(|name| edition_of(name) > 0)
+    /// The files that repairs have made, if it lists any.
+    pub fn later_edition(&self) -> Option<LaterEditions> {
+        LaterEditions::among(self.files.iter().map(|file| &file.name))
     }
 }
 
-/// The cells whose parts are a later edition than the first, each with that edition's name.
-pub type Renamed = BTreeMap<u32, String>;
+/// The files of one cell of a partitioned result. It is stored after them, so it shows that the cell is
+/// done, and where to seek its files if it has no [`Receipt`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileList {
+    /// Those of their first editions, in the order of their records.
+    pub names: Vec<String>,
+}
+
+/// The names of those files of one cell that are not first editions. They are stored with spaces between them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct LaterEditions(String);
+
+impl LaterEditions {
+    /// Those of `names`, if there are any.
+    pub fn among<'a>(names: impl Iterator<Item = &'a String>) -> Option<Self> {
+        let later = Vec::from_iter(names.map(String::as_str).filter(|it| edition_of(it) > 0));
+        (!later.is_empty()).then(|| Self(later.join(" ")))
+    }
+
+    /// Each of them.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.split(' ')
+    }
+}
+
+/// The cells that have later editions.
+pub type Renamed = BTreeMap<u32, LaterEditions>;
+
+/// The edition that `renamed` chooses, of the file of `cell` whose first edition is called `first`.
+pub fn chosen_edition<'a>(renamed: &'a Renamed, cell: u32, first: &'a str) -> &'a str {
+    let mut later = renamed
+        .get(&cell)
+        .into_iter()
+        .flat_map(LaterEditions::names);
+    later.find(|it| first_edition(it) == first).unwrap_or(first)
+}
 
 /// Which edition of each part counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +119,9 @@ pub struct Destination {
     /// The ETag of the damaged object that has this name, if there is one.
     pub occupant: Option<String>,
 }
+
+/// For each of some cells, where those of its files go that are not simply first editions in free places.
+pub type Destinations = BTreeMap<u32, Vec<Destination>>;
 
 impl Destination {
     /// Its name if that is free, and otherwise the next edition's.
@@ -209,9 +246,9 @@ pub enum Inspection {
     Sound(Receipt),
     /// It must be made again.
     Damaged {
-        /// Where it was sought.
-        at: Destination,
-        /// What is wrong with it.
+        /// Where each of its files that is wanting was sought.
+        at: Vec<Destination>,
+        /// What is wrong with the first.
         error: String,
     },
 }
@@ -229,7 +266,7 @@ pub enum Finding {
     },
     /// Some are not as they were written, and must be made again.
     Damaged {
-        /// Which, each with where it was sought.
+        /// Their cells, each with where it was sought.
         cells: Vec<(u32, Destination)>,
         /// What is wrong with the first.
         error: String,

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::names::{JobId, PART, Series};
 use crate::records::{Fixed, Layout, RowEstimate};
 use crate::table::{Compression, Table};
 
@@ -89,6 +90,20 @@ impl Form {
         match self {
             Self::Fixed { .. } => self.clone(),
             Self::Rows { rows, table } => Self::rows(*rows, table.of_result()),
+        }
+    }
+
+    /// The table, if its result is divided into folders.
+    pub fn partitioned(&self) -> Option<&Table> {
+        self.table().filter(|it| !it.partitions.is_empty())
+    }
+
+    /// What the paths of the result's files start with, if `job` makes them, or if any job does.
+    pub fn prefix(&self, job: Option<JobId>) -> String {
+        match (self.partitioned(), job) {
+            (Some(table), _) => table.partitions[0].prefix(),
+            (None, Some(job)) => Series::Parts.prefix(job),
+            (None, None) => PART.to_owned(),
         }
     }
 

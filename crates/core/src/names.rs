@@ -5,6 +5,7 @@
 //! _manifest.json.index                       where that lists each range of keys, if it is long
 //! part-JOB-00000000.dat                      its files, or .dat.zst, .csv.gz and so on
 //! part-JOB-00000001-1.dat                    a later edition of one, since the first was damaged
+//! dt=2026-12-21/part-JOB-00000002.parquet    one of a partitioned result
 //! _job/000001.job.json                       one generation: what it is,
 //! _job/000001.stage-JOB-1-0.json             how it is merged,
 //! _job/000001.outcome.json                   how it ended,
@@ -58,6 +59,7 @@ pub struct JobId(#[serde(with = "hex")] pub [u8; 6]);
 impl JobId {
     /// The job and the cell of the part that is called `name`, if that is a part's name.
     pub fn of_part(name: &str) -> Option<(Self, u32)> {
+        let name = split_partition(name).1;
         let mut job = Self([0; 6]);
         hex::decode_to_slice(name.strip_prefix(PART)?.get(..12)?, &mut job.0).ok()?;
         Some((job, Series::Parts.cell(job, name)?))
@@ -277,7 +279,8 @@ pub enum Series {
     Digest(GroupId),
     /// The files of the result.
     Parts,
-    /// What stands for each file of the result that came out with no records.
+    /// What stands for each file of the result that came out with no records. In a partitioned result,
+    /// every other cell has its [list of files](crate::commit::FileList) there.
     Blanks,
     /// Files of test data.
     Generated,
@@ -364,7 +367,10 @@ impl Series {
     }
 
     /// The cell whose object is called `name`, if it is of this series.
-    pub fn cell(self, job: JobId, name: &str) -> Option<u32> {
+    pub fn cell(self, job: JobId, mut name: &str) -> Option<u32> {
+        if self == Self::Parts {
+            name = split_partition(name).1;
+        }
         let mut digits = name.strip_prefix(&self.prefix(job))?;
         if !self.is_intermediate() {
             let sized = split_record_size(digits).filter(|_| self == Self::Generated);
@@ -383,6 +389,13 @@ impl Series {
     pub fn is_intermediate(self) -> bool {
         !matches!(self, Self::Parts | Self::Generated)
     }
+}
+
+/// The folders such as `dt=2026-12-21/` that `name` starts with, and the rest of it.
+pub fn split_partition(name: &str) -> (&str, &str) {
+    let folders = name.split_inclusive('/');
+    let folders = folders.take_while(|it| it.ends_with('/') && it.contains('='));
+    name.split_at(folders.map(str::len).sum())
 }
 
 /// The name for the repair of the damaged part `name`. Editions of a part sort between its neighbours.
@@ -408,8 +421,9 @@ fn with_edition(name: &str, edition: u32) -> String {
 }
 
 /// The name of a part up to its cell, its edition, and its extension with the dot.
-fn split_part(name: &str) -> (&str, u32, &str) {
-    let (stem, extension) = name.split_at(name.find('.').unwrap_or(name.len()));
+pub fn split_part(name: &str) -> (&str, u32, &str) {
+    let (folder, file) = split_partition(name);
+    let (stem, extension) = name.split_at(folder.len() + file.find('.').unwrap_or(file.len()));
     let (stem, edition) = split_edition(stem);
     (stem, edition, extension)
 }

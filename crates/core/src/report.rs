@@ -99,6 +99,13 @@ impl Report {
         }
     }
 
+    /// Whether its receipts have many more files than cells. A span is planned for a reply that has one each.
+    pub fn has_long_receipts(&self) -> bool {
+        const SPARE_FILES: usize = 500;
+        let files: usize = self.receipts.iter().map(|(_, it)| it.files.len()).sum();
+        files > self.receipts.len() + SPARE_FILES
+    }
+
     /// Leaves its receipts to the record that has them, but for those that name later editions.
     pub fn slim(&mut self) {
         let is_first = |(_, receipt): &mut (u32, Receipt)| receipt.later_edition().is_none();

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::input::{Filter, Waivers};
 use crate::records::{Fixed, Layout, LayoutError, RowEstimate, Ties};
 use crate::table::{
-    self, BadRowLimit, Compression, Edits, Format, GivenType, KeyRequest, Quote, Separator,
-    is_same_name,
+    self, BadRowLimit, Compression, Edits, Format, GivenType, KeyRequest, PartitionRequest, Quote,
+    Separator, is_same_name,
 };
 
 /// A sort: which records, changed how, in what order, and written where. Each field is an option of
@@ -165,6 +165,12 @@ pub struct Sink {
     pub compression: Option<Compression>,
     /// Their size, if the planner is not to choose: `--file-size`.
     pub file_bytes: Option<u64>,
+    /// The levels of the folders that the files are divided into. They lead the order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub partition_by: Vec<PartitionRequest>,
+    /// Whether files of Parquet keep the columns that those folders give.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_partition_columns: bool,
 }
 
 /// Why the fields of a [`JobSpec`] describe no sort.
@@ -204,6 +210,9 @@ pub enum Conflict {
         "--names is for files without a header: leave out --header, and pass --skip-lines 1 to replace one"
     )]
     NamesOfHeader,
+    /// Two levels of folders have this name.
+    #[error("--partition-by names `{0}` twice")]
+    PartitionTwice(String),
 }
 
 impl JobSpec {
@@ -239,7 +248,16 @@ impl JobSpec {
             edits: _,
             file_bytes: _,
             unique_keys: _,
+            partitions: _,
+            keeps_partition_columns: self.sink.keeps_partition_columns,
         } = request;
+        let levels = request.partitions.len();
+        let keyed = request
+            .partitions
+            .into_iter()
+            .zip(self.order.by.drain(..levels));
+        self.sink.partition_by =
+            Vec::from_iter(keyed.map(|(partition, key)| PartitionRequest { partition, key }));
         let sets_aside;
         Edits {
             select: self.transform.select,
@@ -250,7 +268,8 @@ impl JobSpec {
             allows_cut_files: self.transform.allow_cut_files,
         } = *request.edits;
         self.transform.max_bad_rows = sets_aside.then_some(BadRowLimit::Count(0));
-        let identifying = self.order.by.iter().take(request.unique_keys.unwrap_or(0));
+        let count = request.unique_keys.unwrap_or(0).saturating_sub(levels);
+        let identifying = self.order.by.iter().take(count);
         self.order.unique_by = identifying.map(|key| key.name.clone()).collect();
         self.source.format = request.format.map(SourceFormat::Table);
     }
@@ -274,9 +293,13 @@ impl JobSpec {
 
     /// All that it says of the input's rows, if the input is a table.
     pub fn table_request(&self) -> Option<table::Request> {
+        let keys = self.keys(self.order.by.len());
+        let unique_keys = Some(self.keys(self.order.unique_by.len()).len())
+            .filter(|&count| !self.order.unique_by.is_empty() && count < keys.len());
+        let partitions = self.sink.partition_by.iter().map(|it| it.partition.clone());
         self.is_table().then(|| table::Request {
             format: self.table_format(),
-            keys: self.order.by.clone(),
+            keys,
             to_parquet: self.sink.to_parquet,
             compression: self.sink.compression,
             separator: self.source.separator,
@@ -288,9 +311,29 @@ impl JobSpec {
             names: self.source.names.clone(),
             file_bytes: self.sink.file_bytes,
             edits: Box::new(self.transform.edits()),
-            unique_keys: Some(self.order.unique_by.len())
-                .filter(|count| (1..self.order.by.len()).contains(count)),
+            unique_keys,
+            partitions: partitions.collect(),
+            keeps_partition_columns: self.sink.keeps_partition_columns,
         })
+    }
+
+    /// The keys of the partitions, and then of the first `count` columns to sort by. One of those that is
+    /// a partition's too has one value in each, so it only gives that partition its type and direction.
+    fn keys(&self, count: usize) -> Vec<KeyRequest> {
+        let levels = &self.sink.partition_by;
+        let mut keys = Vec::from_iter(levels.iter().map(|it| it.key.clone()));
+        for key in self.order.by.iter().take(count) {
+            let is_own =
+                |it: &PartitionRequest| it.partition.period.is_none() && it.key.name == key.name;
+            match levels.iter().position(is_own) {
+                Some(level) => {
+                    keys[level].key_type = keys[level].key_type.or(key.key_type);
+                    keys[level].descending |= key.descending;
+                }
+                None => keys.push(key.clone()),
+            }
+        }
+        keys
     }
 
     /// The checks of the input that it waives.
@@ -328,6 +371,7 @@ impl JobSpec {
             ("--null", !self.transform.nulls.is_empty()),
             ("--max-bad-rows", self.transform.max_bad_rows.is_some()),
             ("--allow-cut-files", self.transform.allow_cut_files),
+            ("--partition-by", !self.sink.partition_by.is_empty()),
             ("--unique-by", !self.order.unique_by.is_empty()),
         ];
         if let Some((option, _)) = options_of_tables.iter().find(|(_, is_given)| *is_given) {
@@ -345,6 +389,12 @@ impl JobSpec {
             (by.iter().zip(unique_by)).take_while(|(key, name)| is_same_name(&key.name, name));
         if leading.count() < unique_by.len() {
             return Err(Conflict::UniqueByOthers);
+        }
+        let names = Vec::from_iter(self.sink.partition_by.iter().map(|it| &it.partition.name));
+        for (level, name) in names.iter().enumerate() {
+            if names[..level].iter().any(|it| is_same_name(it, name)) {
+                return Err(Conflict::PartitionTwice(name.to_string()));
+            }
         }
         if self.source.header == Some(true) && !self.source.names.is_empty() {
             return Err(Conflict::NamesOfHeader);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowance;
-use crate::commit::{CommitTask, Destination, InspectTask};
+use crate::commit::{CommitTask, Destinations, InspectTask};
 use crate::facts::SplitFacts;
 use crate::form::Form;
 use crate::formats::digest::Spans;
@@ -37,7 +37,7 @@ pub struct Task {
     pub replace: bool,
     /// Where to store those parts among its cells that do not just take their first names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub destinations: BTreeMap<u32, Destination>,
+    pub destinations: Destinations,
     /// Where the worker keeps its record, unless the command may leave none.
     #[serde(rename = "lease")]
     pub heartbeat: Option<Heartbeat>,

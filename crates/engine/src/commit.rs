@@ -22,7 +22,7 @@ use skysort_core::commit::{CheckedFile, Editions, Etags, Finding, Inspection, Re
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::{Expected, Manifest, Overview};
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{Generation, JobId, Series, WORK, first_edition};
+use skysort_core::names::{Generation, JobId, Series, WORK, first_edition, split_part};
 use skysort_core::records::Summary;
 use skysort_core::report::Report;
 use tokio::time::{Instant, timeout};
@@ -128,11 +128,51 @@ impl Parts {
     /// Checks that every part is in the store as it was written, and proves that they are the
     /// result.
     pub async fn tally(&mut self) -> Result<Tally> {
-        let listed = list(&self.store, &self.expected, self.cells()).await?;
+        let listed = self.list(self.cells()).await?;
         self.tally_listed(&listed).await
     }
 
-    /// The same, by a listing that has just been made.
+    /// Every edition of the parts of `cells` that is in the store, and their blanks.
+    async fn list(&self, cells: Range<u32>) -> Result<Listing> {
+        let Expected { job, form, .. } = &self.expected;
+        if form.partitioned().is_none() {
+            return list(&self.store, &self.expected, cells).await;
+        }
+        // Only receipts tell which folders a range of cells has files in.
+        let stems = Vec::from_iter(
+            self.listed_files(cells.clone())
+                .map(|it| split_part(&it.name).0),
+        );
+        let are_all = self.receipts.range(cells.clone()).count() == cells.len();
+        let prefix = form.prefix(Some(*job));
+        let mut objects = match stems
+            .iter()
+            .min()
+            .zip(stems.iter().max())
+            .filter(|_| are_all)
+        {
+            Some((first, last)) => {
+                let names = first.to_string()..format!("{last}~");
+                self.store.objects_within(&prefix, names).await?
+            }
+            None => self.store.objects(&prefix).await?,
+        };
+        objects.retain(|it| {
+            Series::Parts
+                .cell(*job, &it.path)
+                .is_some_and(|it| cells.contains(&it))
+        });
+        if !are_all || stems.len() < self.files(cells.clone()).count() {
+            let blanks = self.store.cells_of(*job, Series::Blanks, cells).await?;
+            objects.extend(blanks.into_iter().map(|(_, it)| it));
+        }
+        Ok(objects
+            .into_iter()
+            .map(|it| (it.path.clone(), it))
+            .collect())
+    }
+
+    /// A [tally](Self::tally) by a listing that has just been made.
     async fn tally_listed(&mut self, listed: &Listing) -> Result<Tally> {
         if let Some(wanting) = self.check_all(self.cells(), listed).await? {
             return Ok(wanting.into());
@@ -259,9 +299,9 @@ impl Parts {
     pub fn accept(&mut self, cell: u32, receipt: Receipt) {
         let Editions { renamed, are_fixed } = &mut self.editions;
         match receipt.later_edition() {
-            edition if edition == renamed.get(&cell) => {}
+            edition if edition.as_ref() == renamed.get(&cell) => {}
             _ if *are_fixed => return,
-            Some(name) => drop(renamed.insert(cell, name.clone())),
+            Some(later) => drop(renamed.insert(cell, later)),
             None => drop(renamed.remove(&cell)),
         }
         self.recorded.remove(&cell);
@@ -279,7 +319,8 @@ impl Parts {
 
     /// From now on only the `renamed` editions count, and the first of every other part.
     pub fn fix_editions(&mut self, renamed: Renamed) {
-        (self.receipts).retain(|cell, receipt| receipt.later_edition() == renamed.get(cell));
+        (self.receipts)
+            .retain(|cell, receipt| receipt.later_edition().as_ref() == renamed.get(cell));
         self.recorded.retain(|cell| !renamed.contains_key(cell));
         self.editions = Editions {
             renamed,
@@ -306,7 +347,7 @@ impl Parts {
             match inspection {
                 Inspection::Sound(receipt) => self.accept(cell, receipt),
                 Inspection::Damaged { at, error } => {
-                    cells.push((cell, at));
+                    cells.extend(at.into_iter().map(|at| (cell, at)));
                     first.get_or_insert(error);
                 }
             }
@@ -411,7 +452,7 @@ async fn read_receipts(store: &Store, name: String) -> Result<Option<BTreeMap<u3
     read_if_sound(store, &name).await
 }
 
-/// Every edition of the parts of `cells` that is in the store, and their blanks.
+/// [`Parts::list`] for a result that has no folders, which needs no receipts.
 async fn list(store: &Store, expected: &Expected, cells: Range<u32>) -> Result<Listing> {
     let job = expected.job;
     let is_named = |(cell, it): &(u32, Object)| {

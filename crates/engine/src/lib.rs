@@ -40,7 +40,7 @@ mod sifting;
 pub mod worker;
 
 pub use driver::{
-    Check, Cleaned, Client, CloudDrivers, Content, Driver, Environment, Event, Fleet,
+    Check, Cleaned, Client, CloudDrivers, Content, Driver, Environment, Event, Fleet, FolderLevel,
     GenerateRequest, Generated, JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles,
     S3Address, Settings, SortOptions, Sorted, Standing, State, Status, Verified,
 };
@@ -56,8 +56,8 @@ pub mod spec {
     pub use skysort_core::records::{Keys, Ties};
     pub use skysort_core::spec::{Conflict, JobSpec, Order, Sink, Source, SourceFormat, Transform};
     pub use skysort_core::table::{
-        BadRowLimit, ColumnType, Compression, Format, GivenType, KeyRequest, KeyType, Quote,
-        Separator,
+        BadRowLimit, ColumnType, Compression, Format, GivenType, KeyRequest, KeyType,
+        PartitionRequest, Quote, Separator,
     };
 }
 
@@ -68,7 +68,7 @@ pub mod result {
     pub use skysort_core::formats::manifest::{File, Manifest, Overview};
     pub use skysort_core::names::MANIFEST;
     pub use skysort_core::records::{Checksum, Fixed, Layout, Totals};
-    pub use skysort_core::table::{Column, Key, Table, key};
+    pub use skysort_core::table::{Column, Key, Partition, Period, Table, key};
     pub use skysort_tables::columns;
 }
 

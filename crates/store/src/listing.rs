@@ -40,6 +40,18 @@ impl Store {
         self.list_until(&query, |_| false).await
     }
 
+    /// Those of them whose names lie within `names`.
+    pub async fn objects_within(&self, prefix: &str, names: Range<String>) -> Result<Vec<Object>> {
+        let query = Query {
+            prefix: prefix.to_owned(),
+            after: Some(names.start),
+            ..Query::default()
+        };
+        let mut objects = self.list_until(&query, |it| it.path >= names.end).await?;
+        objects.retain(|it| it.path < names.end);
+        Ok(objects)
+    }
+
     /// Like [`objects`](Self::objects), as a job records them.
     pub async fn list(&self, prefix: &str) -> Result<Vec<InputFile>> {
         let objects = self.objects(prefix).await?;

@@ -9,6 +9,7 @@ use skysort_core::table::{Format, Profile, Table};
 
 use crate::census::Counter;
 use crate::infer::is_parquet;
+use crate::partitions::Partitioner;
 use crate::transform::{Account, Pruner};
 use crate::{Error, File, Rows, parquet, text};
 
@@ -45,6 +46,7 @@ pub struct Decoder {
     counter: Counter,
     account: Account,
     pruner: Pruner,
+    partitioner: Option<Partitioner>,
 }
 
 impl Decoder {
@@ -58,6 +60,7 @@ impl Decoder {
             was_parquet: false,
             counter: Counter::new(table),
             pruner: Pruner::new(table),
+            partitioner: Partitioner::new(table),
             account: Account::new(memory_bytes),
         }
     }
@@ -77,9 +80,13 @@ impl Decoder {
         }
         self.was_parquet = reads_as_parquet(&self.table, file.as_ref())?;
         let notes = (&mut self.counter, &mut self.account);
-        match self.text.as_mut().filter(|_| !self.was_parquet) {
+        let decode = |rows: &mut Rows<'_>| match self.text.as_mut().filter(|_| !self.was_parquet) {
             Some(text) => text.decode(file, range, body, notes, rows),
             None => self.parquet.decode(file, range, body, notes, rows),
+        };
+        match &mut self.partitioner {
+            Some(partitioner) => partitioner.pass(file.name(), rows, decode),
+            None => decode(rows),
         }
     }
 

@@ -13,6 +13,8 @@ pub struct Converter(Option<parquet::Converter>);
 impl Converter {
     /// For the rows of `table`, which have this `profile` if the result is Parquet.
     pub fn new(table: &Table, profile: Option<&Profile>) -> Result<Self, Error> {
+        // The profile has columns that such files lack, and their rows are decoded as they were written.
+        let profile = profile.filter(|_| !(table.is_result && table.trims_files()));
         let converter = profile.map(|profile| parquet::Converter::new(table, profile));
         converter.transpose().map(Self)
     }

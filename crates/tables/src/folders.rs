@@ -5,13 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use percent_encoding::percent_decode_str;
-use skysort_core::table::{ColumnType, FolderColumn, FolderValues, KeyType, Request, is_same_name};
+use skysort_core::table::{
+    ColumnType, FolderColumn, FolderValues, KeyType, NULL_FOLDER, Request, is_same_name,
+};
 
 use crate::types::{Types, value};
 use crate::{Error, Sample};
-
-/// What stands for a null.
-const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// The way out of any trouble with a folder's name.
 pub(crate) const ADVICE: &str = "pass --no-folder-columns to leave the values of folders out";
@@ -38,6 +37,8 @@ pub(crate) struct Folder {
     pub has_null: bool,
     /// Whether one of them is `NULL`, and that is a null.
     pub has_null_word: bool,
+    /// Whether a result has left a column of strings to them.
+    pub is_text: bool,
     /// Whether it is the one folder of that name that all files are in, at or above the root.
     is_in_root: bool,
 }
@@ -50,6 +51,7 @@ impl Folder {
             is_unpadded: false,
             has_null: false,
             has_null_word: false,
+            is_text: false,
             is_in_root: false,
         }
     }
@@ -178,7 +180,7 @@ impl Folders {
             let earlier = earlier.iter().filter(|it| is_own(&it.name));
             let earlier = earlier.flat_map(|it| it.parsed.iter().chain(&it.strings));
             let own = (folder.values.iter()).filter(|it| !it.is_empty() && !is_null_word(it));
-            if !is_told_text && are_typed(&Vec::from_iter(own.chain(earlier))) {
+            if !is_told_text && !folder.is_text && are_typed(&Vec::from_iter(own.chain(earlier))) {
                 folder.values.retain(|it| !is_null_word(it));
                 (folder.has_null, folder.has_null_word) = (true, true);
             }
@@ -220,7 +222,7 @@ impl Values {
             };
             // A header could not keep spaces around a name.
             let name = unescape(name)?.trim_ascii().to_owned();
-            let value = Some(unescape(value)?).filter(|value| value != NULL);
+            let value = Some(unescape(value)?).filter(|value| value != NULL_FOLDER);
             if values.has(&name) && values.get(&name) != value.as_deref() {
                 let what = format!("`{folder}` gives the column `{name}` a second value");
                 return Err(refuse(what));

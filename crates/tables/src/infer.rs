@@ -8,7 +8,7 @@ use skysort_core::table::{
 };
 
 use crate::text::{self, Head};
-use crate::{Error, Listing, parquet, spellings};
+use crate::{Error, Listing, parquet, partitions, spellings};
 
 /// The ends of one input file.
 #[derive(Clone, Debug)]
@@ -97,6 +97,20 @@ pub fn infer_in(
     listing: &Listing,
     samples: &[Sample],
 ) -> Result<Inferred, Error> {
+    let infer = |request: &Request| infer_as_asked(request, listing, samples);
+    let mut inferred = infer(request)?;
+    if let Some(typed) = partitions::with_codes_as_text(request, &inferred.table, listing, infer) {
+        inferred = infer(&typed)?;
+    }
+    partitions::complete_sample(&mut inferred);
+    Ok(inferred)
+}
+
+fn infer_as_asked(
+    request: &Request,
+    listing: &Listing,
+    samples: &[Sample],
+) -> Result<Inferred, Error> {
     let folders = &listing.folders;
     let parquet = samples.iter().find(|sample| sample.is_parquet());
     let other = samples.iter().find(|sample| !sample.is_parquet());
@@ -154,6 +168,7 @@ pub fn infer_in(
         return Err(Error::Input(what.to_owned()));
     }
     inferred.table.unique_keys = request.unique_keys;
+    partitions::settle(&mut inferred.table, request);
     if inferred.table.output == Format::Parquet {
         inferred.table.guesses.tells_drift = true;
         inferred.table.guesses.file_bytes = request.file_bytes;
@@ -197,7 +212,7 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
         true => (Format::Parquet, Compression::Zstd),
         false => (own.output, own.compression),
     };
-    let table = Table {
+    let mut table = Table {
         keys: keys.collect::<Option<_>>()?,
         output,
         compression: request.compression.unwrap_or(compression),
@@ -210,6 +225,7 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
         unique_keys: request.unique_keys,
         ..own
     };
+    partitions::settle(&mut table, request);
     request.names(&table).then(|| Inferred {
         table,
         rows: Vec::new(),

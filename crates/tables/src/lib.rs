@@ -18,6 +18,7 @@ mod infer;
 mod io;
 mod listing;
 mod parquet;
+mod partitions;
 mod print;
 mod spellings;
 mod text;

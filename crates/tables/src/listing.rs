@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use skysort_core::input::{InputFile, Results, job_of_part};
-use skysort_core::table::{FolderValues, Profile, Request, Table, is_same_name};
+use skysort_core::table::{Column, FolderValues, Profile, Request, Table, is_same_name};
 
 use crate::transform::names;
 use crate::{Error, Folders, Sample};
@@ -58,9 +58,15 @@ impl Listing {
             ..Self::default()
         };
         if !request.no_folder_columns {
-            listing
-                .folders
-                .add_from_root(&names::all(request).map_err(Error::Input)?);
+            let named = names::all(request).map_err(Error::Input)?;
+            listing.folders.add_from_root(&named);
+            // The result's folders of a period take the place of the input's.
+            for new in request.partitions.iter().filter(|it| it.period.is_some()) {
+                let is_same = |name: &String| is_same_name(name, &new.name);
+                if !named.iter().any(is_same) {
+                    listing.folders.all.retain(|it| !is_same(&it.name));
+                }
+            }
         }
         for file in files {
             let path = file.table_path();
@@ -76,6 +82,7 @@ impl Listing {
                 && let Some(table) = table
             {
                 listing.folders.mark_unpadded(&table.folder_values);
+                listing.keep_strings(table, manifest.map_or(&[], |it| &it.schema));
                 listing.results.push(Earlier {
                     job: job.to_owned(),
                     name: format!("{root}{}", file.path),
@@ -94,6 +101,15 @@ impl Listing {
         );
         listing.folders.settle_null_words(&earlier, request);
         Ok(listing)
+    }
+
+    /// Has the folders of the result `table` give strings, where its `schema` has strings.
+    fn keep_strings(&mut self, table: &Table, schema: &[Column]) {
+        for folder in &mut self.folders.all {
+            let is_text = |it: &Column| it.name == folder.name && it.column_type.contains("Utf8");
+            folder.is_text |= table.partitions.iter().any(|it| it.name == folder.name)
+                && schema.iter().any(is_text);
+        }
     }
 }
 

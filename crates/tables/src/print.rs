@@ -7,8 +7,9 @@ mod values;
 use std::io::{self, BufReader, Read, Write};
 use std::sync::Arc;
 
+use serde_json::Value;
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Table};
+use skysort_core::table::{Column, Format, KeyType, Table};
 
 use crate::{Decoder, Error, File, Rows};
 
@@ -18,9 +19,10 @@ const DECODER_BYTES: u64 = 4 << 30;
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// Writes a line for each row of `file` whose key `is_wanted`, with no header. Text keeps its
-/// bytes, and Parquet becomes JSON Lines. The file is one of the `result`.
+/// bytes, and Parquet becomes JSON Lines. The file is one of the `result`, whose columns are `schema`.
 pub fn print(
     result: &Table,
+    schema: &[Column],
     file: &Arc<dyn File>,
     is_wanted: impl Fn(&[u8]) -> bool,
     out: &mut impl Write,
@@ -39,7 +41,24 @@ pub fn print(
         selection.push(is_wanted(row.key));
         Ok(())
     })?;
-    json::print(file, selection, out)
+    json::print(
+        file,
+        selection,
+        &folder_values(result, schema, file.name()),
+        out,
+    )
+}
+
+/// The name and the JSON of each column that the folders of the file called `name` give.
+fn folder_values(result: &Table, schema: &[Column], name: &str) -> Vec<(String, Value)> {
+    let values = result.partition_values(&result.key_of_folder(name).unwrap_or_default());
+    let levels = result.partitions.iter().zip(&result.keys).zip(values);
+    Vec::from_iter(levels.filter_map(|((level, key), value)| {
+        let column = schema.iter().find(|it| it.name == level.name)?;
+        let is_literal = key.key_type == KeyType::Number || column.column_type == "Boolean";
+        let literal = (value.as_ref().filter(|_| is_literal)).and_then(|it| it.parse().ok());
+        Some((level.name.clone(), literal.unwrap_or(value.into())))
+    }))
 }
 
 fn for_each_row(

@@ -25,10 +25,14 @@ fn of_values(manifest: &Manifest, values: &[Option<String>]) -> Result<Vec<u8>, 
             // Up to 0.3.0 the manifest's own list calls an enum binary.
             let profile = manifest.profile.as_ref();
             let schema = profile.and_then(|it| skysort_engine::result::columns(table, it).ok());
+            let mut values = values.to_vec();
+            for (value, partition) in values.iter_mut().zip(&table.partitions) {
+                *value = value.as_deref().map(|it| partition.key_value(it));
+            }
             of_table(
                 &table.keys,
                 schema.as_ref().unwrap_or(&manifest.schema),
-                values,
+                &values,
             )
         }
         (None, [Some(start)]) => of_records(manifest.form.layout().key_size(), start),

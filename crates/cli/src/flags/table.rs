@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use skysort_engine::spec::{
-    BadRowLimit, Compression, Format, GivenType, JobSpec, KeyRequest, Quote, Separator,
-    SourceFormat,
+    BadRowLimit, Compression, Format, GivenType, JobSpec, KeyRequest, PartitionRequest, Quote,
+    Separator, SourceFormat,
 };
 
 /// A value of `--format`.
@@ -57,6 +57,16 @@ pub struct TableFlags {
     /// The columns to sort by, each as NAME[:text|number|timestamp][:asc|desc]
     #[arg(long, value_name = "KEY,...", value_delimiter = ',', action = clap::ArgAction::Set)]
     by: Vec<KeyRequest>,
+    /// Divide the result into folders such as dt=2026-12-21/, each level as a column or as
+    /// NAME=hour|day|month|year(COLUMN)
+    #[arg(
+        long,
+        value_name = "PARTITION,...",
+        value_delimiter = ',',
+        requires = "by",
+        hide = true
+    )]
+    partition_by: Vec<PartitionRequest>,
     /// Keep only the first row for each value of these columns, which are the first of --by
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', value_parser = name, requires = "by")]
     unique_by: Vec<String>,
@@ -144,6 +154,7 @@ impl TableFlags {
         spec.order.by = self.by;
         spec.order.unique_by = self.unique_by;
         spec.sink.to_parquet = self.to.is_some();
+        spec.sink.partition_by = self.partition_by;
         spec.sink.compression = self.compress;
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::index::{Excerpt, Hashed, ManifestIndex, Section};
 pub use self::proof::{Expected, Subtotal};
 use super::Damage;
-use crate::commit::{Renamed, superseded};
+use crate::commit::{LaterEditions, Renamed, superseded};
 use crate::facts::Rejected;
 use crate::form::Form;
 use crate::names::{JobId, edition_of};
@@ -25,6 +25,8 @@ const ENCODED_FORMAT: u64 = 2;
 /// The version of compressed fixed-width records, which a reader of the others would take for
 /// plain ones.
 const COMPRESSED_FORMAT: u64 = 3;
+/// The version of a table whose files lie in folders, and may leave columns to them.
+const PARTITIONED_FORMAT: u64 = 4;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;
 /// How much of a key a manifest has, which is all of any fixed-width key.
@@ -80,6 +82,9 @@ pub struct Manifest {
 pub struct File {
     /// Its name, relative to the manifest's folder.
     pub path: String,
+    /// The value of each partition that it lies in, unescaped, or nothing for a null.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partition: Vec<Option<String>>,
     /// Its size.
     pub bytes: u64,
     /// Its number of records.
@@ -146,6 +151,16 @@ impl File {
             && (&summary.first_key, &summary.last_key) == (&self.first_key, &self.last_key)
     }
 
+    /// What a manifest of this `form` orders its files by: their partitions, and then their paths.
+    fn rank(&self, form: &Form) -> (&[u8], &str) {
+        let partition = form.table().map(|it| it.partition_key(&self.first_key));
+        (partition.unwrap_or_default(), &self.path)
+    }
+
+    fn cell(&self) -> Option<u32> {
+        Some(JobId::of_part(&self.path)?.1)
+    }
+
     fn totals(&self) -> Totals {
         Totals {
             records: self.records,
@@ -170,15 +185,33 @@ impl Manifest {
 
     /// The entry of the file called `name`.
     pub fn file(&self, name: &str) -> Option<&File> {
-        let found = self.files.binary_search_by(|it| it.path[..].cmp(name));
+        let partition = match self.form.partitioned() {
+            Some(table) => table.key_of_folder(name)?,
+            None => Vec::new(),
+        };
+        let found =
+            (self.files).binary_search_by(|it| it.rank(&self.form).cmp(&(&partition, name)));
         found.ok().map(|at| &self.files[at])
+    }
+
+    /// The entries of the files that `cell` has made.
+    pub fn files_of(&self, cell: u32) -> &[File] {
+        let start = |cell| self.files.partition_point(|it| it.cell() < Some(cell));
+        &self.files[start(cell)..start(cell + 1)]
     }
 
     /// The later editions among its files.
     pub fn renamed(&self) -> Renamed {
-        let later = self.files.iter().filter(|it| edition_of(&it.path) > 0);
-        let by_cell = later.filter_map(|it| Some((JobId::of_part(&it.path)?.1, it.path.clone())));
-        by_cell.collect()
+        let later = Vec::from_iter(self.files.iter().filter(|it| edition_of(&it.path) > 0));
+        let of_cell = |files: &[&File]| {
+            Some((
+                files[0].cell()?,
+                LaterEditions::among(files.iter().map(|it| &it.path))?,
+            ))
+        };
+        (later.chunk_by(|a, b| a.cell() == b.cell()))
+            .filter_map(of_cell)
+            .collect()
     }
 
     /// Those of the `stored` names that it does not list, because it lists another edition which is
@@ -245,6 +278,10 @@ impl Manifest {
             "its compression does not fit its format",
         )?;
         Damage::unless(
+            self.form.partitioned().is_some() == (self.format == PARTITIONED_FORMAT),
+            "its partitions do not fit its format",
+        )?;
+        Damage::unless(
             !has_files || self.form.table().is_none_or(has_its_keys),
             "a key is none of its columns",
         )?;
@@ -263,10 +300,10 @@ fn check_format(bytes: &[u8]) -> Result<(), Damage> {
     }
     match serde_json::from_slice(bytes).map_err(Damage::new)? {
         Version {
-            format: PLAIN_FORMAT..=COMPRESSED_FORMAT,
+            format: PLAIN_FORMAT..=PARTITIONED_FORMAT,
         } => Ok(()),
         Version { format } => Err(Damage::new(format!(
-            "it has format {format}, and this version of skysort reads format {COMPRESSED_FORMAT}"
+            "it has format {format}, and this version of skysort reads format {PARTITIONED_FORMAT}"
         ))),
     }
 }
@@ -285,7 +322,14 @@ fn check_files(form: &Form, files: &[File]) -> Result<(), Damage> {
             can_hold(form, file.bytes, file.records),
             "a file's count of records does not match its size",
         )?;
-        let inside = !file.path.contains(['/', '\\']) && !matches!(&file.path[..], "" | "." | "..");
+        let mut name = &file.path[..];
+        if let Some(table) = form.partitioned() {
+            let folder = table.folder(&file.first_key).map_err(Damage::new)?;
+            let is_of_one = file.last_key.starts_with(file.rank(form).0);
+            name = (name.strip_prefix(&folder).filter(|_| is_of_one))
+                .ok_or_else(|| Damage::new("a file has rows of another folder's partition"))?;
+        }
+        let inside = !name.contains(['/', '\\']) && !matches!(name, "" | "." | "..");
         Damage::unless(inside, "a file lies outside the manifest's folder")?;
         let whole_keys = [&file.first_key, &file.last_key]
             .iter()
@@ -295,10 +339,9 @@ fn check_files(form: &Form, files: &[File]) -> Result<(), Damage> {
             "a file's keys are not a range",
         )?;
     }
-    match files
-        .windows(2)
-        .find(|pair| pair[0].last_key > pair[1].first_key || pair[0].path >= pair[1].path)
-    {
+    match files.windows(2).find(|pair| {
+        pair[0].last_key > pair[1].first_key || pair[0].rank(form) >= pair[1].rank(form)
+    }) {
         Some(pair) => Err(Damage::new(format!(
             "{} and {} are out of order",
             pair[0].path, pair[1].path

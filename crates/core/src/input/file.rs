@@ -69,8 +69,8 @@ impl InputFile {
 
     /// Makes it input of `layout`, as the `listed` file of a `manifest`.
     pub(super) fn take_as_part(&mut self, manifest: &Manifest, listed: &File, layout: &Layout) {
-        let is_renamed =
-            !manifest.form.layout().is_fixed() && split_name(&self.path).1 != listed.path;
+        let is_renamed = !manifest.form.layout().is_fixed()
+            && split_name(&self.path).1 != split_name(&listed.path).1;
         let job = JobId::of_part(&listed.path).filter(|_| is_renamed);
         let linked = (listed.crc32.zip(job)).map(|(crc32, (job, _))| Proof::Linked(crc32, job));
         self.proof = linked.or(Proof::of(manifest, listed)).map(Box::new);

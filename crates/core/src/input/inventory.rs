@@ -9,17 +9,20 @@
 //! - Every other file is sorted, beside a result or not.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use serde::{Deserialize, Serialize};
 
 use super::file::{folders, split_name};
-use super::results::{check_record_size, find_listed};
+use super::results::check_record_size;
 use super::{
     InputFile, KeyRange, Matcher, Refusal, Results, Roster, StorageClass, is_hidden, is_part,
 };
 use crate::facts::Rejected;
 use crate::formats::manifest::{File, Manifest};
-use crate::names::{Generation, MANIFEST, MANIFEST_INDEX, PART, RECORDS, WORK, without_extension};
+use crate::names::{
+    Generation, MANIFEST, MANIFEST_INDEX, RECORDS, WORK, split_partition, without_extension,
+};
 use crate::records::Layout;
 use crate::table::is_same_name;
 
@@ -107,10 +110,11 @@ impl<'a> Inventory<'a> {
             if name == MANIFEST {
                 found.entry(folder).or_default().manifest = true;
             } else if is_part(name) {
-                found.entry(folder).or_default().part = true;
-                extensions.insert(folder, &name[without_extension(name).map_or(0, str::len)..]);
-                if self.matcher.selects(&file.path) {
-                    wanted.insert(folder);
+                let is_wanted = self.matcher.selects(&file.path);
+                for folder in successors(Some(folder), |it| above_partition(it)) {
+                    found.entry(folder).or_default().part = true;
+                    extensions.insert(folder, &name[without_extension(name).map_or(0, str::len)..]);
+                    wanted.extend(is_wanted.then_some(folder));
                 }
             } else if let Some(output) = job_folder(&file.path) {
                 found.entry(output).or_default().job = true;
@@ -154,12 +158,12 @@ impl<'a> Inventory<'a> {
         let url = format!("{}{folder}", self.folder);
         let is_wanted = |file: &File| self.matcher.selects(&format!("{folder}{}", file.path));
         let parts_here = || {
-            let prefix = format!("{folder}{PART}");
+            let prefix = format!("{folder}{}", manifest.form.prefix(None));
             let start = self.all.partition_point(|file| file.path < prefix);
             let files = self.all[start..].iter();
             files
                 .take_while(move |file| file.path.starts_with(&prefix))
-                .filter(|file| is_part(&file.path[folder.len()..]))
+                .filter(|file| is_part(split_partition(&file.path[folder.len()..]).1))
         };
         let is_left_out = !(folder.is_empty()
             || manifest.files.is_empty()
@@ -181,7 +185,7 @@ impl<'a> Inventory<'a> {
         let parts = Vec::from_iter(paths.iter().map(String::as_str));
         let stray = parts_here()
             .map(|file| &file.path[folder.len()..])
-            .find(|name| find_listed(&manifest, name).is_none());
+            .find(|name| manifest.file(name).is_none());
         if let Some(name) = stray {
             return Err(Refusal::Uncommitted {
                 folder: url,
@@ -328,6 +332,12 @@ pub fn check_readable(folder: &str, files: &[InputFile]) -> Result<(), Refusal> 
             others: archived.count() as u64,
         }),
     }
+}
+
+/// The folder that holds `folder`, if that is named as a partition's is.
+fn above_partition(folder: &str) -> Option<&str> {
+    let (above, name) = split_name(folder.strip_suffix('/')?);
+    name.contains('=').then_some(above)
 }
 
 /// The OUTPUT that `path` lies in, if it is the record of a job.

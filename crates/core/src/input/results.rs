@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file::split_name;
 use super::{InputFile, Refusal};
-use crate::formats::manifest::{File, Manifest};
+use crate::formats::manifest::Manifest;
 use crate::names::{MANIFEST, PART, split_edition, without_extension};
 use crate::records::Layout;
 
@@ -22,7 +22,10 @@ impl Results {
     /// Takes in the result that has `manifest`.
     pub fn add(&mut self, mut manifest: Manifest) {
         let files = std::mem::take(&mut manifest.files);
-        if let Some(job) = files.first().and_then(|file| job_of_part(&file.path)) {
+        if let Some(job) = files
+            .first()
+            .and_then(|file| job_of_part(split_name(&file.path).1))
+        {
             self.by_job.insert(job.to_owned(), manifest);
         } else if files.is_empty() {
             self.empty.get_or_insert(Box::new(manifest));
@@ -38,7 +41,7 @@ impl Results {
         layout: &Layout,
     ) -> Result<(), Refusal> {
         for (name, folder, file) in files {
-            let listed = find_listed(&manifest, &name).ok_or_else(|| Refusal::Uncommitted {
+            let listed = manifest.file(&name).ok_or_else(|| Refusal::Uncommitted {
                 folder: folder.to_owned(),
                 name: file.path.clone(),
             })?;
@@ -82,13 +85,6 @@ pub fn job_of_part(name: &str) -> Option<&str> {
     let cell = split_edition(cell).0;
     let is_job = job.len() == 12 && hex::decode(job).is_ok();
     (is_job && cell.len() >= 8 && cell.parse::<u32>().is_ok()).then_some(job)
-}
-
-/// The file of `manifest` that has this `name`.
-pub(super) fn find_listed<'a>(manifest: &'a Manifest, name: &str) -> Option<&'a File> {
-    let files = &manifest.files;
-    let at = files.binary_search_by(|file| file.path.as_str().cmp(name));
-    at.ok().map(|at| &files[at])
 }
 
 /// Refuses the result at `url` if its `manifest` and `layout` have records of different fixed sizes.

@@ -9,6 +9,7 @@ mod dialect;
 mod edits;
 mod folders;
 pub mod key;
+mod partition;
 mod words;
 
 use std::borrow::Cow;
@@ -21,6 +22,7 @@ pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::edits::{BadRowLimit, Edits};
 pub use self::folders::{FolderColumn, FolderValues};
+pub use self::partition::{NULL_FOLDER, Partition, PartitionRequest, Period};
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +126,12 @@ pub struct Request {
     /// The size of the result's files.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_bytes: Option<u64>,
+    /// See [`Table::partitions`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partitions: Vec<Partition>,
+    /// See [`Table::keeps_partition_columns`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_partition_columns: bool,
     /// See [`Table::unique_keys`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unique_keys: Option<usize>,
@@ -190,6 +198,12 @@ pub struct Table {
     pub parts: BTreeMap<String, Parts>,
     /// The columns to sort by.
     pub keys: Vec<Key>,
+    /// The levels of the result's folders. They take their values from the first keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partitions: Vec<Partition>,
+    /// Whether files of Parquet have the columns that their folders give, as files of text always do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_partition_columns: bool,
     /// The result's format.
     pub output: Format,
     /// The result's compression.
@@ -455,6 +469,12 @@ impl Request {
             && output == table.output
             && (self.compression).is_none_or(|asked| asked == table.compression)
             && keys.len() == table.keys.len()
+            && self.partitions.len() == table.partitions.len()
+            && self
+                .partitions
+                .iter()
+                .zip(&table.partitions)
+                .all(|(asked, own)| asked == own || asked.period.or(own.period).is_none())
             && keys.iter().zip(&table.keys).all(names_key)
     }
 }
@@ -478,6 +498,8 @@ impl Table {
             has_all_notes: false,
             parts: BTreeMap::new(),
             keys: Vec::new(),
+            partitions: Vec::new(),
+            keeps_partition_columns: false,
             output: format,
             compression: Compression::None,
             types: Vec::new(),
@@ -532,10 +554,13 @@ impl Table {
     /// The start of a row's `encoded` key that has the [`identifying_keys`](Self::identifying_keys).
     #[inline]
     pub fn identity<'a>(&self, encoded: &'a [u8]) -> &'a [u8] {
-        if self.unique_keys.is_none() {
-            return encoded;
-        }
-        let keys = self.identifying_keys().iter();
+        (self.unique_keys).map_or(encoded, |count| self.leading(count, encoded))
+    }
+
+    /// The start of a row's `encoded` key that has its first `count` columns.
+    #[inline]
+    pub fn leading<'a>(&self, count: usize, encoded: &'a [u8]) -> &'a [u8] {
+        let keys = self.keys.iter().take(count);
         &encoded[..keys.fold(0, |at, key| {
             at + key::first_column_bytes(key, &encoded[at..])
         })]

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use super::{Compression, Format, Key, KeyRequest, KeyType, Quote, Table};
+use super::{Compression, Format, Key, KeyRequest, KeyType, Period, Quote, Table};
 
 /// Makes each variant of an enum show as its word, and parse from that or an alias, in any case.
 macro_rules! words {
@@ -36,6 +36,7 @@ words!(Format, "a format":
     Csv = "csv", Tsv = "tsv", Jsonl = "jsonl" | "json" | "ndjson", Parquet = "parquet", Lines = "lines");
 words!(Compression, "a compression": None = "none", Gzip = "gzip" | "gz", Zstd = "zstd" | "zst");
 words!(Quote, "a way to quote": Standard = "standard", Backslash = "backslash", None = "none");
+words!(Period, "a period": Hour = "hour", Day = "day", Month = "month", Year = "year");
 words!(KeyType, "a key's type": Text = "text", Number = "number", Timestamp = "timestamp");
 
 impl KeyType {
@@ -93,15 +94,20 @@ impl Display for KeyRequest {
     }
 }
 
+impl From<&Key> for KeyRequest {
+    fn from(key: &Key) -> Self {
+        Self {
+            name: key.name.clone(),
+            key_type: Some(key.key_type),
+            descending: key.descending,
+        }
+    }
+}
+
 /// As a user would ask for it.
 impl Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let request = KeyRequest {
-            name: self.name.clone(),
-            key_type: Some(self.key_type),
-            descending: self.descending,
-        };
-        request.fmt(f)
+        KeyRequest::from(self).fmt(f)
     }
 }
 
@@ -122,7 +128,13 @@ impl Display for Table {
             Some(quote) => write!(f, " with {quote} quotes")?,
             None => {}
         }
-        write!(f, " by {}", Key::list(&self.keys))?;
+        if !self.sort_keys().is_empty() {
+            write!(f, " by {}", Key::list(self.sort_keys()))?;
+        }
+        let partitions = Vec::from_iter(self.partition_requests().map(|it| it.to_string()));
+        if !partitions.is_empty() {
+            write!(f, ", partitioned by {}", partitions.join(","))?;
+        }
         if !self.folders.is_empty() {
             let names: Vec<&str> = self.folders.iter().map(|it| it.name.as_str()).collect();
             write!(f, ", with {} from folders", names.join(" and "))?;
@@ -138,6 +150,7 @@ impl Display for Table {
         let identifying = self
             .identifying_keys()
             .iter()
+            .skip(self.partitions.len())
             .filter(|_| self.unique_keys.is_some());
         let lists = [
             ("--select", &edits.select[..]),

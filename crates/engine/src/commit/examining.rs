@@ -5,17 +5,22 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use skysort_core::commit::{CheckedFile, Destination, Inspection, Receipt};
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::commit::{
+    CheckedFile, Destination, FileList, Inspection, Receipt, chosen_edition,
+};
 use skysort_core::formats::Damage;
-use skysort_core::names::{Series, edition_of, first_edition};
+use skysort_core::names::{Series, edition_of, first_edition, split_part};
 use skysort_core::records::Summary;
 use skysort_core::safeguard::Safeguard;
 use tokio::time::sleep;
 
 use super::inspector::{CHANGED, MISSING, Objection, Verdict, damaged, label_of};
-use super::{Inspector, Listing, Parts, Proof, Result};
+use super::{Inspector, Listing, Parts, Proof, Result, read_if_sound};
 use crate::store::Head;
+
+/// How many files of one cell are inspected side by side.
+const FILES_AT_ONCE: usize = 16;
 
 impl Parts {
     /// Reads the parts of `cells`, so many `at_once`. It leaves out those that are too much to
@@ -79,8 +84,7 @@ impl Parts {
         Box::pin(self.seek(inspector, cell, may_exist, proof)).await
     }
 
-    /// Inspects the edition of `cell` that counts, or its blank, as far as they `may_exist`. If that is
-    /// wanting, a worker whose receipt is lost may have stored a later edition.
+    /// Inspects each file of `cell`, as far as they `may_exist`.
     async fn seek(
         &self,
         inspector: &Inspector<'_>,
@@ -88,10 +92,69 @@ impl Parts {
         may_exist: impl Fn(&str) -> bool,
         proof: Proof,
     ) -> Result<Option<Inspection>> {
-        let part = &self.name(cell);
+        let (names, may_exist) = (self.names_in_folders(cell).await?, &may_exist);
+        if names.is_empty() {
+            return (self.seek_file(inspector, cell, self.expected.name(cell), may_exist, proof))
+                .await;
+        }
+        let seek = |name| self.seek_file(inspector, cell, name, may_exist, proof);
+        let mut found = stream::iter(names)
+            .map(seek)
+            .buffered(inspector.at_once().min(FILES_AT_ONCE));
+        let (mut files, mut wanting, mut first_error) = (Vec::new(), Vec::new(), None);
+        while let Some(inspection) = found.try_next().await? {
+            match inspection {
+                Some(Inspection::Sound(receipt)) => files.extend(receipt.files),
+                Some(Inspection::Damaged { at, error }) => {
+                    wanting.extend(at);
+                    first_error.get_or_insert(error);
+                }
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(match first_error {
+            Some(error) => Inspection::Damaged { at: wanting, error },
+            None => Inspection::Sound(Receipt { files }),
+        }))
+    }
+
+    /// The first editions of the files that `cell` has in the folders of partitions, as far as anything lists them.
+    async fn names_in_folders(&self, cell: u32) -> Result<Vec<String>> {
+        Ok(match &self.listed {
+            _ if self.expected.form.partitioned().is_none() => Vec::new(),
+            Some(manifest) => Vec::from_iter(
+                manifest
+                    .files_of(cell)
+                    .iter()
+                    .map(|it| first_edition(&it.path)),
+            ),
+            None if self.receipts.contains_key(&cell) => Vec::from_iter(
+                self.listed_files(cell..cell + 1)
+                    .map(|it| first_edition(&it.name)),
+            ),
+            None => {
+                let name = Series::Blanks.name(self.expected.job, cell);
+                let list: Option<FileList> = read_if_sound(&self.store, &name).await?;
+                list.map_or(Vec::new(), |it| it.names)
+            }
+        })
+    }
+
+    /// Inspects the edition that counts of the part `first`, or else the blank of its `cell`. If that is
+    /// wanting, a worker whose receipt is lost may have stored a later edition.
+    async fn seek_file(
+        &self,
+        inspector: &Inspector<'_>,
+        cell: u32,
+        first: String,
+        may_exist: impl Fn(&str) -> bool,
+        proof: Proof,
+    ) -> Result<Option<Inspection>> {
+        let part = chosen_edition(&self.editions.renamed, cell, &first);
         let blank = Series::Blanks.name(self.expected.job, cell);
         let mut wanting = None;
-        for name in [part, &blank].into_iter().filter(|it| may_exist(it)) {
+        let blank = (first == self.expected.name(cell)).then_some(&blank[..]);
+        for name in [part].into_iter().chain(blank).filter(|it| may_exist(it)) {
             if let Some(head) = self.store.head(name).await? {
                 match self.inspect(inspector, cell, name, &head, proof).await? {
                     Err(Objection::Damaged(damage)) if wanting.is_none() => {
@@ -103,7 +166,7 @@ impl Parts {
             }
         }
         if !self.editions.are_fixed
-            && let Some(name) = self.last_edition(cell).await?
+            && let Some(name) = self.last_edition(&first).await?
             && edition_of(&name) > edition_of(part)
             && let Some(head) = self.store.head(&name).await?
         {
@@ -116,21 +179,11 @@ impl Parts {
         Ok(Some(self.damage_at(part, occupant, &damage)))
     }
 
-    /// The name of the edition that counts, of the part of `cell`.
-    fn name(&self, cell: u32) -> String {
-        let renamed = self.editions.renamed.get(&cell).cloned();
-        renamed.unwrap_or_else(|| self.expected.name(cell))
-    }
-
-    /// The name of the last edition of the part of `cell` that is stored.
-    async fn last_edition(&self, cell: u32) -> Result<Option<String>> {
-        let (stem, first) = (
-            Series::Parts.stem(self.expected.job, cell),
-            self.expected.name(cell),
-        );
+    /// The name of the last edition of the part `first` that is stored.
+    async fn last_edition(&self, first: &str) -> Result<Option<String>> {
         let names = self
             .store
-            .objects(&stem)
+            .objects(split_part(first).0)
             .await?
             .into_iter()
             .map(|it| it.path);
@@ -162,10 +215,10 @@ impl Parts {
     fn damage_at(&self, name: &str, occupant: Option<String>, damage: &Damage) -> Inspection {
         Inspection::Damaged {
             error: format!("{} {damage}", self.store.url(name)),
-            at: Destination {
+            at: vec![Destination {
                 name: name.to_owned(),
                 occupant,
-            },
+            }],
         }
     }
 
@@ -207,10 +260,14 @@ impl Parts {
     fn fits(&self, cell: u32, name: &str, summary: &Summary, bytes: u64) -> bool {
         let is_as_known = match (&self.listed, self.receipts.get(&cell)) {
             (Some(manifest), _) if summary.totals.records == 0 => {
-                manifest.admits(&self.name(cell), summary)
+                manifest.files_of(cell).is_empty()
             }
             (Some(manifest), _) => manifest.admits(name, summary),
-            (None, Some(known)) => known.files.iter().any(|it| it.summary == *summary),
+            (None, Some(Receipt { files })) => {
+                let found =
+                    files.binary_search_by_key(&&summary.first_key, |it| &it.summary.first_key);
+                found.is_ok_and(|at| files[at].summary == *summary)
+            }
             (None, None) => true,
         };
         is_as_known && summary.file_bytes(&self.expected.form.layout()) == bytes

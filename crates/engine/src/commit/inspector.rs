@@ -8,7 +8,6 @@ use skysort_core::commit::{CheckedFile, Etags, Label, Receipt};
 use skysort_core::formats::Damage;
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::CrcKind;
-use skysort_core::names::PART;
 use skysort_core::records::{Layout, Summary};
 
 use super::{READS_OF_A_TALLY, Result};
@@ -90,7 +89,7 @@ impl<'a> Inspector<'a> {
         receipts: &BTreeMap<u32, Receipt>,
         proof: Proof,
     ) -> Result<std::result::Result<Checked, Damage>> {
-        let objects = self.store.objects(PART).await?;
+        let objects = self.store.objects(&manifest.form.prefix(None)).await?;
         let objects = BTreeMap::from_iter(objects.iter().map(|it| (&it.path, it)));
         let listed = manifest.files.iter().filter_map(|it| objects.get(&it.path));
         let listed = Vec::from_iter(listed.map(|object| &object.etag));

@@ -6,7 +6,7 @@ use skysort_core::formats::manifest::{Manifest, ManifestIndex};
 use skysort_core::names::{MANIFEST, Series};
 use tokio::time::Instant;
 
-use super::{Draft, Parts, Result, Tally, list, store_index};
+use super::{Draft, Parts, Result, Tally, store_index};
 use crate::store::{Condition, END, Payload, Store, StoreError};
 
 /// What is wrong with sound parts whose manifest is not the one in the job's outcome.
@@ -39,7 +39,7 @@ impl Parts {
         store.put(MANIFEST, &payload, &Condition::Absent).await?;
         let published_at = Some(Instant::now());
         let check = async {
-            let listed = list(&store, &self.expected, self.cells()).await?;
+            let listed = self.list(self.cells()).await?;
             Ok((self.tally_listed(&listed).await?, listed))
         };
         let ((), (tally, listed)) =

@@ -107,9 +107,14 @@ async fn tally(
         if parts.lacks_receipts(cells()) {
             (parts.load_records(&task.records, READS_OF_A_TALLY, Keep::Receipts)).await;
         }
-        Ok(())
+        Result::Ok(())
     };
-    let (listed, ()) = futures::try_join!(list(store, &task.expected, cells()), gather)?;
+    let listed = if task.expected.form.partitioned().is_some() {
+        gather.await?;
+        parts.list(cells()).await?
+    } else {
+        futures::try_join!(list(store, &task.expected, cells()), gather)?.0
+    };
     parts.forget(&task.unread);
     let unseen = cells().filter(|&cell| !parts.has_receipt(cell)).count();
     if unseen > MOST_SOUGHT_UNASKED && fate::is_swept(store, generation, job).await? {

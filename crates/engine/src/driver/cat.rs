@@ -14,6 +14,7 @@ use std::sync::Arc;
 use skysort_core::cost::download_dollars;
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::Overview;
+use skysort_core::table::Column;
 use tokio::sync::mpsc;
 
 pub use self::bounds::KeyBounds;
@@ -62,6 +63,7 @@ impl Client {
             };
             let printer = Printer {
                 form: manifest.form.of_result(),
+                schema: manifest.schema,
                 bounds,
                 out,
             };
@@ -88,6 +90,7 @@ impl Client {
 /// Writes files that have been checked.
 struct Printer<W> {
     form: Form,
+    schema: Vec<Column>,
     bounds: KeyBounds,
     out: W,
 }
@@ -110,13 +113,12 @@ impl<W: Write> Printer<W> {
         let is_wanted = |key: &[u8]| self.bounds.contain(key);
         if let Some(table) = self.form.table() {
             let file: Arc<dyn skysort_tables::File> = Arc::new(held);
-            return skysort_tables::print(table, &file, is_wanted, &mut self.out).map_err(
-                |error| match error {
+            return skysort_tables::print(table, &self.schema, &file, is_wanted, &mut self.out)
+                .map_err(|error| match error {
                     skysort_tables::Error::Io(error) => error.into(),
                     skysort_tables::Error::Memory { error, .. } => ErrorKind::Limit.error(error),
                     skysort_tables::Error::Input(why) => ErrorKind::Output.error(why),
-                },
-            );
+                });
         }
         let layout = self.form.layout();
         let mut write = |records: &[u8]| self.out.write_all(self.bounds.slice(&layout, records));

@@ -18,7 +18,7 @@ mod tallying;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skysort_core::commit::{Destination, Etags, Finding};
+use skysort_core::commit::{Destination, Destinations, Etags, Finding};
 use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Overview};
 use skysort_core::input::Waivers;
@@ -423,25 +423,24 @@ impl<'a> Committer<'a> {
         };
         let editions = &mut self.parts.editions;
         editions.are_fixed &= is_committed;
-        let free = |(&cell, name): (&u32, &String)| {
-            let (name, occupant) = (name.clone(), None);
-            (cell, Destination { name, occupant })
-        };
-        let destinations = editions
-            .renamed
-            .iter()
-            .map(free)
-            .chain(lost.clone())
-            .collect();
+        let chosen = editions.renamed.iter().flat_map(|(&cell, later)| {
+            later.names().map(move |name| {
+                let (name, occupant) = (name.to_owned(), None);
+                (cell, Destination { name, occupant })
+            })
+        });
+        // A file goes to the first destination that is meant for it.
+        let mut destinations = Destinations::new();
+        for (cell, destination) in lost.iter().cloned().chain(chosen) {
+            destinations.entry(cell).or_default().push(destination);
+        }
+        let damaged = BTreeSet::from_iter(lost.iter().map(|(cell, _)| (Series::Parts, *cell)));
         let steps = stages.shape().steps().to_vec();
         let mut workflow = Inspecting::new(&mut stages);
         let run = Run {
             is_committed,
             stored,
-            damaged: lost
-                .iter()
-                .map(|(cell, _)| (Series::Parts, *cell))
-                .collect(),
+            damaged: damaged.into_iter().collect(),
             destinations,
             ..self.run_of(&steps, &mut workflow)
         };

@@ -10,7 +10,7 @@ use skysort_core::formats::sealed::seal;
 use skysort_core::lifecycle::{
     Action, Command, Doubt, Fact, Facts, Listing, Record, Refusal, State, decide,
 };
-use skysort_core::names::{MANIFEST, Series};
+use skysort_core::names::MANIFEST;
 
 use super::output::{Output, StoredJob, Whole};
 use super::sessions::Sessions;
@@ -167,12 +167,12 @@ impl Errand<'_> {
 
     /// What the names of the job's parts start with, if it has any.
     async fn parts_prefix(&self) -> Result<Option<String>> {
-        Ok(
-            match self.stored.id().map(|job| Series::Parts.prefix(job)) {
-                Some(prefix) if !self.output.store.list(&prefix).await?.is_empty() => Some(prefix),
-                _ => None,
-            },
-        )
+        let Some(job) = self.stored.id() else {
+            return Ok(None);
+        };
+        let prefix = self.output.prefix(self.stored, job).await?;
+        let has_any = !self.output.store.list(&prefix).await?.is_empty();
+        Ok(has_any.then_some(prefix))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use skysort_core::formats::manifest::Overview;
-use skysort_core::table::Format;
+use skysort_core::table::{Format, Period};
 
 use super::environment::S3Address;
 use super::{Client, KeyBounds};
@@ -16,8 +16,21 @@ pub struct ResultFiles {
     pub files: Vec<String>,
     /// Their format, if the result is a table.
     pub format: Option<Format>,
+    /// The levels of the folders that they lie in.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub partitions: Vec<FolderLevel>,
     /// How they are reached, if they are in S3.
     pub s3: Option<S3Address>,
+}
+
+/// A level of the folders of a partitioned result.
+#[derive(Clone, Debug, Serialize)]
+pub struct FolderLevel {
+    /// What its folders have before the `=`.
+    pub name: String,
+    /// The type of their values, as a manifest's schema has it.
+    #[serde(rename = "type")]
+    pub value_type: String,
 }
 
 impl Client {
@@ -31,7 +44,26 @@ impl Client {
             let folder = self.access(output, &[]).await?.output();
             let (_, manifest) = folder.within(choose).await?;
             let chosen = manifest.files.iter();
+            let levels = manifest
+                .form
+                .table()
+                .into_iter()
+                .flat_map(|it| &it.partitions);
+            let levels = levels.map(|level| {
+                let column = manifest.schema.iter().find(|it| it.name == level.name);
+                let value_type = match (level.period, column) {
+                    (None, Some(column)) => &column.column_type,
+                    (Some(Period::Day), _) => "Date32",
+                    (Some(Period::Year), _) => "Int64",
+                    _ => "Utf8",
+                };
+                FolderLevel {
+                    name: level.name.clone(),
+                    value_type: value_type.to_owned(),
+                }
+            });
             Ok(ResultFiles {
+                partitions: levels.collect(),
                 files: chosen.map(|file| folder.store.url(&file.path)).collect(),
                 format: manifest.form.table().map(|table| table.output),
                 s3: self.environment.s3_address(),

@@ -233,7 +233,7 @@ async fn progress(
         false => {
             load(&mut stages, false).await?;
             let cells = output.stored(job, stages.shape().steps());
-            let (cells, held_bytes) = tokio::try_join!(cells, output.held_bytes(job.id))?;
+            let (cells, held_bytes) = tokio::try_join!(cells, output.held_bytes(stored, job.id))?;
             (cells, Some(held_bytes))
         }
     };

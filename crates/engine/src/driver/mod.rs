@@ -49,7 +49,7 @@ use std::time::{Duration, SystemTime};
 pub use cat::KeyBounds;
 use environment::Host;
 pub use environment::{Environment, Fleet, S3Address};
-pub use files::ResultFiles;
+pub use files::{FolderLevel, ResultFiles};
 use futures::FutureExt;
 pub use generate::{Content, GenerateRequest, Generated};
 pub use jobs::{Listed, Standing};

@@ -3,7 +3,7 @@
 
 use skysort_core::formats::job::Decision;
 use skysort_core::lifecycle::{Check, Fact, Listing, Question, Record};
-use skysort_core::names::{JobId, MANIFEST, Series};
+use skysort_core::names::{JobId, MANIFEST};
 use tokio::time::timeout;
 
 use super::ending::Errand;
@@ -87,7 +87,7 @@ impl Errand<'_> {
     /// deleted manifest that is too new to be an earlier job's.
     async fn was_published(&self, job: JobId) -> Result<bool> {
         let (store, generation) = (&self.output.store, self.stored.generation);
-        let parts = Series::Parts.prefix(job);
+        let parts = self.output.prefix(self.stored, job).await?;
         // The end of a job waits for no session.
         let seen = fate::was_seen_published(store, "", generation, job);
         let (is_swept, is_hidden, seen) = tokio::join!(

@@ -19,6 +19,7 @@ use skysort_core::lifecycle::Action::Observe;
 use skysort_core::lifecycle::{Command, Question};
 use skysort_core::names::{
     Generation, JobId, MANIFEST, MANIFEST_INDEX, PART, RECORDS, RELAYS, Scratch, Series, WORK,
+    split_partition,
 };
 use skysort_core::step::{Kind, Step, StepId};
 
@@ -261,7 +262,12 @@ impl Output {
         }
         let is_own = |name: &str| {
             let is_part = |(job, _)| jobs.contains(&Some(job)) || jobs.contains(&None);
-            let is_hidden = |own| name.strip_prefix('.').is_some_and(|it| it.starts_with(own));
+            let is_hidden = |own| {
+                split_partition(name)
+                    .1
+                    .strip_prefix('.')
+                    .is_some_and(|it| it.starts_with(own))
+            };
             [RECORDS, WORK, REJECTED]
                 .iter()
                 .any(|own| name.starts_with(own))

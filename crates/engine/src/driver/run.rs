@@ -11,7 +11,7 @@ use std::ops::Range;
 use doubting::Doubting;
 use event_loop::EventLoop;
 pub(super) use outbound::Outbound;
-use skysort_core::commit::{Destination, Inspection, Receipt, Tallied};
+use skysort_core::commit::{Destinations, Inspection, Receipt, Tallied};
 use skysort_core::form::Form;
 use skysort_core::input::Waivers;
 use skysort_core::names::{Generation, JobId, Scratch, Series};
@@ -45,7 +45,7 @@ pub(super) struct Run<'a> {
     /// Those among them that must be made again.
     pub damaged: Vec<(Series, u32)>,
     /// Where to store the parts that do not just take their first names.
-    pub destinations: BTreeMap<u32, Destination>,
+    pub destinations: Destinations,
     pub workflow: &'a mut dyn Workflow,
 }
 

@@ -173,7 +173,7 @@ impl Client {
             && open.stored.outcome.is_none()
             && !self.is_handing_over()
         {
-            let held = timeout(TIME_TO_COUNT, open.output.held_bytes(job)).await;
+            let held = timeout(TIME_TO_COUNT, open.output.held_bytes(&open.stored, job)).await;
             (self.observer)(Event::Holds(held.ok().and_then(Result::ok)));
         }
         ledger.close().await;

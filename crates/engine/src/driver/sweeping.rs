@@ -11,7 +11,7 @@ use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::legacy;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
-use skysort_core::names::{JobId, MANIFEST, Scratch, Series};
+use skysort_core::names::{JobId, MANIFEST, Scratch, Series, split_partition};
 use tokio::time::timeout;
 
 use super::output::{Output, StoredJob};
@@ -47,7 +47,17 @@ impl Sweep {
     /// Deletes the parts of `stored`, if they are `condemned`, and the old versions of all that is gone.
     pub async fn finish(&mut self, stored: &StoredJob, condemned: bool) -> Result<()> {
         let (job, store) = (self.job, &self.store);
-        let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
+        let output = Output {
+            store: store.clone(),
+        };
+        let (work, parts) = (job.work_folder(), output.prefix(stored, job).await?);
+        if store.is_local() && parts != Series::Parts.prefix(job) {
+            // Labels and temporary files lie beside the parts, in folders that a later job may share.
+            let hidden = format!(".{}", Series::Parts.prefix(job));
+            store
+                .delete_where(&parts, |it| split_partition(it).1.starts_with(&hidden))
+                .await?;
+        }
         let rejected = Rejected::prefix(job);
         let is_own = |name: &str| {
             name.starts_with(&work)

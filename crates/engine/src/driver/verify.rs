@@ -9,6 +9,7 @@ use skysort_core::form::Form;
 use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
 use skysort_core::input::Waivers;
 use skysort_core::input::{Input, InputFile, Piece, Proof, Selection, is_part};
+use skysort_core::names::split_partition;
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Summary, Ties, Totals};
@@ -309,7 +310,7 @@ async fn list_result(output: &Output) -> Result<(Manifest, Vec<InputFile>, Vec<S
     let all = all?;
     let listed = BTreeSet::from_iter(manifest.files.iter().map(|file| &file.path));
     let names = all.iter().map(|file| &file.path);
-    let unlisted = names.filter(|name| is_part(name) && !listed.contains(name));
+    let unlisted = names.filter(|name| is_part(split_partition(name).1) && !listed.contains(name));
     let unlisted = unlisted.cloned().collect();
     // A job may have committed since the listing began.
     let files = match output.files(&manifest, all) {

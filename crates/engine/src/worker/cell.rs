@@ -50,13 +50,17 @@ pub(super) fn write_plain(
 
 /// The cell `number` whose file is `payload`.
 pub(super) fn labelled(number: u32, summary: Summary, mut payload: Payload) -> Cell {
-    // The driver needs a file's summary even if this worker's report is lost.
-    payload.label = Some(Label::new(summary.clone(), number, payload.crc32).to_string());
+    label(number, &summary, &mut payload);
     Cell {
         number,
         object: Some(payload),
         summary: Some(summary),
     }
+}
+
+/// Labels a file of `cell`. The driver needs its `summary` even if this worker's report is lost.
+pub(super) fn label(cell: u32, summary: &Summary, payload: &mut Payload) {
+    payload.label = Some(Label::new(summary.clone(), cell, payload.crc32).to_string());
 }
 
 /// The checksums of a file: one to send with it, and one to compare with the store's copy.
@@ -106,13 +110,33 @@ impl PageWriter {
         }
     }
 
+    /// How many it has.
+    pub fn bytes(&self) -> usize {
+        self.pages.iter().map(|page| page.as_ref().len()).sum()
+    }
+
     /// The object that is just these bytes.
-    pub fn into_payload(self) -> Payload {
-        let mut crcs = Crcs::new();
-        self.pages
-            .iter()
-            .for_each(|page| crcs.update(page.as_ref()));
-        crcs.into_payload(self.into_chunks().collect())
+    pub fn into_payload(mut self) -> Payload {
+        self.take_payloads(&[self.bytes()]).remove(0)
+    }
+
+    /// Gives up its bytes, as objects that have these `ends` among them.
+    pub fn take_payloads(&mut self, ends: &[usize]) -> Vec<Payload> {
+        let mut pages = self.pages.drain(..).map(Bytes::from_owner);
+        let (mut page, mut taken) = (Bytes::new(), 0);
+        Vec::from_iter(ends.iter().map(|&end| {
+            let (mut crcs, mut chunks) = (Crcs::new(), Vec::new());
+            while taken < end {
+                if page.is_empty() {
+                    page = pages.next().expect("an object ends within the pages");
+                }
+                let chunk = page.split_to(page.len().min(end - taken));
+                taken += chunk.len();
+                crcs.update(&chunk);
+                chunks.push(chunk);
+            }
+            crcs.into_payload(chunks)
+        }))
     }
 
     fn into_chunks(self) -> impl Iterator<Item = Bytes> {

@@ -200,6 +200,7 @@ impl Invocation {
             .heartbeat
             .as_ref()
             .is_some_and(|it| it.keeps_receipts);
+        let keeps_receipts = keeps_receipts || self.report().has_long_receipts();
         if keeps_receipts && holder.as_ref().is_some_and(LeaseHolder::is_closed) {
             self.report().slim();
         }

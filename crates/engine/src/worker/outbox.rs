@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+use skysort_core::commit::FileList;
 use skysort_core::facts::SplitFacts;
 use skysort_core::records::Summary;
 use skysort_core::report::MAX_NOTICES;
@@ -24,6 +25,14 @@ pub struct Cell {
     pub summary: Option<Summary>,
 }
 
+/// One of the files of a cell of a partitioned result.
+pub(super) struct PartFile {
+    /// That of its first edition.
+    pub name: String,
+    pub summary: Summary,
+    pub payload: Payload,
+}
+
 /// Something to store.
 pub(super) enum Upload {
     /// A cell, and what was found in it if it is a split of the input.
@@ -34,6 +43,10 @@ pub(super) enum Upload {
         name: String,
         object: Payload,
     },
+    /// Some files of a cell of a partitioned result.
+    Files(u32, Vec<PartFile>),
+    /// The list of all of them, which is that cell's own object.
+    List(u32, FileList),
 }
 
 /// Where finished cells go. It can be used from any thread.
@@ -76,6 +89,16 @@ impl Outbox {
             summary: None,
         };
         self.queue(Upload::Cell(cell, Some(Box::new(facts))))
+    }
+
+    /// Queues some `files` of `cell`.
+    pub(super) fn send_files(&self, cell: u32, files: Vec<PartFile>) -> Result<(), Stop> {
+        self.queue(Upload::Files(cell, files))
+    }
+
+    /// Queues the `names` of all of them. That list is stored only after the files.
+    pub(super) fn send_file_list(&self, cell: u32, names: Vec<String>) -> Result<(), Stop> {
+        self.queue(Upload::List(cell, FileList { names }))
     }
 
     /// Counts `bytes` of records as taken in. The first call says that the sources are open.

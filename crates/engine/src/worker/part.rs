@@ -1,12 +1,14 @@
 //! The last pass for a result that is not just its records, end to end: a table, one that is
 //! compressed, or one that treats equal keys specially.
 
+mod folders;
+
 use std::ops::Range;
 
 use skysort_core::budget::Budget;
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::KEY_BYTES;
-use skysort_core::names::Series;
+use skysort_core::names::{JobId, Series};
 use skysort_core::records::{
     Block, Divider, Encoded, Layout, Merger, Point, Reach, Summary, Ties, Totals,
 };
@@ -14,17 +16,20 @@ use skysort_core::table::{Profile, key};
 use skysort_core::task::{Group, Stop};
 use skysort_tables::{Compressor, Converter, Duplicates, Encoder};
 
+use self::folders::Folders;
 use super::cell::{PageWriter, labelled};
 use super::invocation::Invocation;
-use super::outbox::{Cell, Outbox};
+use super::outbox::Outbox;
 use super::pool::Pool;
 use super::stop::{io_stop, table_stop};
+use crate::store::Payload;
 
 /// Progress is counted in steps of this size.
 const STEP_BYTES: usize = 64 << 10;
 
 /// Writes the files of one span.
 pub(super) struct PartWriter {
+    job: JobId,
     layout: Layout,
     form: Form,
     profile: Option<Profile>,
@@ -60,6 +65,7 @@ impl PartWriter {
         let form = &invocation.task.context.form;
         let is_plain = form.is_plain() && group.ties.are_ignored();
         (group.target.series == Series::Parts && !is_plain).then(|| Self {
+            job: invocation.task.context.job,
             layout: invocation.layout,
             form: form.clone(),
             profile: group.profile.clone(),
@@ -109,11 +115,21 @@ impl PartWriter {
         }
         let mut uncounted_bytes = 0;
         for number in cells {
-            let mut part = self.begin()?;
-            self.check_memory(&part)?;
+            let mut open = Some(self.begin(PageWriter::new(&self.pool))?);
+            let mut folders = self.form.partitioned().map(|table| {
+                let name = Series::Parts.file_name(self.job, number, &self.form);
+                Folders::new(table, &self.outbox, number, name)
+            });
             let take = |record: &[u8]| {
                 let key = layout.key(record);
                 let is_dropped = ties.unique && last_key.starts_with(self.form.identity(key));
+                if let Some(folders) = folders.as_mut().filter(|_| !is_dropped)
+                    && let Some(ended) = open.take_if(|_| folders.ends_file(key))
+                {
+                    let (summary, pages) = ended.finish()?;
+                    open = Some(self.begin(folders.add(summary, pages, false)?)?);
+                }
+                let part = open.as_mut().expect("a file is open");
                 if ties.unique && !is_dropped {
                     if ties.keep_together && table.is_some() {
                         let begins_group = !last_key.starts_with(self.first_column(key));
@@ -130,7 +146,7 @@ impl PartWriter {
                 if uncounted_bytes >= STEP_BYTES {
                     self.outbox
                         .advance(std::mem::take(&mut uncounted_bytes) as u64);
-                    self.check_memory(&part)?;
+                    self.check_memory(part)?;
                 }
                 let payload = layout.payload(record);
                 match &mut duplicates {
@@ -151,11 +167,18 @@ impl PartWriter {
                 |key| [self.first_column(key), self.form.identity(key)],
                 take,
             )?;
-            if part.summary.totals.records > 0 {
-                last_key.clone_from(&part.summary.last_key);
+            let (summary, pages) = open.expect("a file is open").finish()?;
+            let has_records = summary.totals.records > 0;
+            if has_records {
+                last_key.clone_from(&summary.last_key);
             }
             check_seam(layout, &last_key, merger)?;
-            self.outbox.send(self.finish(number, part)?)?;
+            if let Some(mut folders) = folders.filter(|_| has_records) {
+                folders.add(summary, pages, true)?;
+            } else {
+                let payload = pages.into_payload();
+                (self.outbox).send(labelled(number, described(summary, &payload), payload))?;
+            }
         }
         Ok(())
     }
@@ -176,15 +199,16 @@ impl PartWriter {
         })
     }
 
+    /// `key` up to the end of the first column to sort by.
     fn first_column<'a>(&self, key: &'a [u8]) -> &'a [u8] {
         match self.form.table() {
-            Some(table) => &key[..key::first_column_bytes(&table.keys[0], key)],
+            Some(table) => table.leading(table.partitions.len() + 1, key),
             None => key,
         }
     }
 
-    fn begin(&self) -> Result<Part, Stop> {
-        let pages = PageWriter::new(&self.pool);
+    /// Begins a file at the end of `pages`.
+    fn begin(&self, pages: PageWriter) -> Result<Part, Stop> {
         let sink = match self.form.table() {
             Some(table) => {
                 let encoder = Encoder::new(
@@ -200,27 +224,21 @@ impl PartWriter {
                 Sink::Records(file)
             }
         };
-        Ok(Part {
+        let part = Part {
             sink,
             summary: Summary::default(),
             encoded: Encoded::default(),
-        })
-    }
-
-    fn finish(&self, number: u32, part: Part) -> Result<Cell, Stop> {
-        let payload = match part.sink {
-            Sink::Records(file) => file.finish().map_err(io_stop)?.into_payload(),
-            Sink::Table(encoder) => encoder.finish().map_err(table_stop)?.into_payload(),
         };
-        let mut summary = part.summary;
-        summary.clip(KEY_BYTES);
-        summary.encoded = Some(Box::new(Encoded {
-            bytes: payload.bytes(),
-            crc32: payload.crc32,
-            ..part.encoded
-        }));
-        Ok(labelled(number, summary, payload))
+        self.check_memory(&part).map(|()| part)
     }
+}
+
+/// The `summary` of a finished file, as a manifest has it once that is `payload`.
+fn described(mut summary: Summary, payload: &Payload) -> Summary {
+    summary.clip(KEY_BYTES);
+    let encoded = summary.encoded.get_or_insert_default();
+    (encoded.bytes, encoded.crc32) = (payload.bytes(), payload.crc32);
+    summary
 }
 
 /// Fails if the next record of `merger`, which starts a file, comes before `last_key`. The commit's
@@ -239,6 +257,16 @@ where
 }
 
 impl Part {
+    /// Ends the file. Gives what its records add up to, and the pages that end with it.
+    fn finish(mut self) -> Result<(Summary, PageWriter), Stop> {
+        let pages = match self.sink {
+            Sink::Records(file) => file.finish().map_err(io_stop)?,
+            Sink::Table(encoder) => encoder.finish().map_err(table_stop)?,
+        };
+        self.summary.encoded = Some(Box::new(self.encoded));
+        Ok((self.summary, pages))
+    }
+
     /// Accounts for the record that has `key` and `payload`, and unless it is dropped, writes it as
     /// it has been `converted`.
     #[inline]
@@ -287,6 +315,7 @@ mod tests {
         let layout = Layout::Rows { rows };
         let (uploads, _queue) = mpsc::unbounded_channel();
         let writer = PartWriter {
+            job: JobId([0; 6]),
             layout,
             form: Form::default(),
             profile: None,

@@ -127,6 +127,10 @@ impl Backend for Files {
             let _ = fs::remove_dir(path.parent().expect("a prefix is in a folder"));
             return Ok(());
         }
+        if prefix.ends_with('=') {
+            let (root, prefix) = (self.root.clone(), prefix.to_owned());
+            return blocking(move || remove_empty_folders(&root, &prefix)).await;
+        }
         let hidden = list(
             &self.root,
             &Query {
@@ -139,6 +143,20 @@ impl Backend for Files {
         let names = Vec::from_iter(names.filter(is_own));
         self.delete(&names).await.map(drop)
     }
+}
+
+/// Removes the folders of partitions that hold no files: those in `root` that start with `prefix`, and those below.
+fn remove_empty_folders(root: &Path, prefix: &str) -> io::Result<()> {
+    let entries = fs::read_dir(root).into_iter().flatten().flatten();
+    let own = entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix));
+    let below = own.flat_map(|it| walkdir::WalkDir::new(it.path()).contents_first(true));
+    for folder in below.flatten().filter(|it| it.file_type().is_dir()) {
+        match fs::remove_dir(folder.path()) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
+            removed => unless_gone(removed)?,
+        }
+    }
+    Ok(())
 }
 
 /// Reads in place, without a thread to hand each read to: the kernel reads ahead, and the caller

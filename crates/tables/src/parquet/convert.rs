@@ -7,10 +7,18 @@ use super::datum::{ID_BYTES, Leaf, NULL_DATUM};
 use super::from_text::{Shredder, check_nested_types};
 use super::keys::KeyColumn;
 use super::profile::{Seen, of_input};
+use super::trim::Trimmer;
 use super::widen::Widener;
 use crate::Error;
 
+/// Gives payloads the form that the result's files have.
 pub(crate) struct Converter {
+    whole: Unifier,
+    trimmer: Option<Trimmer>,
+}
+
+/// Gives them all the columns of the result, with those that its folders have.
+struct Unifier {
     source: Converted,
     /// The result's.
     leaves: Vec<Leaf>,
@@ -30,6 +38,26 @@ enum Converted {
 
 impl Converter {
     pub fn new(table: &Table, profile: &Profile) -> Result<Self, Error> {
+        let trimmer =
+            || Trimmer::new(table, &Seen::of(table, profile)?.schema()?).map_err(of_input);
+        Ok(Self {
+            whole: Unifier::new(table, profile)?,
+            trimmer: table.trims_files().then(trimmer).transpose()?,
+        })
+    }
+
+    #[inline]
+    pub fn convert(&mut self, payload: &[u8]) -> Result<Option<&[u8]>, Error> {
+        let whole = self.whole.convert(payload)?;
+        match &mut self.trimmer {
+            Some(trimmer) => (trimmer.trim(whole.unwrap_or(payload)).map(Some)).map_err(of_input),
+            None => Ok(whole),
+        }
+    }
+}
+
+impl Unifier {
+    fn new(table: &Table, profile: &Profile) -> Result<Self, Error> {
         let seen = Seen::of(table, profile)?;
         let result = seen.schema()?;
         let widener = || {
@@ -60,7 +88,7 @@ impl Converter {
     }
 
     #[inline]
-    pub fn convert(&mut self, payload: &[u8]) -> Result<Option<&[u8]>, Error> {
+    fn convert(&mut self, payload: &[u8]) -> Result<Option<&[u8]>, Error> {
         self.row.clear();
         match &mut self.source {
             Converted::Text(shredder) => shredder

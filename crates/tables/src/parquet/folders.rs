@@ -118,7 +118,7 @@ pub(super) fn columns<'a>(
             ))),
             (None, Some(given)) => column_of_type(name, values, Some(given.column_type)),
             (None, None) => {
-                let is_text = request.keys.iter().any(is_text_key);
+                let is_text = folder.is_text || request.keys.iter().any(is_text_key);
                 column(name, values, is_text.then_some(ColumnType::Text))
             }
         };

@@ -42,7 +42,7 @@ pub(super) fn natural_type(meaning: Meaning) -> Option<KeyType> {
 
 /// The leading keys of `table` by which Parquet's own order of `schema`'s columns is the result's order.
 pub(super) fn sorting_columns(table: &Table, schema: &Schema) -> Option<Vec<SortingColumn>> {
-    let columns = table.keys.iter().map_while(|key| {
+    let columns = table.sort_keys().iter().map_while(|key| {
         let found = schema.find(table.path(&key.name))?;
         // The format leaves the order of NaN and of INT96 undefined.
         let is_defined = !matches!(

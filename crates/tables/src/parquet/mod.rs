@@ -21,6 +21,7 @@ mod notes;
 mod profile;
 mod read;
 mod schema;
+mod trim;
 mod union;
 mod widen;
 mod write;

@@ -3,9 +3,9 @@
 use std::io::{BufReader, Write};
 use std::sync::Arc;
 
-use arrow_array::BooleanArray;
+use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray};
 use arrow_json::writer::{LineDelimited, WriterBuilder};
-use arrow_schema::ArrowError;
+use arrow_schema::{ArrowError, Field, Schema};
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
@@ -15,6 +15,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+use serde_json::Value;
 
 use super::Reader;
 use super::values::{Encoders, INT96_ID, INTERVAL_ID};
@@ -23,13 +24,15 @@ use crate::{Error, File};
 /// Few enough that the largest rows fit in memory.
 const BATCH_ROWS: usize = 256;
 
-/// Writes an object for each row of `file` that the `selection` has true for.
+/// Writes an object for each row of `file` that the `selection` has true for. It ends with those
+/// columns `of_folders` that the file lacks.
 pub(super) fn print(
     file: &Arc<dyn File>,
     selection: Vec<bool>,
+    of_folders: &[(String, Value)],
     out: &mut impl Write,
 ) -> Result<(), Error> {
-    write(file, selection, out).map_err(|error| match error {
+    write(file, selection, of_folders, out).map_err(|error| match error {
         ArrowError::IoError(_, error) => Error::Io(error),
         other => Error::Input(format!(
             "{} cannot be written as JSON: {other}",
@@ -41,6 +44,7 @@ pub(super) fn print(
 fn write(
     file: &Arc<dyn File>,
     selection: Vec<bool>,
+    of_folders: &[(String, Value)],
     out: &mut impl Write,
 ) -> Result<(), ArrowError> {
     let chunks = Chunks(Arc::clone(file));
@@ -58,9 +62,29 @@ fn write(
         .with_encoder_factory(Arc::new(Encoders))
         .build::<_, LineDelimited>(out);
     for batch in batches {
-        writer.write(&batch?)?;
+        writer.write(&of_folders.iter().try_fold(batch?, with_column)?)?;
     }
     writer.finish()
+}
+
+/// `batch` with the column `name`. If that is new, each row has `value` in it.
+fn with_column(
+    batch: RecordBatch,
+    (name, value): &(String, Value),
+) -> Result<RecordBatch, ArrowError> {
+    if batch.column_by_name(name).is_some() {
+        return Ok(batch);
+    }
+    let (schema, mut columns, rows) = batch.into_parts();
+    let column: ArrayRef = match value {
+        Value::Bool(value) => Arc::new(BooleanArray::from(vec![*value; rows])),
+        Value::Number(value) => Arc::new(Int64Array::from(vec![value.as_i64(); rows])),
+        value => Arc::new(StringArray::from(vec![value.as_str(); rows])),
+    };
+    let mut fields = schema.fields().to_vec();
+    fields.push(Field::new(name, column.data_type().clone(), true).into());
+    columns.push(column);
+    RecordBatch::try_new(Schema::new(fields).into(), columns)
 }
 
 /// `field`, with a type that is stored alike for each that Arrow would misread. It would take an

@@ -51,6 +51,7 @@ pub fn with_columns(
             (name, own_type) = (own, Some(found));
         }
         let known = own_type.filter(|&it| folder.may_be(it));
+        let known = known.or(folder.is_text.then_some(ColumnType::Text));
         let mut column = column(&name, &folder.values, known)?;
         column.has_null_word = folder.has_null_word;
         column.constant = folder.constant();

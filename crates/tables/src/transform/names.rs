@@ -104,6 +104,15 @@ impl Known {
                 ));
             }
         }
+        for partition in request.partitions.iter().filter(|it| it.period.is_some()) {
+            let name = &partition.name;
+            if self.find(name)?.is_some() && kept.member(name.as_bytes()).is_some() {
+                return Err(format!(
+                    "the input has a column `{name}`, which folders of that name would hide. Give \
+                     --partition-by another name, or pass --drop {name}"
+                ));
+            }
+        }
         self.check_twins(table)
     }
 

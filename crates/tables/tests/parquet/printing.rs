@@ -15,7 +15,7 @@ fn printed(by: &str, input: Bytes) -> Value {
     let table = table_of(&request(by), &input).unwrap().of_result();
     let result = Arc::new(named(0, &JOB.sort(by, &input).unwrap()));
     let mut out = Vec::new();
-    skysort_tables::print(&table, &(result as _), |_| true, &mut out).unwrap();
+    skysort_tables::print(&table, &[], &(result as _), |_| true, &mut out).unwrap();
     let rows = objects(str::from_utf8(&out).unwrap());
     rows.iter().map(|row| row["x"].clone()).collect()
 }

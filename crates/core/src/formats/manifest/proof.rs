@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     COMPRESSED_FORMAT, ENCODED_FORMAT, File, Hashed, Manifest, ManifestIndex, Overview,
-    PLAIN_FORMAT, Section, check_files,
+    PARTITIONED_FORMAT, PLAIN_FORMAT, Section, check_files,
 };
 use crate::facts::Sifted;
 use crate::form::Form;
@@ -209,6 +209,7 @@ impl Expected {
         )?;
         let head = Manifest {
             format: match self.form.compression() {
+                _ if self.form.partitioned().is_some() => PARTITIONED_FORMAT,
                 Compression::None if self.is_plain() => PLAIN_FORMAT,
                 Compression::None => ENCODED_FORMAT,
                 _ => COMPRESSED_FORMAT,
@@ -283,7 +284,7 @@ impl Expected {
                 value: self
                     .values(&files[at].1.last_key)
                     .into_iter()
-                    .next()
+                    .nth(self.form.table().map_or(0, |it| it.partitions.len()))
                     .flatten(),
             };
             [begun, continuing(&edges[at + 1..end_of(number + 1)])]
@@ -324,6 +325,8 @@ impl Expected {
     fn file(&self, path: String, part: Summary) -> File {
         File {
             path,
+            partition: (self.form.partitioned())
+                .map_or(Vec::new(), |it| it.partition_values(&part.first_key)),
             bytes: part.file_bytes(&self.form.layout()),
             records: part.totals.records,
             checksum: part.totals.checksum,

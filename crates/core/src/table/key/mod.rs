@@ -14,6 +14,7 @@ pub use number::{
     decimal, float, integer, is_rounding_of, number, significant_digits, split_digits,
 };
 pub use text::text;
+pub(super) use timestamp::period_around;
 pub use timestamp::{Timestamp, calendar, instant, timestamp};
 
 use super::{Column, Key, KeyType};

@@ -2,11 +2,13 @@
 //!
 //! A number's last zeros take no room, so whole seconds take seven bytes at most.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use jiff::tz::{Offset, TimeZoneDatabase};
 
 use super::number::{self, split_digits};
+use crate::table::Period;
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
 /// What each decimal place of a second is worth.
@@ -203,6 +205,22 @@ pub(super) fn decode(encoded: &[u8]) -> String {
     let number = number::decode(encoded);
     let parsed = number.parse::<i128>().ok();
     parsed.and_then(rfc_3339).unwrap_or(number)
+}
+
+/// The nanoseconds of the `period` that has the instant in `encoded`, unless that is a null.
+pub(in crate::table) fn period_around(period: Period, encoded: &[u8]) -> Option<Range<i128>> {
+    let nanoseconds: i128 = number::decode(encoded).parse().ok()?;
+    let seconds = i64::try_from(nanoseconds.div_euclid(NANOS_PER_SECOND)).ok()?;
+    let [year, month, day, hour, ..] = calendar(seconds);
+    let midnight = 24 * (first_day(year, month) + day - 1);
+    let hours = match period {
+        Period::Hour => [hour, hour + 1].map(|it| midnight + it),
+        Period::Day => [midnight, midnight + 24],
+        Period::Month => [month, month + 1].map(|it| 24 * first_day(year, it)),
+        Period::Year => [year, year + 1].map(|it| 24 * first_day(it, 1)),
+    };
+    let [start, end] = hours.map(|it| i128::from(it) * 3600 * NANOS_PER_SECOND);
+    Some(start..end)
 }
 
 /// The year, month, day, hour, minute and second that are so many `seconds` after 1970 began.

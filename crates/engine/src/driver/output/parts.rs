@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use skysort_core::attempts::Ticket;
+use skysort_core::commit::FileList;
 use skysort_core::formats::manifest::Expected;
 use skysort_core::formats::session::AttemptEntry;
 use skysort_core::lifecycle::Parts;
@@ -12,24 +13,36 @@ use skysort_core::report::Report;
 use skysort_core::step::Step;
 
 use super::{Output, StoredJob};
-use crate::commit::{read_briefly, receipts};
+use crate::commit::{read_briefly, read_if_sound, receipts};
 use crate::driver::sessions::{Purpose, RECORDS_AT_ONCE, Sessions};
 use crate::driver::stages::Stages;
 use crate::error::Result;
-use crate::store::StoreError;
+use crate::store::{Object, StoreError};
 
 impl Output {
+    /// What the names of the parts of `stored` start with, which is `job`. If its record is damaged, only they can tell.
+    pub async fn prefix(&self, stored: &StoredJob, job: JobId) -> Result<String> {
+        if let Ok(record) = &stored.record {
+            return Ok(record.form.prefix(Some(job)));
+        }
+        let part = (self.store)
+            .find(|it| Series::Parts.cell(job, &it.path).is_some())
+            .await?;
+        let folder = part.and_then(|it| Some(it.path[..=it.path.find('=')?].to_owned()));
+        Ok(folder.unwrap_or(Series::Parts.prefix(job)))
+    }
+
     /// How many of its parts are there. Only what its records can show to be missing counts as that.
     pub async fn parts(&self, stored: &StoredJob) -> Result<Parts> {
         let Some(id) = stored.id() else {
             return Ok(Parts::None);
         };
-        let list = async |series: Series| {
-            let objects = self.store.objects(&series.prefix(id)).await?.into_iter();
-            let sizes = objects.filter_map(|it| Some((series.cell(id, &it.path)?, it.bytes)));
-            Result::<BTreeMap<_, _>>::Ok(sizes.collect())
+        let sizes_of = |series: Series, objects: &[Object]| {
+            let size = |it: &Object| Some((series.cell(id, &it.path)?, it.bytes));
+            BTreeMap::from_iter(objects.iter().filter_map(size))
         };
-        let mut sizes = list(Series::Parts).await?;
+        let parts = self.store.objects(&self.prefix(stored, id).await?).await?;
+        let mut sizes = sizes_of(Series::Parts, &parts);
         let (unless_shown, if_shown) = match sizes.is_empty() {
             true => (Parts::None, Parts::None),
             false => (Parts::All, Parts::Some),
@@ -42,9 +55,24 @@ impl Output {
             return Ok(Parts::All);
         }
         if !is_plain {
-            sizes.extend(list(Series::Blanks).await?);
+            let blanks = self.store.objects(&Series::Blanks.prefix(id)).await?;
+            let blanks = sizes_of(Series::Blanks, &blanks);
+            if job.form.partitioned().is_some() {
+                for &cell in blanks.keys().filter(|it| !sizes.contains_key(it)) {
+                    let name = Series::Blanks.name(id, cell);
+                    if read_if_sound::<FileList>(&self.store, &name)
+                        .await?
+                        .is_some()
+                    {
+                        return Ok(if_shown);
+                    }
+                }
+                // Only its list shows that a cell has all its files.
+                sizes.clear();
+            }
+            sizes.extend(blanks);
         }
-        if sizes.is_empty() {
+        if sizes.is_empty() && unless_shown == Parts::None {
             return Ok(Parts::None);
         }
         let mut stages = Stages::new(&self.store, stored.generation, job, 0);
@@ -62,18 +90,19 @@ impl Output {
         }
         let is_shown = is_plain
             || self
-                .lacks_a_part((stored.generation, id), step, gaps)
+                .lacks_a_part((stored.generation, id), step, gaps, &parts)
                 .await?;
         Ok(if is_shown { if_shown } else { unless_shown })
     }
 
     /// Whether one of the `gaps` among the cells of `step` is shown to be more than a lost blank: a
-    /// receipt names its part, or the job's sessions and its workers' records show that nobody made it.
+    /// receipt names a part that is not `stored`, or the job's sessions and its workers' records show that nobody made it.
     async fn lacks_a_part(
         &self,
         (generation, job): (Generation, JobId),
         step: &Step,
         gaps: BTreeSet<u32>,
+        stored: &[Object],
     ) -> Result<bool> {
         // The workers' records go with the intermediates, as the blanks do.
         if self.is_clean(job).await? {
@@ -108,6 +137,7 @@ impl Output {
                 Series::Parts
                     .cell(job, name)
                     .is_some_and(|it| gaps.contains(&it))
+                    && stored.binary_search_by(|it| it.path[..].cmp(name)).is_err()
             };
             if files.any(|file| is_lost(&file.name)) {
                 return Ok(true);
@@ -122,8 +152,8 @@ impl Output {
     }
 
     /// The bytes that the job's intermediates and parts take in the store.
-    pub async fn held_bytes(&self, job: JobId) -> Result<u64> {
-        let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
+    pub async fn held_bytes(&self, stored: &StoredJob, job: JobId) -> Result<u64> {
+        let (work, parts) = (job.work_folder(), self.prefix(stored, job).await?);
         let sizes = tokio::try_join!(
             self.store.stored_bytes(&work),
             self.store.stored_bytes(&parts)

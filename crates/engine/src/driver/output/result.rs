@@ -9,7 +9,7 @@ use skysort_core::commit::{Etags, Finding};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex, Overview};
 use skysort_core::input::InputFile;
-use skysort_core::names::{Generation, JobId, PART, Series};
+use skysort_core::names::{Generation, JobId, Series, split_partition};
 
 use super::{Output, StoredJob, load};
 use crate::commit::{
@@ -143,11 +143,10 @@ impl Output {
     /// if other files beside the result are named as parts.
     /// Whoever reads `part-*` would take them for a part of it.
     pub async fn remove_strays(&self) -> Result<u64> {
-        let (manifest, found) =
-            tokio::try_join!(self.manifest(), self.store.list(PART).err_into())?;
-        let Some(manifest) = manifest else {
+        let Some(manifest) = self.manifest().await? else {
             return Ok(0);
         };
+        let found = self.store.list(&manifest.form.prefix(None)).await?;
         let superseded = manifest.superseded(found.iter().map(|it| &it.path));
         self.store.delete(&superseded).await?;
         if let Some(index) = self.lacking_index(&manifest).await? {
@@ -235,7 +234,7 @@ impl Output {
         let manifest = self.manifest_with(crc32).await?;
         let prefix = Series::Parts.prefix(job);
         let mut files = manifest.iter().flat_map(|manifest| &manifest.files);
-        if files.all(|file| file.path.starts_with(&prefix)) {
+        if files.all(|file| split_partition(&file.path).1.starts_with(&prefix)) {
             Ok(manifest)
         } else {
             Err(self.removed())

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use skysort_core::ENGINE_VERSION;
-use skysort_core::commit::Destination;
+use skysort_core::commit::Destinations;
 use skysort_core::names::Series;
 use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::scheduler::{Action, Assignment, Config, Limit, Reply, Scheduler, TICK, Ticket};
@@ -53,7 +53,7 @@ pub(super) struct EventLoop<'a, 'l> {
     chores: JoinSet<()>,
     /// The records that are to be deleted after the next save of the session.
     revoked: Vec<String>,
-    destinations: BTreeMap<u32, Destination>,
+    destinations: Destinations,
     results: RunResults,
     /// The workers' notices that have been shown, and the first that has not.
     notices: BTreeSet<String>,

@@ -9,7 +9,7 @@ use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::Ticket;
-use skysort_core::commit::Renamed;
+use skysort_core::commit::{Renamed, chosen_edition};
 use skysort_core::formats::job::{Decision, Outcome};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, AttemptPage};
@@ -117,7 +117,7 @@ impl Invocation {
         let (mut names, mut chosen) = (Vec::new(), Vec::new());
         for name in self.written().iter() {
             if let Some((_, cell)) = JobId::of_part(name) {
-                let own = renamed.get(&cell).cloned().unwrap_or(first_edition(name));
+                let own = chosen_edition(renamed, cell, &first_edition(name)).to_owned();
                 if own != *name {
                     names.push(name.clone());
                     chosen.push(own);

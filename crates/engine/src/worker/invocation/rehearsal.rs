@@ -29,6 +29,7 @@ impl Invocation {
             let object = match upload {
                 Upload::Cell(cell, _) => cell.object,
                 Upload::Spill { object, .. } => Some(object),
+                Upload::Files(..) | Upload::List(..) => None,
             };
             crcs.extend(object.map(|object| object.crc32));
         }

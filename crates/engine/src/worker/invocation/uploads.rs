@@ -1,11 +1,12 @@
 //! Storing what an invocation makes.
 
 mod checks;
+mod folders;
 
 use futures::{StreamExt, stream};
 use skysort_core::commit::{CheckedFile, Destination};
 use skysort_core::facts::SplitFacts;
-use skysort_core::names::{JobId, Series, next_edition};
+use skysort_core::names::{JobId, Series, first_edition, next_edition};
 use skysort_core::records::Summary;
 use skysort_core::task::Stop;
 use skysort_core::tuning::UPLOADS_AT_ONCE;
@@ -13,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use self::checks::{Checks, Unchecked};
+use self::folders::Held;
 use super::Invocation;
 use crate::commit::{Kept, holds, mend, read_back};
 use crate::fate;
@@ -46,12 +48,13 @@ impl Invocation {
     async fn store_all(&self, mut queue: mpsc::UnboundedReceiver<Upload>, checks: &Checks) {
         // A cell's object vouches for its spills, so it waits until their uploads have ended.
         let mut spills: Vec<CancellationToken> = Vec::new();
+        let held = &Held::default();
         let start = move |upload: Upload| {
             let ended = CancellationToken::new();
             let mut earlier = Vec::new();
             match upload {
-                Upload::Spill { .. } => spills.push(ended.clone()),
-                Upload::Cell(..) => earlier = std::mem::take(&mut spills),
+                Upload::Spill { .. } | Upload::Files(..) => spills.push(ended.clone()),
+                Upload::Cell(..) | Upload::List(..) => earlier = std::mem::take(&mut spills),
             }
             async move {
                 for spill in earlier {
@@ -59,7 +62,7 @@ impl Invocation {
                 }
                 if !self.had_ended().await
                     && !self.halted.is_cancelled()
-                    && let Err(stop) = self.upload(upload, checks).await
+                    && let Err(stop) = self.upload(upload, checks, held).await
                 {
                     self.halt(stop);
                 }
@@ -70,7 +73,7 @@ impl Invocation {
         queue.for_each_concurrent(UPLOADS_AT_ONCE, start).await;
     }
 
-    async fn upload(&self, upload: Upload, checks: &Checks) -> Result<(), Stop> {
+    async fn upload(&self, upload: Upload, checks: &Checks, held: &Held) -> Result<(), Stop> {
         match upload {
             Upload::Cell(
                 Cell {
@@ -87,6 +90,11 @@ impl Invocation {
                 tracing::trace!(cell, name, "storing a spill");
                 self.write(&name, object).await.map(drop)
             }
+            Upload::Files(cell, files) => {
+                Box::pin(self.store_files(cell, files, held)).await;
+                Ok(())
+            }
+            Upload::List(cell, list) => Box::pin(self.store_list(cell, list, held)).await,
         }
     }
 
@@ -152,7 +160,10 @@ impl Invocation {
         let series = self.task.work.series();
         if let Some((series, payload)) = series.zip(object) {
             let stored = match summary.as_ref().filter(|_| series == Series::Parts) {
-                Some(summary) => self.store_part(number, summary, payload).await?,
+                Some(summary) => {
+                    self.store_part(number, self.name(series, number), summary, payload)
+                        .await?
+                }
                 None => {
                     self.store_unread(self.name(series, number), payload)
                         .await?
@@ -181,16 +192,18 @@ impl Invocation {
         }
     }
 
-    /// Stores the part of `cell`, or a blank if its `summary` has no records.
+    /// Stores the part of `cell` whose first edition is called `name`, or a blank if its `summary` has no records.
     async fn store_part(
         &self,
         cell: u32,
+        name: String,
         summary: &Summary,
         payload: Payload,
     ) -> Result<Stored, Stop> {
-        let destination = self.task.destinations.get(&cell).cloned();
-        let destination = destination.unwrap_or_else(|| Destination {
-            name: self.name(Series::Parts, cell),
+        let mut destinations = self.task.destinations.get(&cell).into_iter().flatten();
+        let destination = destinations.find(|it| first_edition(&it.name) == name);
+        let destination = destination.cloned().unwrap_or(Destination {
+            name,
             occupant: None,
         });
         let is_committed = self.task.context.is_committed;

@@ -26,8 +26,9 @@ use self::page::Page;
 use self::sink::Sink;
 use super::datum::ID_BYTES;
 use super::keys::sorting_columns;
-use super::profile::Seen;
+use super::profile::{Seen, of_input};
 use super::schema::{CREATED_BY, Schema};
+use super::trim;
 use crate::Error;
 
 /// About what DuckDB writes: readers work on row groups in parallel, and skip them by statistics.
@@ -77,7 +78,8 @@ impl<W: Write + Send> Encoder<W> {
         memory_bytes: u64,
         out: W,
     ) -> std::result::Result<Self, Error> {
-        let schema = Seen::of(table, profile)?.schema()?;
+        let schema =
+            trim::of_files(table, Seen::of(table, profile)?.schema()?).map_err(of_input)?;
         let properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.to_owned())
             .set_key_value_metadata(Some(schema.notes.clone()).filter(|notes| !notes.is_empty()))

@@ -1,0 +1,198 @@
+//! `--partition-by`: a cell stores a file in the folder of each partition that it has rows of.
+
+use std::collections::BTreeSet;
+
+use skysort_core::names::next_edition;
+
+use crate::evidence::delete_all;
+use crate::world::World;
+
+const SORT: &str = "sort @in/ @out/ --by user --partition-by shop --workers 4 --file-size 100kB";
+
+/// Stores so many rows, of which nine in ten are of one shop. Gives what `cat` must print.
+fn input(world: &World, rows: u32, shops: u32) -> String {
+    let shop = |serial: u32| match serial % 10 {
+        0 => serial / 10 % shops,
+        _ => 7,
+    };
+    let mut rows =
+        Vec::from_iter((0..rows).map(|serial| (shop(serial), serial * 7919 % 1009, serial)));
+    let text = |rows: &[(u32, u32, u32)]| {
+        let lines = rows
+            .iter()
+            .map(|(shop, user, serial)| format!("{shop},{user},{serial}\n"));
+        "shop,user,serial\n".to_owned() + &String::from_iter(lines)
+    };
+    world.put("in/a.csv", text(&rows).as_bytes());
+    rows.sort_unstable();
+    text(&rows)
+}
+
+fn parts(world: &World) -> Vec<String> {
+    world.names("/part-")
+}
+
+/// Checks the rows, and that the folders hold exactly the listed files.
+#[track_caller]
+fn assert_result(world: &World, expected: &str) {
+    assert!(world.run("cat @out/").ok().out == expected.as_bytes());
+    let listed = world
+        .manifest("out")
+        .files
+        .into_iter()
+        .map(|it| format!("out/{}", it.path));
+    assert_eq!(
+        world.names("out/shop="),
+        Vec::from_iter(BTreeSet::from_iter(listed))
+    );
+}
+
+#[test]
+fn no_file_crosses_a_partition_however_many_and_uneven_they_are() {
+    for (world, shops) in World::both().into_iter().zip([300, 1200]) {
+        let expected = input(&world, 30_000, shops);
+        world.run_to_rest(SORT).ok();
+        assert_result(&world, &expected);
+        let files = world.manifest("out").files;
+        assert!(files.len() > shops as usize + 2);
+        for file in files {
+            let shop = file.partition[0].as_ref().unwrap();
+            assert!(file.path.starts_with(&format!("shop={shop}/part-")));
+            let text = String::from_utf8(world.get(&format!("out/{}", file.path))).unwrap();
+            assert!(
+                text.lines()
+                    .skip(1)
+                    .all(|it| it.starts_with(&format!("{shop},")))
+            );
+        }
+        world.run("verify @out/ --input @in/").ok();
+        assert_eq!(
+            world.run("status @out/ --json").ok().json()["state"],
+            "committed"
+        );
+        let found = world.run("files @out/ --key 42 --json").ok().json();
+        assert_eq!(found["files"].as_array().unwrap().len(), 1);
+        for line in [SORT, "clean @out/", "report @out/"] {
+            world.run(line).ok();
+        }
+        world.run("sort @out/ @again/ --by shop,user").ok();
+        assert!(world.run("cat @again/").ok().out == expected.as_bytes());
+    }
+}
+
+#[test]
+fn files_of_one_cell_are_repaired_one_by_one_before_and_after_the_commit() {
+    for has_lists in [true, false] {
+        let mut world = World::cloud("");
+        let expected = input(&world, 20_000, 30);
+        world.run_until_upload(SORT, "outcome");
+        let [flipped, lost, sound, other] =
+            [20, 21, 22, 23].map(|it| world.names(&format!("shop={it}/")).remove(0));
+        for part in [&flipped, &other] {
+            world.edit(part, |bytes| bytes[20] ^= 1);
+        }
+        world.delete(&lost);
+        if !has_lists {
+            delete_all(&world, &["/attempts/", "/blanks/"]);
+        }
+        world.run_until_upload(SORT, "_manifest");
+        world.put(&next_edition(&flipped), b"");
+        world.delete(&sound);
+        world.run_to_rest(SORT).ok();
+        assert_result(&world, &expected);
+        for part in [next_edition(&flipped), next_edition(&other), lost, sound] {
+            assert!(parts(&world).contains(&part), "{part}");
+        }
+    }
+}
+
+#[test]
+fn a_cell_that_has_only_some_of_its_files_is_unfinished() {
+    for line in ["resume @out/", &format!("{SORT} --restart"), "cancel @out/"] {
+        let mut world = World::cloud("");
+        let expected = input(&world, 1000, 30);
+        world.run_until_upload(SORT, "shop=29/");
+        assert!(!parts(&world).is_empty());
+        world
+            .run("sort @out/ @again/ --by user")
+            .fails(1, &["finish"]);
+        world
+            .run("sort @in/ @out/ --by user")
+            .fails(1, &["partitioned by shop"]);
+        world.run_to_rest(line).ok();
+        match line {
+            "cancel @out/" => assert_eq!(parts(&world), [""; 0]),
+            _ => assert_result(&world, &expected),
+        }
+    }
+}
+
+#[test]
+fn a_result_that_has_lost_or_gained_a_file_is_no_input() {
+    let world = World::local();
+    input(&world, 1000, 30);
+    world.run(SORT).ok();
+    let part = &parts(&world)[0];
+    world.put(&part.replace("shop=0", "shop=99"), &world.get(part));
+    world
+        .run("sort @out/ @again/ --by user")
+        .fails(1, &["shop=99"]);
+    world
+        .run("clean @out/")
+        .fails(1, &["shop=99", "not in the manifest"]);
+    world.delete(part);
+    for line in ["sort @out/ @again/ --by user", "verify @out/"] {
+        world.run(line).fails(1, &["shop=0"]);
+    }
+}
+
+#[test]
+fn equal_keys_are_told_within_each_partition() {
+    let world = World::local();
+    let rows = "2026-12-21T09:00Z,1,a\n2026-12-21T10:00Z,1,b\n2026-12-22T00:00Z,1,c\n,1,d\n";
+    world.put("in/a.csv", format!("ts,user,page\n{rows}").as_bytes());
+    world
+        .run("sort @in/ @out/ --by user,page:desc --unique-by user --partition-by dt=day(ts)")
+        .ok();
+    let kept = world.run("cat @out/").ok().out;
+    assert!(kept.ends_with(format!("page\n{}", rows.split_once('\n').unwrap().1).as_bytes()));
+    assert!(parts(&world)[2].starts_with("out/dt=__HIVE_DEFAULT_PARTITION__/"));
+    world.run("verify @out/ --input @in/").ok();
+}
+
+#[test]
+fn a_code_keeps_its_zeros_in_the_name_of_its_folder() {
+    let world = World::local();
+    world.put("in/a.csv", b"zip,user\n01234,1\n1234,2\n");
+    world
+        .run("sort @in/ @out/ --by user --partition-by zip --to parquet")
+        .ok();
+    assert_eq!(world.names("out/zip=01234/").len(), 1);
+    assert_eq!(world.names("out/zip=1234/").len(), 1);
+}
+
+#[test]
+fn what_cannot_be_a_partition_is_refused_by_name() {
+    let world = World::local();
+    let long = "x".repeat(300);
+    world.put(
+        "in/a.csv",
+        format!("ts,user,url\n2026-12-21,1,{long}\n").as_bytes(),
+    );
+    for (number, (partition, code, cause)) in [
+        ("day(ts)", 2, "dt=day(ts)"),
+        ("dt=week(ts)", 2, "not a period"),
+        ("url,URL", 2, "twice"),
+        ("shop", 1, "no column is named `shop`"),
+        ("user=day(ts)", 1, "--drop user"),
+        ("dt=day(user)", 1, "not a timestamp"),
+        ("url", 1, "too long"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let line = format!("sort @in/ @out{number}/ --by user --partition-by {partition}");
+        world.run(&line).fails(code, &[cause]);
+    }
+    assert_eq!(parts(&world), [""; 0]);
+}

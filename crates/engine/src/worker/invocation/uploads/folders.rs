@@ -1,0 +1,84 @@
+//! Storing a cell of a partitioned result. It has a file in each of some folders, and is done once the list
+//! of those is stored in the place of its blank.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use futures::{StreamExt, stream};
+use skysort_core::commit::{CheckedFile, FileList, Receipt};
+use skysort_core::formats::sealed::seal;
+use skysort_core::names::Series;
+use skysort_core::task::Stop;
+
+use super::Invocation;
+use crate::worker::outbox::PartFile;
+
+/// How many files of one batch are stored side by side. They are small, so each takes only round trips.
+const FILES_AT_ONCE: usize = 16;
+
+/// The files that the store is known to hold, until their cell is done, by their first editions' names.
+#[derive(Default)]
+pub(super) struct Held(Mutex<BTreeMap<String, CheckedFile>>);
+
+impl Held {
+    fn files(&self) -> MutexGuard<'_, BTreeMap<String, CheckedFile>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Invocation {
+    /// Stores some `files` of `cell`, or halts. Each upload that has begun is seen to its end.
+    pub(super) async fn store_files(&self, cell: u32, files: Vec<PartFile>, held: &Held) {
+        let store = |PartFile {
+                         name: first,
+                         summary,
+                         payload,
+                     }| async move {
+            if self.halted.is_cancelled() {
+                return;
+            }
+            match self
+                .store_part(cell, first.clone(), &summary, payload)
+                .await
+            {
+                Ok(stored) => held.files().extend((stored.checked).map(|(name, etag)| {
+                    (
+                        first,
+                        CheckedFile {
+                            name,
+                            summary,
+                            etag,
+                        },
+                    )
+                })),
+                Err(stop) => self.halt(stop),
+            }
+        };
+        stream::iter(files)
+            .for_each_concurrent(FILES_AT_ONCE, store)
+            .await;
+    }
+
+    /// Stores the `list` of the files of `cell`, whose uploads have ended.
+    pub(super) async fn store_list(
+        &self,
+        cell: u32,
+        list: FileList,
+        held: &Held,
+    ) -> Result<(), Stop> {
+        let files = Vec::from_iter(list.names.iter().filter_map(|it| held.files().remove(it)));
+        let name = self.name(Series::Blanks, cell);
+        let stored = self.store_unread(name, seal(&list).into()).await?;
+        {
+            let mut report = self.report();
+            report.done.push(cell);
+            if files.len() == list.names.len() {
+                report.receipts.push((cell, Receipt { files }));
+            }
+        }
+        match stored.is_beaten {
+            true => self.yield_if_behind(Series::Blanks, cell + 1).await,
+            false => Ok(()),
+        }
+    }
+}

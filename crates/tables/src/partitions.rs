@@ -1,0 +1,177 @@
+//! Making each row's key start with its partition.
+//!
+//! A format's decoder gives a partition the value of its column, as it does any key. That leaves two
+//! things to do. A period needs its first instant in place of the row's own, and a file of a result
+//! may have left the column to its folder.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound;
+
+use skysort_core::records::Row;
+use skysort_core::table::{Key, KeyType, Period, Request, Table, key};
+
+use crate::{Error, Inferred, Listing, Rows};
+
+/// Rows pass through a buffer of this size, which stays in the cache.
+const CHUNK_BYTES: usize = 64 << 10;
+/// How many periods of one partition are remembered.
+const MOST_PERIODS: usize = 1 << 14;
+
+/// Completes the rows of one table.
+pub(crate) struct Partitioner {
+    levels: Vec<Level>,
+    /// The table, if it is a result whose files are trimmed.
+    trimmed: Option<Table>,
+    key: Vec<u8>,
+    payload: Vec<u8>,
+}
+
+struct Level {
+    key: Key,
+    period: Option<Period>,
+    /// The key at which each period that has been seen starts, by the one at which it ends.
+    starts: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// What the folder of the current file gives, if that counts.
+    given: Option<Vec<u8>>,
+}
+
+impl Partitioner {
+    /// Nothing if the rows of `table` are complete as they are decoded.
+    pub fn new(table: &Table) -> Option<Self> {
+        let levels = table.partitions.iter().zip(&table.keys);
+        let levels = Vec::from_iter(levels.map(|(partition, key)| Level {
+            key: key.clone(),
+            period: partition.period,
+            starts: BTreeMap::new(),
+            given: None,
+        }));
+        let trimmed = (table.is_result && table.trims_files()).then(|| table.clone());
+        (trimmed.is_some() || levels.iter().any(|it| it.period.is_some())).then(|| Self {
+            levels,
+            trimmed,
+            key: Vec::new(),
+            payload: Vec::new(),
+        })
+    }
+
+    /// Completes what `decode` gives of the file called `name`, and passes it on to `rows`.
+    pub fn pass(
+        &mut self,
+        name: &str,
+        rows: &mut Rows<'_>,
+        decode: impl FnOnce(&mut Rows<'_>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        if let Some(table) = &self.trimmed {
+            let stray = || Error::Input(format!("{name} is in no partition's folder"));
+            let mut rest = table.key_of_folder(name).ok_or_else(stray)?;
+            for level in &mut self.levels {
+                let own = rest.drain(..key::first_column_bytes(&level.key, &rest));
+                level.given = level.period.is_none().then(|| own.collect());
+            }
+        }
+        let mut deliver = |chunk: &mut Vec<u8>| {
+            Row::all(chunk).try_for_each(|row| rows.push(self.complete(row)))?;
+            chunk.clear();
+            io::Result::Ok(())
+        };
+        let mut decoded = Rows::new(CHUNK_BYTES, &mut deliver);
+        decode(&mut decoded)?;
+        Ok(decoded.flush()?)
+    }
+
+    #[inline]
+    fn complete<'a>(&'a mut self, row: Row<'a>) -> Row<'a> {
+        let Row { mut key, payload } = row;
+        self.key.clear();
+        for level in &mut self.levels {
+            let own;
+            (own, key) = key.split_at(key::first_column_bytes(&level.key, key));
+            level.push(own, &mut self.key);
+        }
+        self.key.extend_from_slice(key);
+        let key = &self.key;
+        if self.trimmed.is_none() {
+            return Row { key, payload };
+        }
+        payload.clone_into(&mut self.payload);
+        let given = self.levels.iter().flat_map(|it| &it.given);
+        given.for_each(|value| self.payload.extend_from_slice(value));
+        let payload = &self.payload;
+        Row { key, payload }
+    }
+}
+
+impl Level {
+    /// Appends the partition of a row whose column has this `value`.
+    #[inline]
+    fn push(&mut self, value: &[u8], out: &mut Vec<u8>) {
+        let Some(period) = self.period else {
+            return out.extend_from_slice(self.given.as_deref().unwrap_or(value));
+        };
+        let later = (Bound::Excluded(value), Bound::Unbounded);
+        if let Some((_, start)) = self.starts.range::<[u8], _>(later).next()
+            && **start <= *value
+        {
+            return out.extend_from_slice(start);
+        }
+        let Some(keys) = period.keys_around(value) else {
+            return out.extend_from_slice(value);
+        };
+        out.extend_from_slice(&keys.start);
+        if self.starts.len() == MOST_PERIODS {
+            self.starts.clear();
+        }
+        self.starts.insert(keys.end, keys.start);
+    }
+}
+
+/// Gives `table`, which has its keys, the partitions of `request`.
+pub(crate) fn settle(table: &mut Table, request: &Request) {
+    table.keeps_partition_columns = request.keeps_partition_columns;
+    table.partitions.clone_from(&request.partitions);
+    for (partition, key) in table.partitions.iter_mut().zip(&table.keys) {
+        if partition.period.is_none() {
+            partition.name.clone_from(&key.name);
+        }
+    }
+}
+
+/// Completes the rows of a sample, whose table is [settled](settle).
+pub(crate) fn complete_sample(inferred: &mut Inferred) {
+    if let Some(mut partitioner) = Partitioner::new(&inferred.table) {
+        for row in Row::all(&std::mem::take(&mut inferred.rows)) {
+            partitioner.complete(row).write(&mut inferred.rows);
+        }
+    }
+}
+
+/// `request`, with the type text for each partition that `table` guessed to be of numbers, and that has a code
+/// such as `01234`. Its folder would lose the zero. Gives nothing if there is none such.
+pub(crate) fn with_codes_as_text(
+    request: &Request,
+    table: &Table,
+    listing: &Listing,
+    infer: impl Fn(&Request) -> Result<Inferred, Error>,
+) -> Option<Request> {
+    let is_code = |value: &String| matches!(value.as_bytes(), [b'0' | b'+', b'0'..=b'9', ..]);
+    let mut settled = None;
+    for (index, key) in table.keys.iter().enumerate().take(table.partitions.len()) {
+        if key.key_type != KeyType::Number || !table.guesses.key_types.contains(&key.name) {
+            continue;
+        }
+        let mut typed = settled.as_ref().unwrap_or(request).clone();
+        typed.keys[index].key_type = Some(KeyType::Text);
+        let Ok(Inferred { table, rows, .. }) = infer(&typed) else {
+            continue;
+        };
+        let value = |row: Row<'_>| key::decode(&table.keys, row.key).into_iter().nth(index)?;
+        let of_folders = listing.folders.get(&key.name).into_iter();
+        if Row::all(&rows).filter_map(value).any(|it| is_code(&it))
+            || of_folders.flat_map(|it| &it.values).any(is_code)
+        {
+            settled = Some(typed);
+        }
+    }
+    settled
+}
