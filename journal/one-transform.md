@@ -90,3 +90,11 @@ A contradiction inside a skipped file stays unseen, as in DuckDB. No rule can bo
 
 - **A name twice** made a bad row only of a top-level key. It now does wherever an option reads a value.
 - **A cut object** is followed by a good one if a `{"` breaks its grammar and starts an object that ends the line. Any last object would have made a row of `{"id":5}` in `{"id":1,"user":{"id":5}`.
+
+## Reading less of Parquet
+
+The store's checksum covers only a whole file, so a range must be read twice to be checked. That pays if under half of a file is needed.
+The decoder gets zeros for the rest, and so is the same for both ways. Each piece's reader decides from the footer alone, since the pieces' CRCs must cancel if any is counted.
+
+Statistics are tried on the condition itself, with a column as a value that may be anywhere between two bounds. Floats have none, since theirs leave NaN out, nor have strings that are compared as numbers.
+The first version also skipped a group whose own column contradicted its folder, and so hid that refusal.

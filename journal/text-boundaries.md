@@ -18,7 +18,7 @@ closed its quotes, so in a well-formed file exactly the false one dies. Text aft
 which is why no widening is needed. This is also why a quote in an unquoted field is refused, although many parsers accept it: with
 such quotes, parity means nothing.
 
-For JSON the two readings are inside and outside a string, and a boundary is `}` then `{` outside one.
+For JSON the two readings are inside and outside a string, and a boundary is `}` then `{` outside one. That gave way to [a rule that holds in malformed text too](one-transform.md#bad-rows).
 
 ## What it costs
 

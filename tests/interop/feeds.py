@@ -86,7 +86,7 @@ class Feed:
         spelt = [name if is_complete else draw.choice([name, name.title()]) for name in names]
         if kind == "parquet":
             table = pa.Table.from_pylist(rows, pa.schema({name: types[name] for name in names}))
-            pq.write_table(table.rename_columns(spelt), out := io.BytesIO(), row_group_size=999)
+            pq.write_table(table.rename_columns(spelt), out := io.BytesIO(), row_group_size=max(2, count // 30))
             self.files[f"{stem}.parquet"] = out.getvalue()
             return
         name = f"{stem}.{kind}" + draw.choice(["", "", ".gz"])

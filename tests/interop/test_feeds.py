@@ -1,6 +1,7 @@
 """Feeds that are dirty, drifting or nested sort to what DuckDB and pyarrow read in them."""
 
 import gzip
+import io
 import json
 import random
 from datetime import UTC, date, datetime
@@ -11,6 +12,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support import client
 
 
 @pytest.fixture
@@ -176,6 +178,83 @@ def test_folders_that_fail_the_condition_are_not_read(place):
     assert place.text("--by id --where", "day >= 2 AND id = 1") == "id,day\n1,02\n"
     assert place.manifest["filtered"] == 1
     assert "in 1 file\n" in place.run("sort", "in", "other", "--by=id", "--where=day=2", "--dry-run")
+
+
+def damage(path, chunks):
+    """Overwrites the pages of these row groups and columns."""
+    footer, data = pq.read_metadata(path), bytearray(path.read_bytes())
+    for chunk in (footer.row_group(group).column(column) for group, column in chunks):
+        start = chunk.dictionary_page_offset or chunk.data_page_offset
+        data[start : start + chunk.total_compressed_size] = b"\xff" * chunk.total_compressed_size
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize(
+    ("condition", "skipped"),
+    [
+        ("n < 0", [1, 2]),
+        ("NOT (n <= -1 OR 2 < n)", [2]),
+        ("n IN (-2, 9)", [1, 2]),
+        ("big >= 4000000000", [1]),
+        ("code = '9'", [1, 2]),
+        ("code > 50", [2]),
+        ("day < '2026-03-03'", [1, 2]),
+        ("x > 100", []),
+        ("code IS NULL OR n = big", []),
+    ],
+)
+def test_row_groups_that_their_statistics_rule_out_are_not_decoded(place, tmp_path, condition, skipped):
+    columns = {
+        "n": pa.array([-2, -1, 0, 2, 3, None], pa.int32()),
+        "big": pa.array([0, 1, 1, 2, 3, 2**32 - 1], pa.uint32()),
+        "code": ["10", "9", "100", "20", None, None],
+        "day": [date(2026, 3, n) for n in range(1, 7)],
+        "x": [1, float("nan"), 2, 3, 4, 5],
+    }
+    place.put("a.parquet", columns, row_group_size=2)
+    damage(tmp_path / "in/a.parquet", [(group, 0) for group in skipped])
+    peer = duckdb.connect()
+    peer.from_arrow(pa.table(columns)).create("feed")
+    right = peer.sql(f"SELECT n FROM feed WHERE {condition.replace('code >', 'code::int >')} ORDER BY n").fetchall()
+    assert [(n,) for n in place.table("--by n --where", condition)["n"].to_pylist()] == right
+    assert place.manifest["filtered"] == 6 - len(right)
+
+
+def wide_table():
+    draw = random.Random(0)
+    texts = {name: [draw.randbytes(100) for _ in range(30_000)] for name in "abcdef"}
+    return pa.table({"n": range(30_000), "k": [draw.randrange(999) for _ in range(30_000)]} | texts)
+
+
+LESS_DATA = [("--select=k,c", "SELECT k, c FROM wide"), ("--where=n>=29000", "FROM wide WHERE n >= 29000")]
+
+
+@pytest.mark.parametrize(("option", "query"), LESS_DATA)
+def test_a_local_file_gives_the_same_rows_from_only_some_of_its_bytes(place, option, query):
+    wide = wide_table()
+    place.put("a.parquet", wide.to_pydict(), row_group_size=7000)
+    assert (
+        duckdb.read_parquet(place.sort("--by k", option)).fetchall() == duckdb.sql(f"{query} ORDER BY k, n").fetchall()
+    )
+
+
+@pytest.mark.parametrize("stand_in", [[], ["--flip-byte", "10%"]], indirect=True, ids=["calm", "misread"])
+@pytest.mark.parametrize(("option", "query"), LESS_DATA)
+def test_only_the_needed_bytes_are_downloaded_and_they_are_checked(skysort, stand_in, request, option, query):
+    wide, s3 = wide_table(), client("s3", stand_in)
+    s3.create_bucket(Bucket="lake")
+    for name, rows in enumerate([wide[:9], wide[9:-9], wide[-9:]]):
+        pq.write_table(rows, file := io.BytesIO(), row_group_size=14_000)
+        s3.put_object(Bucket="lake", Key=f"in/{name}.parquet", Body=file.getvalue())
+    skysort(stand_in, "sort", "s3://lake/in/", "s3://lake/out/", "--by=k", "--driver=laptop", option)
+    names = [file["Key"] for file in s3.list_objects_v2(Bucket="lake", Prefix="out/_job/")["Contents"]]
+    skysort(stand_in, "verify", "s3://lake/out/", "--input", "s3://lake/in/")
+    printed = skysort(stand_in, "cat", "s3://lake/out/").stdout.splitlines()
+    assert [json.loads(row)["k"] for row in printed] == sorted(duckdb.sql(query).df()["k"])
+    if "calm" in request.node.name:
+        records = [json.load(s3.get_object(Bucket="lake", Key=it)["Body"])["record"] for it in names if "session" in it]
+        read = sum(it["read_bytes"] for record in records for it in record.get("attempts", []) if it["kind"] == "sort")
+        assert 0 < read < wide.nbytes / 2
 
 
 def test_a_condition_takes_a_word_for_null_among_numbers_that_are_padded(place):

@@ -1,9 +1,7 @@
 //! Finding where a file of text can be divided, without reading all that comes before.
 //!
-//! In a well-formed file the answer is proved. In a malformed one it may be wrong, which does no
-//! harm: the first range starts at a true boundary, and so does each that follows a range that was
-//! decoded to its end. So one of them meets the fault, or ends inside a record, and fails. If bad rows are
-//! set aside, the answer is one that no fault can make wrong.
+//! The answer is a place that no well-formed record can span, so no fault can make it wrong. It is the same
+//! whether or not bad rows are set aside, so a job may begin to do that when some splits are stored.
 
 use std::borrow::Cow;
 use std::io;
@@ -63,8 +61,7 @@ fn prove(table: &Table, mut ahead: Lookahead<'_>) -> io::Result<Option<u64>> {
     let (syntax, names) = match Syntax::of(table).zip(table.dialect.as_ref()) {
         Some((syntax, dialect)) => (syntax, &dialect.names[..]),
         None if table.format == Format::Lines => (lines::SYNTAX, &[][..]),
-        None if table.edits.sets_aside => return json::boundary::next_seam(ahead).map(Some),
-        None => return json::boundary::prove(ahead),
+        None => return json::boundary::next_seam(ahead).map(Some),
     };
     if !ahead.skip_to(|byte| byte == b'\n')? {
         return Ok(ahead.is_last().then(|| ahead.file.bytes()));

@@ -1,12 +1,13 @@
 //! The [transform](crate::transform) of a record of text, which gives another record or none.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use skysort_core::table::{ColumnType, Format, KeyType, Table};
 
 use super::csv::Syntax;
 use super::csv::header::repeats_header;
-use super::folders::rearrange;
+use super::json::{Found, Outline};
 use super::keys::{REPEATED_HEADER, Value};
 use super::scanner::Record;
 use super::{json, lines};
@@ -30,11 +31,26 @@ pub struct Editor {
     projection: Projection,
     /// The fields of delimited text that are kept, in order.
     order: Vec<usize>,
+    /// Where the fields or the members of the record in hand are, if anything is done with them.
+    fields: Vec<Range<usize>>,
+    outline: Outline,
+    /// What follows from that.
+    plan: Option<Plan>,
     /// Whether the user's words for null become nulls of the format. A result of text keeps them.
     replaces_nulls: bool,
     /// The edited record, and after it the values of its keys.
     text: Vec<u8>,
     values: Vec<Range<usize>>,
+}
+
+/// How to edit the records of JSON that have the same names.
+struct Plan {
+    /// The member that each column of the condition is, or lies in.
+    compared: Vec<Option<Found<usize>>>,
+    /// The edited record without its kept values.
+    frame: Vec<u8>,
+    /// Where each of those goes in that, its member, and whether it is kept as it is.
+    kept: Vec<(usize, usize, bool)>,
 }
 
 /// Where records have a column.
@@ -106,6 +122,9 @@ impl Editor {
                 .map(|it| it.0)
                 .collect(),
             projection,
+            fields: Vec::new(),
+            outline: Outline::default(),
+            plan: None,
             replaces_nulls: converts && !table.edits.nulls.is_empty(),
             text: Vec::new(),
             values: Vec::new(),
@@ -127,6 +146,10 @@ impl Editor {
         } else if !table.is_result && repeats_header(table, bytes) {
             return Err(REPEATED_HEADER.to_owned());
         }
+        let is_rewritten = self.is_rewritten();
+        if is_rewritten || self.condition.is_some() {
+            self.divide(bytes);
+        }
         if !self.satisfies_condition(bytes)? {
             account.sifted.filtered += 1;
             return Ok(None);
@@ -134,20 +157,21 @@ impl Editor {
         self.check_types(bytes)?;
         let has_half_pair =
             is_json && self.table.output == Format::Parquet && json::has_half_pair(bytes);
-        let is_rewritten = self.replaces_nulls || !self.projection.is_whole();
         if !is_rewritten && !has_half_pair {
             return Ok(Some(record));
         }
         let mut text = std::mem::take(&mut self.text);
         text.clear();
-        match Syntax::of(&self.table) {
-            Some(syntax) => {
-                let fields = syntax
-                    .written_fields(bytes)
-                    .map(|it| if self.is_replaced(it) { &[] } else { it });
-                rearrange(syntax, fields, &self.order, &mut text);
+        match (Syntax::of(&self.table), &self.plan) {
+            (Some(syntax), _) => {
+                for (place, &index) in self.order.iter().enumerate() {
+                    text.extend((place > 0).then_some(syntax.separator));
+                    let field = &bytes[self.fields[index].clone()];
+                    text.extend_from_slice(if self.is_replaced(field) { &[] } else { field });
+                }
             }
-            None => self.write_json(bytes, &self.projection, 0, &mut text),
+            (None, Some(plan)) => self.write_record(bytes, plan, &mut text),
+            (None, None) => self.write_json(bytes, &self.projection, 0, &mut text),
         }
         let end = text.len();
         self.values.clear();
@@ -170,14 +194,117 @@ impl Editor {
         ))
     }
 
+    fn is_rewritten(&self) -> bool {
+        self.replaces_nulls || !self.projection.is_whole()
+    }
+
+    /// Finds the fields of `record`, and for JSON, the plan.
+    #[inline]
+    fn divide(&mut self, record: &[u8]) {
+        self.fields.clear();
+        let mut start = 0;
+        let mut add = |end| {
+            self.fields
+                .push(std::mem::replace(&mut start, end + 1)..end)
+        };
+        let end_of = |field: &[u8]| field.as_ptr_range().end.addr() - record.as_ptr().addr();
+        match Syntax::of(&self.table) {
+            Some(syntax) if memchr::memchr(b'"', record).is_none() => {
+                memchr::memchr_iter(syntax.separator, record).for_each(&mut add);
+                add(record.len());
+            }
+            Some(syntax) => syntax.written_fields(record).map(end_of).for_each(add),
+            None if self.table.format != Format::Jsonl => {
+                lines::field_ranges(record, self.table.folders.len()).for_each(|it| add(it.end));
+            }
+            None => {
+                if !self.outline.divide(record, &mut self.fields) || self.plan.is_none() {
+                    self.plan = Some(self.plan());
+                }
+            }
+        }
+    }
+
+    /// That of the records with the names of the one in hand.
+    fn plan(&self) -> Plan {
+        let names = self
+            .outline
+            .names()
+            .enumerate()
+            .filter(|_| self.is_rewritten());
+        let mut members = Vec::from_iter(names.filter_map(|(member, name)| {
+            let (rank, kept) = self.projection.member(&json::unescape(name))?;
+            Some((rank, Cow::Borrowed(name), Some((member, kept))))
+        }));
+        // The columns of Parquet are in the order in which records first have them.
+        for (rank, name) in self.projection.selected() {
+            if self.table.output == Format::Parquet && members.iter().all(|it| it.0 != rank) {
+                members.push((
+                    rank,
+                    serde_json::to_vec(name).expect("a name is text").into(),
+                    None,
+                ));
+            }
+        }
+        members.sort_by_key(|it| it.0);
+        let (mut kept, mut text) = (Vec::new(), vec![b'{']);
+        for (place, (_, name, own)) in members.into_iter().enumerate() {
+            text.extend((place > 0).then_some(b','));
+            text.extend(name.iter().chain(b":"));
+            match own {
+                Some((member, inner)) => {
+                    kept.push((text.len(), member, inner.is_whole() && !self.replaces_nulls));
+                }
+                None => text.extend_from_slice(b"null"),
+            }
+        }
+        text.push(b'}');
+        Plan {
+            compared: (self.compared.iter())
+                .map(|(place, _)| self.outline.find(&place.path[0]))
+                .collect(),
+            kept,
+            frame: text,
+        }
+    }
+
+    /// Appends what `plan` keeps of `record`.
+    #[inline]
+    fn write_record(&self, record: &[u8], plan: &Plan, out: &mut Vec<u8>) {
+        let mut done = 0;
+        for &(at, member, is_unchanged) in &plan.kept {
+            let value = &record[self.fields[member].clone()];
+            out.extend_from_slice(&plan.frame[std::mem::replace(&mut done, at)..at]);
+            if is_unchanged {
+                out.extend_from_slice(value);
+            } else if let Some((_, inner)) = self.projection.member(&self.outline.name(member)) {
+                self.write_json(value, inner, 1, out);
+            }
+        }
+        out.extend_from_slice(&plan.frame[done..]);
+    }
+
     #[inline]
     fn satisfies_condition(&mut self, record: &[u8]) -> Result<bool, String> {
         let (table, Some(condition)) = (&self.table, &mut self.condition) else {
             return Ok(true);
         };
-        for (&(ref place, is_text), (_, cell)) in self.compared.iter().zip(condition.columns()) {
-            let is_json = table.format == Format::Jsonl;
-            match Value::new(place.find(table, record)?, table, KeyType::Text) {
+        let field = |index: usize| self.fields.get(index).map(|it| &record[it.clone()]);
+        let is_json = table.format == Format::Jsonl;
+        for (column, (_, cell)) in condition.columns().enumerate() {
+            let (Place { ref path, index }, is_text) = self.compared[column];
+            let written = match self.plan.as_ref().map(|plan| plan.compared[column]) {
+                None => field(index),
+                Some(None) => None,
+                Some(Some(outer)) => {
+                    let inner = field(outer.value).and_then(|it| json::find(it, &path[1..]));
+                    if outer.is_repeated || inner.is_some_and(|it| it.is_repeated) {
+                        return Err(json::repeated(record, &path.join(".")));
+                    }
+                    inner.map(|it| it.value)
+                }
+            };
+            match Value::new(written.unwrap_or_default(), table, KeyType::Text) {
                 Value::Null => cell.set(Kind::Null, &[]),
                 Value::Nested => cell.set(Kind::Unordered, &[]),
                 Value::Untyped(text) | Value::String(text) if is_text == Some(false) => {
@@ -245,30 +372,13 @@ impl Editor {
                 });
                 let mut members = Vec::from_iter(members);
                 members.sort_by_key(|member| member.0);
-                // The columns of Parquet are in the order in which records first have them.
-                let fills_gaps = depth == 0 && self.table.output == Format::Parquet;
-                let mut gaps = kept
-                    .selected()
-                    .filter(|(rank, _)| {
-                        fills_gaps && members.binary_search_by_key(rank, |it| it.0).is_err()
-                    })
-                    .peekable();
-                let mut fill_before = |next, out: &mut Vec<u8>| {
-                    while let Some((_, name)) = gaps.next_if(|&(rank, _)| rank < next) {
-                        separate(out);
-                        serde_json::to_writer(&mut *out, name).expect("a name is text");
-                        out.extend_from_slice(b":null");
-                    }
-                };
                 out.push(b'{');
-                for &(rank, name, value, kept) in &members {
-                    fill_before(rank, out);
+                for (_, name, value, kept) in members {
                     separate(out);
                     out.extend_from_slice(name);
                     out.push(b':');
                     self.write_json(value, kept, depth + 1, out);
                 }
-                fill_before(usize::MAX, out);
                 out.push(b'}');
             }
             Some(b'[') => {

@@ -43,6 +43,8 @@ pub struct Cell {
     read: Option<(Kind, bool)>,
     /// What that gave, which compares as bytes.
     key: Vec<u8>,
+    /// The cells of the least and the greatest that an open value can be, if those are known.
+    bounds: Option<[usize; 2]>,
 }
 
 impl Cell {
@@ -187,6 +189,33 @@ impl Condition {
         (names.iter().zip(cells)).filter_map(|(name, cell)| Some((name.as_ref()?, cell)))
     }
 
+    /// Whether any of some rows may satisfy it. `bound` gets the number of each column, and if it can, sets
+    /// the least and the greatest of its values, which are null if it has none.
+    pub fn may_hold_within(
+        &mut self,
+        mut bound: impl FnMut(usize, &mut [Cell; 2]) -> Option<()>,
+    ) -> bool {
+        let Values { cells, names } = &mut self.values;
+        for (column, cell) in (0..names.len())
+            .filter(|&it| names[it].is_some())
+            .enumerate()
+        {
+            let mut bounds = <[Cell; 2]>::default();
+            cells[cell] = Cell::default();
+            match bound(column, &mut bounds) {
+                Some(()) if bounds[0].kind == Kind::Null => cells[cell].kind = Kind::Null,
+                Some(()) => {
+                    cells[cell].bounds = Some([cells.len(), cells.len() + 1]);
+                    cells.extend(bounds);
+                }
+                None => {}
+            }
+        }
+        let may_hold = self.holds().unwrap_or(true);
+        self.values.cells.truncate(self.values.names.len());
+        may_hold
+    }
+
     /// Whether the values in its cells satisfy it, or with [open](Kind::Open) ones, whether they may. The
     /// error says why a value cannot be compared.
     #[inline]
@@ -229,7 +258,13 @@ impl Values {
         Ok(match test {
             Test::All(tests) => self.judge_each(tests, hoped, Truth::False)?,
             Test::Any(tests) => self.judge_each(tests, hoped, Truth::True)?,
-            Test::In(cell, _) if self.cells[*cell].kind == Kind::Open => hoped,
+            Test::In(cell, list) if self.cells[*cell].kind == Kind::Open => {
+                let mut literals = list.by_form.values().flatten();
+                match literals.any(|&it| self.orders([*cell, it]).any(Ordering::is_eq)) {
+                    true => hoped,
+                    false => Truth::False,
+                }
+            }
             Test::In(cell, list) => self.search(*cell, list)?,
             Test::Not(test) => self.judge(test, hoped.opposite())?.opposite(),
             &Test::IsNull(cell) => match self.cells[cell].kind {
@@ -249,13 +284,39 @@ impl Values {
                 }
                 Cell { text, .. } => Truth::of(pattern.is_match(text)),
             },
-            &Test::Compare(both, _) if both.iter().any(|&it| self.cells[it].kind == Kind::Open) => {
-                hoped
+            &Test::Compare(both, is_meant)
+                if both.iter().any(|&it| self.cells[it].kind == Kind::Open) =>
+            {
+                match self
+                    .orders(both)
+                    .any(|order| Truth::of(is_meant(order)) == hoped)
+                {
+                    true => hoped,
+                    false => hoped.opposite(),
+                }
             }
             &Test::Compare(both, is_meant) => {
                 (self.compare(both)?).map_or(Truth::Unknown, |order| Truth::of(is_meant(order)))
             }
         })
+    }
+
+    /// How the first of `both` cells may compare with the second, if one is open. Its bounds say nothing of
+    /// its order as another kind.
+    #[cold]
+    fn orders(&mut self, both: [usize; 2]) -> impl Iterator<Item = Ordering> + use<> {
+        let [a, b] = both.map(|it| self.cells[it].bounds.unwrap_or([it; 2]));
+        let kind = self.cells[a[0]].kind.min(self.cells[b[0]].kind);
+        let are_of_use = [a, b]
+            .iter()
+            .all(|it| it[0] == it[1] || self.cells[it[0]].kind == kind);
+        let [least, most] =
+            [[a[0], b[1]], [a[1], b[0]]].map(|pair| self.compare(pair).ok().flatten());
+        let known = least
+            .zip(most)
+            .filter(|(least, most)| are_of_use && least <= most);
+        let all = [Ordering::Less, Ordering::Equal, Ordering::Greater].into_iter();
+        all.filter(move |it| known.is_none_or(|(least, most)| (least..=most).contains(it)))
     }
 
     /// Fails unless the column of `folder` has its value.

@@ -228,17 +228,25 @@ fn text_of(literal: &Expr) -> Option<&str> {
 
 /// What matches as a `pattern` of `LIKE` does.
 fn like(pattern: &str, escape: Option<char>, ignores_case: bool) -> Option<Regex> {
-    let (mut regex, mut marks) = (String::from(r"\A"), pattern.chars());
+    // Rows need not be UTF-8.
+    const ANY: &str = "(?s-u:.)*";
+    let (mut regex, mut marks) = (String::new(), pattern.chars());
     while let Some(mark) = marks.next() {
         match mark {
             _ if Some(mark) == escape => regex += &regex::escape(&marks.next()?.to_string()),
-            // Rows need not be UTF-8.
-            '%' => regex += "(?s-u:.)*",
+            '%' => regex += ANY,
             '_' => regex += "(?s:.)",
             _ => regex += &regex::escape(&mark.to_string()),
         }
     }
-    RegexBuilder::new(&(regex + r"\z"))
+    // Without anchors, the library only searches for the literal.
+    let regex = regex
+        .strip_prefix(ANY)
+        .map_or(format!(r"\A{regex}"), str::to_owned);
+    let regex = regex
+        .strip_suffix(ANY)
+        .map_or(format!(r"{regex}\z"), str::to_owned);
+    RegexBuilder::new(&regex)
         .case_insensitive(ignores_case)
         .build()
         .ok()

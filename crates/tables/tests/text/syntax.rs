@@ -168,11 +168,11 @@ fn a_record_may_straddle_the_end_of_a_buffer() {
     }
 }
 
-/// From inside the string, the rest is one well-formed object, so the ends of a range cross.
+/// From inside the string, the rest is one well-formed object. No `}` is sure to end one, so it is not divided.
 #[test]
 fn a_fault_is_found_even_if_a_false_boundary_hides_it() {
     let (table, text) = (table(Format::Jsonl, ""), br#"{"b":["11} {"]}{": {}} "#);
     let ends = [1, 9].map(|offset| align(&table, &file(text), offset).unwrap());
-    assert_eq!(ends, [15, 10]);
+    assert_eq!(ends, [23, 23]);
     assert!(decode(&table, text, &[1, 9]).is_err());
 }

@@ -165,7 +165,9 @@ impl Examined {
             reread_share,
             ..sample
         };
-        table::prune(&mut roster.files, &sample);
+        if let Some(table) = &sample.table {
+            table::prune(&mut roster.files, skysort_tables::Pruner::new(table));
+        }
         info!(
             files = roster.files.len(),
             sample.lz4_ratio, sample.zstd_ratio, "examined the input"

@@ -9,11 +9,11 @@ use skysort_core::input::{
     witnesses,
 };
 use skysort_core::names::{MANIFEST, PART, RECORDS};
-use skysort_tables::Listing;
+use skysort_tables::{Listing, Pruner};
 
 use super::names::first_names;
 use super::{
-    Capacity, SurveyError, Surveyor, check_unloads, keep_list, read_pinned, sample, scout,
+    Capacity, SurveyError, Surveyor, check_unloads, keep_list, read_pinned, sample, scout, table,
 };
 use crate::store::{Location, Query, Store, StoreError};
 use crate::worker::pieces::Origin;
@@ -110,13 +110,14 @@ impl Surveyor<'_> {
                 doubts,
             });
         }
-        let roster = Roster::join_in(task.folder.clone(), chosen.rosters)?;
+        let mut roster = Roster::join_in(task.folder.clone(), chosen.rosters)?;
         roster.check_names()?;
         check_readable(&roster.folder, &roster.files)?;
         if let Some(request) = request {
             let files = Vec::from_iter(roster.files.iter().filter(|file| file.bytes > 0));
-            Listing::new(&roster.folder, &files, &roster.results, request)
+            let listing = Listing::new(&roster.folder, &files, &roster.results, request)
                 .map_err(|error| Refusal::Table(error.to_string()))?;
+            table::prune(&mut roster.files, Pruner::before_sampling(&listing));
         }
         let origin = Origin::new(self.stores, &roster.folder)?;
         check_unloads(&origin, &roster).await?;

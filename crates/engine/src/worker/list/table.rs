@@ -112,11 +112,8 @@ fn spread(count: usize, files: usize) -> BTreeSet<usize> {
     places.filter(|&at| at < files).collect()
 }
 
-/// Removes those of `files` that the table of `sample` has no need to read. One stays, since a job has input.
-pub(super) fn prune(files: &mut Vec<InputFile>, sample: &Sample) {
-    let Some(mut pruner) = sample.table.as_ref().map(Pruner::new) else {
-        return;
-    };
+/// Removes those of `files` that `pruner` skips. One stays, since a job has input.
+pub(super) fn prune(files: &mut Vec<InputFile>, mut pruner: Pruner) {
     let smallest = files
         .iter()
         .filter(|it| it.bytes > 0)

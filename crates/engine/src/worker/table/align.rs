@@ -17,6 +17,7 @@ use skysort_tables::{File, MAX_RECORD_BYTES};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use super::excerpts;
 use super::file::StoredFile;
 use crate::worker::invocation::compute;
 use crate::worker::outbox::{Meter, Outbox};
@@ -26,11 +27,16 @@ use crate::worker::stop::table_stop;
 /// A search for a split's end that asks for more than this may go on to the end of the file.
 const FAR_BYTES: u64 = 2 * MAX_RECORD_BYTES as u64;
 
+/// Each takes a thread, and memory.
+const FOOTERS_AT_ONCE: usize = 8;
+
 /// An aligned piece, and its file.
 #[derive(Clone)]
 pub(super) struct Stretch {
     pub file: Arc<dyn File>,
     pub piece: Piece,
+    /// The only ranges of it to read, if it is left out of the download.
+    pub excerpts: Option<Vec<Range<u64>>>,
 }
 
 /// Aligns the splits of one task, in their order.
@@ -39,17 +45,20 @@ pub(super) struct Aligner {
     origin: Origin,
     meter: Arc<Meter>,
     halted: CancellationToken,
+    /// Whether every byte is to be read, needed or not.
+    reads_all: bool,
     /// The last piece of the split before: where it was planned to end, and what it became.
     last: Option<(u64, Stretch)>,
 }
 
 impl Aligner {
-    pub fn new(table: Table, origin: Origin, outbox: &Outbox) -> Self {
+    pub fn new(table: Table, origin: Origin, outbox: &Outbox, reads_all: bool) -> Self {
         Self {
             table,
             origin,
             meter: outbox.meter.clone(),
             halted: outbox.halted.clone(),
+            reads_all,
             last: None,
         }
     }
@@ -71,7 +80,8 @@ impl Aligner {
             let Ok(stretches) = aligned else {
                 return;
             };
-            room.send(stretches.into_iter().map(|it| it.piece).collect());
+            let whole = stretches.into_iter().filter(|it| it.excerpts.is_none());
+            room.send(whole.map(|it| it.piece).collect());
         }
     }
 
@@ -88,7 +98,22 @@ impl Aligner {
         }
         // An empty piece inside a file stays, since the check of that file goes through it.
         stretches.retain(|it| it.piece.range.start < it.piece.file_bytes);
+        if self.reads_all {
+            return Ok(stretches);
+        }
+        for some in stretches.chunks_mut(FOOTERS_AT_ONCE) {
+            try_join_all(Vec::from_iter(
+                some.iter_mut().map(|it| self.choose_excerpts(it)),
+            ))
+            .await?;
+        }
         Ok(stretches)
+    }
+
+    async fn choose_excerpts(&self, stretch: &mut Stretch) -> Result<(), Stop> {
+        stretch.excerpts =
+            excerpts::choose(&self.table, &self.origin, &stretch.file, &stretch.piece).await?;
+        Ok(())
     }
 
     async fn piece(&self, mut piece: Piece) -> Result<Stretch, Stop> {
@@ -107,7 +132,11 @@ impl Aligner {
         };
         let (start, end) = tokio::try_join!(start, self.offset(&file, piece.range.end))?;
         piece.range = start..end;
-        Ok(Stretch { file, piece })
+        Ok(Stretch {
+            file,
+            piece,
+            excerpts: None,
+        })
     }
 
     async fn offset(&self, file: &Arc<dyn File>, offset: u64) -> Result<u64, Stop> {

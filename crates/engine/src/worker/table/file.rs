@@ -61,13 +61,18 @@ impl StoredFile {
             .runtime
             .spawn(self.halted.clone().run_until_cancelled_owned(read));
         let read = futures::executor::block_on(read)?;
-        match read.ok_or_else(|| io::Error::other(Stop::Yield))? {
-            Ok(bytes) => Ok(bytes.into()),
-            // Reads that differ do not show that the file is damaged.
-            Err(error @ StoreError::Damaged(..)) => Err(io::Error::other(store_stop(error))),
-            Err(error) => Err(io::Error::other(input_stop(error))),
-        }
+        let read = read.ok_or_else(|| io::Error::other(Stop::Yield))?;
+        read.map(Bytes::from).map_err(read_error)
     }
+}
+
+/// What a decoder is told of a failed read of a range.
+pub(super) fn read_error(error: StoreError) -> io::Error {
+    io::Error::other(match error {
+        // Reads that differ do not show that the file is damaged.
+        StoreError::Damaged(..) => store_stop(error),
+        _ => input_stop(error),
+    })
 }
 
 impl skysort_tables::File for StoredFile {

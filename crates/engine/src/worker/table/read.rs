@@ -4,7 +4,7 @@
 //! that its neighbours agree with. What lies between them is then downloaded and checked as any
 //! other input is.
 
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,13 +13,15 @@ use skysort_core::facts::{Census, Sifted};
 use skysort_core::input::{Evidence, Selection};
 use skysort_core::report::MAX_NOTICES;
 use skysort_core::table::{FileProfile, Format, Profile, Table};
-use skysort_core::task::Stop;
+use skysort_core::task::{Stop, Work};
 use skysort_tables::{Decoder, Error, File, Rows};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::align::{Aligner, Stretch};
 use super::body::{Download, Reread};
+use super::excerpts::Excerpts;
 use crate::columns::Columns;
 use crate::worker::invocation::Invocation;
 use crate::worker::outbox::Outbox;
@@ -33,6 +35,8 @@ pub(in crate::worker) struct TableReader {
     decoder_bytes: u64,
     chunk_bytes: usize,
     download: Download,
+    /// Where excerpts come from, and what reads them.
+    source: (Origin, Handle),
     /// What is left to read.
     splits: mpsc::UnboundedReceiver<Result<Vec<Stretch>, Stop>>,
 }
@@ -65,7 +69,8 @@ impl TableReader {
         let planned = pieces::resolve(invocation, selection).await?;
         let (to_download, mut aligned) = mpsc::channel(1);
         let (to_decoder, splits) = mpsc::unbounded_channel();
-        let aligner = Aligner::new(table.clone(), origin, outbox);
+        let reads_all = matches!(invocation.task.work, Work::Scan(_));
+        let aligner = Aligner::new(table.clone(), origin.clone(), outbox, reads_all);
         let aligning = aligner.feed(planned, to_download, to_decoder);
         let aligning = AbortOnDropHandle::new(tokio::spawn(aligning));
         let aligned = stream::poll_fn(move |context| aligned.poll_recv(context)).boxed();
@@ -78,6 +83,7 @@ impl TableReader {
             decoder_bytes,
             chunk_bytes: invocation.budget.chunk_bytes() as usize,
             download: Download::new(chunks, outbox.clone()),
+            source: (origin, Handle::current()),
             splits,
         };
         Ok(([aligning, downloading], reader))
@@ -97,15 +103,29 @@ impl TableReader {
         let mut profiles: Vec<FileProfile> = Vec::new();
         let mut notes = Vec::new();
         let stretches = self.splits.blocking_recv().unwrap_or(Err(Stop::Yield))?;
-        let stretches = stretches.into_iter().map(|it| (it.file, it.piece.range));
-        for (file, range) in stretches.filter(|(_, range)| !range.is_empty()) {
+        let stretches = stretches
+            .into_iter()
+            .filter(|it| !it.piece.range.is_empty());
+        for Stretch {
+            file,
+            piece,
+            excerpts,
+        } in stretches
+        {
+            let range = piece.range.clone();
             let is_undivided = range == (0..file.bytes()) || self.table.format == Format::Parquet;
             (self.download.outbox).decode_undivided(is_undivided.then(|| file.name()));
-            let mut body = (&mut self.download).take(range.end - range.start);
-            match self
-                .decoder
-                .decode(&file, range.clone(), &mut body, &mut rows)
-            {
+            let body: &mut dyn BufRead = match excerpts {
+                Some(ranges) => &mut Excerpts::new(
+                    &self.source,
+                    &self.download.outbox,
+                    piece,
+                    ranges,
+                    self.decoder_bytes,
+                ),
+                None => &mut (&mut self.download).take(range.end - range.start),
+            };
+            match self.decoder.decode(&file, range.clone(), body, &mut rows) {
                 // The bad rows of earlier files may have taken the memory, so one file alone shows nothing.
                 Err(error @ Error::Memory { .. }) if self.table.edits.sets_aside => {
                     return Err(table_stop(error));

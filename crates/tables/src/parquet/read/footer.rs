@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use parquet::basic::CompressionCodec;
+use parquet::basic::{ColumnOrder, CompressionCodec};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataOptions,
     ParquetMetaDataReader, ParquetStatisticsPolicy, RowGroupMetaData,
 };
 use parquet::file::statistics::Statistics;
+use skysort_core::table::is_same_name;
 
 use super::thrift;
 use crate::File;
@@ -46,6 +47,8 @@ pub(in crate::parquet) struct RowGroup {
     pub rows: u64,
     /// One for each leaf.
     pub chunks: Vec<Chunk>,
+    /// Those that were asked for and whose order is defined, each with its leaf.
+    pub statistics: Vec<(usize, Statistics)>,
 }
 
 /// The pages of one leaf in one row group.
@@ -75,6 +78,11 @@ pub(in crate::parquet) fn footer_bytes(tail: &[u8]) -> Result<u64> {
 impl Footer {
     /// Reads the footer of `file`, if `memory_bytes` will hold it.
     pub fn read(file: &dyn File, memory_bytes: u64) -> Result<Self> {
+        Self::read_with(file, memory_bytes, &[])
+    }
+
+    /// The same, with the statistics of the leaves that have these `names`.
+    pub fn read_with(file: &dyn File, memory_bytes: u64, names: &[String]) -> Result<Self> {
         let read_last = |bytes: u64| file.read(file.bytes().saturating_sub(bytes)..file.bytes());
         let mut tail: Bytes = read_last(FIRST_TAIL_BYTES)?;
         let bytes = footer_bytes(&tail)?;
@@ -84,7 +92,7 @@ impl Footer {
             }
             tail = read_last(bytes)?;
         }
-        Self::parse(&tail, file.bytes())
+        Self::parse_with(&tail, file.bytes(), names)
     }
 
     /// Whether one of Iceberg's libraries wrote the file at `path`. Java's leaves a note, and
@@ -99,6 +107,10 @@ impl Footer {
 
     /// The footer in `tail`, which is the end of a file of `file_bytes`.
     pub fn parse(tail: &[u8], file_bytes: u64) -> Result<Self> {
+        Self::parse_with(tail, file_bytes, &[])
+    }
+
+    fn parse_with(tail: &[u8], file_bytes: u64, names: &[String]) -> Result<Self> {
         let bytes = footer_bytes(tail)?;
         let start = tail.len().checked_sub(bytes as usize);
         let start = start.ok_or_else(|| Fault::damaged("its footer is larger than the file"))?;
@@ -115,6 +127,12 @@ impl Footer {
             (without_statistics.clone()).with_column_stats_policy(ParquetStatisticsPolicy::KeepAll);
         let mut hints = Hints::of_no_rows(file.schema_descr().num_columns());
 
+        let named = Vec::from_iter((0..file.schema_descr().num_columns()).filter(|&leaf| {
+            let order = file.column_orders().and_then(|it| it.get(leaf));
+            matches!(order, Some(ColumnOrder::TYPE_DEFINED_ORDER(_)))
+                && (names.iter())
+                    .any(|it| is_same_name(it, file.schema_descr().column(leaf).name()))
+        }));
         let mut free = MAGIC.len() as u64..file_bytes.saturating_sub(bytes);
         let (mut groups, mut rows) = (Vec::new(), 0u64);
         for thrift in each_group {
@@ -129,7 +147,7 @@ impl Footer {
                 times.retain(|&(leaf, nanos)| {
                     (group.columns().get(leaf)).is_some_and(|chunk| is_modern(chunk, nanos))
                 });
-                let group = RowGroup::new(group, rows, &free).ok_or_else(|| {
+                let group = RowGroup::new(group, rows, &free, &named).ok_or_else(|| {
                     Fault::damaged("its row groups overlap, are out of order, or lie outside it")
                 })?;
                 (free.start, rows) = (group.range.end, rows.saturating_add(group.rows));
@@ -183,8 +201,13 @@ fn decode(thrift: &[u8], options: &ParquetMetaDataOptions) -> Result<ParquetMeta
 }
 
 impl RowGroup {
-    /// Nothing, unless `group` lies within `free`.
-    fn new(group: &RowGroupMetaData, first_row: u64, free: &Range<u64>) -> Option<Self> {
+    /// Nothing, unless `group` lies within `free`. It has the statistics of the `named` leaves.
+    fn new(
+        group: &RowGroupMetaData,
+        first_row: u64,
+        free: &Range<u64>,
+        named: &[usize],
+    ) -> Option<Self> {
         let chunks = group.columns().iter().map(Chunk::new);
         let chunks: Vec<Chunk> = chunks.collect::<Option<_>>()?;
         let start = chunks.iter().map(|chunk| chunk.range.start).min()?;
@@ -194,6 +217,9 @@ impl RowGroup {
             first_row,
             rows: group.num_rows().try_into().ok()?,
             chunks,
+            statistics: (named.iter())
+                .filter_map(|&leaf| Some((leaf, group.columns().get(leaf)?.statistics()?.clone())))
+                .collect(),
         })
     }
 

@@ -1,6 +1,7 @@
 //! How the leaves of a file become a row: those that are its keys, are compared, or are kept.
 
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
+use parquet::file::statistics::Statistics;
 use parquet::schema::types::TypePtr;
 use skysort_core::table::{Key, KeyType, Table};
 
@@ -154,6 +155,35 @@ impl Compared {
             is_of_figures: table.guesses.compared_figures.contains(name)
                 && !table.guesses.compared_text.contains(name),
         }
+    }
+
+    /// Sets the `bounds` of its values in so many `rows`, if their `statistics` tell them. Those of floats leave
+    /// out NaN, which is the greatest.
+    pub fn bound(&self, statistics: &Statistics, rows: u64, bounds: &mut [Cell; 2]) -> Option<()> {
+        (self.kind != Kind::Unordered && self.leaf.depth == 0).then_some(())?;
+        if statistics.null_count_opt() == Some(rows) {
+            bounds.iter_mut().for_each(|it| it.set(Kind::Null, &[]));
+            return Some(());
+        }
+        let stored = [statistics.min_bytes_opt()?, statistics.max_bytes_opt()?];
+        stored
+            .into_iter()
+            .zip(bounds)
+            .try_for_each(|(bytes, cell)| {
+                let mut datum = Vec::new();
+                match statistics {
+                    _ if statistics.is_min_max_deprecated() => return None,
+                    Statistics::Int32(_) | Statistics::Int64(_) => {
+                        let bits = bytes.iter().rfold(0, |bits, &it| bits << 8 | u64::from(it));
+                        self.leaf.put_number(bits, &mut datum);
+                    }
+                    Statistics::ByteArray(_) if self.kind == Kind::Text => {
+                        self.leaf.put_bytes(bytes, &mut datum)
+                    }
+                    _ => return None,
+                }
+                self.fill(&datum, cell).ok()
+            })
     }
 
     /// Gives `cell` the value of the `datum` that these bytes start with.

@@ -7,6 +7,7 @@ mod group;
 mod infer;
 mod inflate;
 mod layout;
+mod needed;
 mod page;
 mod source;
 mod thrift;
@@ -24,6 +25,7 @@ use self::footer::Footer;
 use self::group::{GroupReader, Outlet};
 pub(crate) use self::infer::{infer, wanted_tail_bytes};
 use self::layout::Layout;
+use self::needed::Screen;
 use self::source::{GroupBytes, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;
@@ -116,9 +118,14 @@ impl Decoder {
         body: &mut dyn BufRead,
         outlet: &mut Outlet<'_, '_>,
     ) -> Result<()> {
+        let mut screen = Screen::new(&self.table)?;
         if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
             let bytes = take(body, range.end)?;
-            let footer = Footer::read(&(String::new(), bytes.clone()), self.memory_bytes)?;
+            let footer = screen.footer(
+                &self.table,
+                &(String::new(), bytes.clone()),
+                self.memory_bytes,
+            )?;
             let reader = self.reader(
                 &**file,
                 &footer,
@@ -126,6 +133,9 @@ impl Decoder {
                 self.memory_bytes - range.end,
             )?;
             for group in &footer.groups {
+                if !screen.admits(reader.layout, group, outlet.account) {
+                    continue;
+                }
                 let source = GroupBytes::Held {
                     start: 0,
                     bytes: bytes.clone(),
@@ -133,7 +143,7 @@ impl Decoder {
                 reader.read(group, source, group.rows, outlet)?;
             }
         } else if !range.is_empty() {
-            let footer = Footer::read(&**file, self.memory_bytes)?;
+            let footer = screen.footer(&self.table, &**file, self.memory_bytes)?;
             let reader = self.reader(&**file, &footer, outlet.account, self.memory_bytes)?;
             let mut position = range.start;
             for group in footer
@@ -144,6 +154,9 @@ impl Decoder {
                 let Range { start, end } = group.range;
                 if end > range.end {
                     return Err(Fault::damaged("its footer changed while it was being read"));
+                }
+                if !screen.admits(reader.layout, group, outlet.account) {
+                    continue;
                 }
                 pass(body, start - position, |_| ())?;
                 let source = if reader.can_hold(group) {

@@ -2,11 +2,13 @@
 
 pub(super) mod boundary;
 pub(crate) mod grammar;
+mod outline;
 mod scanner;
 
 use std::borrow::Cow;
 
 use grammar::{skip_name, skip_space, skip_value};
+pub(super) use outline::Outline;
 pub(super) use scanner::Scanner;
 use skysort_core::table::is_same_name;
 
@@ -43,8 +45,9 @@ pub fn elements(array: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// What a path leads to.
-pub struct Found<'a> {
-    pub value: &'a [u8],
+#[derive(Clone, Copy)]
+pub struct Found<T> {
+    pub value: T,
     /// Whether every name on the way is spelt as in the path.
     pub is_exact: bool,
     /// Whether an object on the way has its name twice, so that other readers may take another value.
@@ -54,7 +57,7 @@ pub struct Found<'a> {
 /// What the well-formed `value` has at `path`, which passes only through objects. Each name is matched
 /// exactly, or else ignoring case.
 #[inline]
-pub fn find<'a>(value: &'a [u8], path: &[String]) -> Option<Found<'a>> {
+pub fn find<'a>(value: &'a [u8], path: &[String]) -> Option<Found<&'a [u8]>> {
     let whole = Found {
         value,
         is_exact: true,
@@ -72,11 +75,11 @@ pub fn find<'a>(value: &'a [u8], path: &[String]) -> Option<Found<'a>> {
 }
 
 #[inline]
-fn find_among<'a>(
-    members: impl Iterator<Item = (Cow<'a, [u8]>, &'a [u8])>,
+fn find_among<'a, T>(
+    members: impl Iterator<Item = (Cow<'a, [u8]>, T)>,
     wanted: &str,
-) -> Option<Found<'a>> {
-    let mut best: Option<Found<'_>> = None;
+) -> Option<Found<T>> {
+    let mut best: Option<Found<T>> = None;
     for (name, value) in members.filter(|(name, _)| is_spelling_of(name, wanted)) {
         let is_exact = *name == *wanted.as_bytes();
         match &mut best {
