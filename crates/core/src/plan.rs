@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::formats::frame::Codec;
-use crate::input::Contour;
+use crate::input::{Contour, Lanes};
 use crate::records::Ties;
 use crate::step::Edges;
 
@@ -23,6 +23,9 @@ pub struct Plan {
     /// How their sizes differ.
     #[serde(default, skip_serializing_if = "Contour::is_even")]
     pub contour: Contour,
+    /// Over how many connections each is read. They are fewer if the input's bucket cannot serve all.
+    #[serde(default, skip_serializing_if = "Lanes::are_all")]
+    pub lanes: Lanes,
     /// The size of run at which a split spills. Without one, every split is one run.
     pub run_bytes: Option<u64>,
     /// The passes after the first.

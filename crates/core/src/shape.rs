@@ -185,9 +185,11 @@ impl Shape {
         };
         let splits = batch.start + span.cells.start..batch.start + span.cells.end;
         let settled = splits.clone().filter_map(|split| self.settled_facts(split));
+        let mut splits = self.splits.select(folder, splits);
+        splits.lanes = self.plan.lanes;
         Work::Sort {
             expected: settled.cloned().collect(),
-            splits: self.splits.select(folder, splits),
+            splits,
             target: self.sort_target(span.step),
             run_bytes: self.plan.run_bytes.unwrap_or(u64::MAX),
         }
@@ -367,6 +369,7 @@ impl Shape {
             // A split reads each file that starts in it, and the one that it starts in.
             cell_reads: self.input.files() as f64 / f64::from(splits) + 1.0,
             memory_bytes: Some(self.plan.memory_bytes),
+            lanes: self.plan.lanes,
             speedup: self.plan.speedup(0),
             edges: self.plan.edges_of(0),
             is_backed_up: self.plan.backs_up_first_pass(),

@@ -476,6 +476,7 @@ mod tests {
             ties: Ties::default(),
             speeds: Vec::new(),
             edges: Vec::new(),
+            lanes: Default::default(),
             contour: Default::default(),
         }
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::input::Lanes;
 use crate::names::Series;
 
 /// A step's position in its job's list, where every step comes after those that it needs.
@@ -89,6 +90,8 @@ pub struct Step {
     pub opens: u32,
     /// How many more reads it makes for each cell, on average.
     pub cell_reads: f64,
+    /// Over how many connections it reads a split of the input. Those reads count only one of them.
+    pub lanes: Lanes,
     /// How many bytes an invocation reads beyond its cells.
     pub overread_bytes: u64,
     /// The memory that its workers need, if that is less than they can have.
@@ -117,6 +120,7 @@ impl Step {
             edges: Edges::WHOLE,
             opens: 1,
             cell_reads: 0.0,
+            lanes: Lanes::ALL,
             overread_bytes: 0,
             memory_bytes: None,
             max_span,

@@ -8,6 +8,8 @@ pub const READS_AT_ONCE: usize = 64;
 /// How long before the end of a split a sorter asks for the next: twice the time in which S3
 /// answers nineteen reads of twenty.
 pub const READ_LEAD: Duration = Duration::from_millis(150);
+/// What a sorter reads of its job's records as it starts: the outcome, and the list of the input.
+pub const SORT_START_READS: f64 = 2.0;
 /// More than one, so that the wait for an acknowledgement does not leave the link idle.
 pub const UPLOADS_AT_ONCE: usize = 3;
 /// How many of a worker's parts are checked at once. Its link stays full while a copy goes at an
@@ -44,4 +46,14 @@ pub fn copy_pieces(bytes: u64) -> u32 {
 /// this, and it was measured on one (journal/slow-streams.md).
 pub fn stream_lag_bytes(streams: u64, span_bytes: u64) -> u64 {
     (streams.saturating_sub(1) * (14 << 10)).min(span_bytes / 20 * 9)
+}
+
+/// The number in the variable `name`, for an experiment.
+#[macro_export]
+macro_rules! x {
+    ($name:literal, $usual:expr) => {{
+        static VALUE: std::sync::LazyLock<Option<f64>> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok()?.parse().ok());
+        VALUE.unwrap_or($usual)
+    }};
 }

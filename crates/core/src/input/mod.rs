@@ -62,7 +62,7 @@ pub use results::{Results, is_part, job_of_part};
 pub use roster::{Roster, Share};
 pub use sequence::MAX_TASK_WEIGHT;
 use serde::{Deserialize, Serialize};
-pub use splits::{Input, Selection, Splits};
+pub use splits::{Input, Lanes, Selection, Splits};
 pub use stretch::{Stretch, StretchTask};
 pub use survey::{Finding, Sample, Sampled, Survey, SurveyTask};
 pub use table_log::{

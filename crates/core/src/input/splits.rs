@@ -1,5 +1,6 @@
 //! Dividing the input into splits: the stretches of records that the cells of the first pass read.
 
+use std::num::NonZeroU8;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -136,6 +137,7 @@ impl Splits {
         Selection {
             folder: folder.to_owned(),
             is_doubted: false,
+            lanes: Lanes::ALL,
             chosen,
         }
     }
@@ -150,7 +152,40 @@ pub struct Selection {
     /// agree, since a split of many pieces might otherwise never be read right.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_doubted: bool,
+    /// Over how many connections each is read.
+    #[serde(default, skip_serializing_if = "Lanes::are_all")]
+    pub lanes: Lanes,
     chosen: Chosen,
+}
+
+/// Over how many connections at most a split of large files is read. Each costs a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lanes(NonZeroU8);
+
+impl Lanes {
+    /// Connections that carry a third of the link each still fill it.
+    pub const ALL: Self = Self(NonZeroU8::new(3).unwrap());
+
+    /// Every number that a plan may have.
+    pub fn choices() -> impl Iterator<Item = Self> {
+        (1..=Self::ALL.get()).filter_map(NonZeroU8::new).map(Self)
+    }
+
+    /// How many they are.
+    pub const fn get(self) -> u8 {
+        self.0.get()
+    }
+
+    /// Whether they are [`Self::ALL`].
+    pub fn are_all(&self) -> bool {
+        *self == Self::ALL
+    }
+}
+
+impl Default for Lanes {
+    fn default() -> Self {
+        Self::ALL
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +205,7 @@ impl Selection {
         Self {
             folder,
             is_doubted: false,
+            lanes: Lanes::ALL,
             chosen: Chosen::Pieces(pieces),
         }
     }

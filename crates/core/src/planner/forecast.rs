@@ -35,8 +35,8 @@ const WRITE_USE: f64 = 0.55;
 /// The share of the writes that a pass nears as its spans grow beyond so many cells.
 const STEADY_WRITE_USE: f64 = 0.8;
 const SHORT_SPAN_CELLS: f64 = 8.0;
-/// A sorter reads a large split over three connections, and opens one again where a file ends.
-const SPLIT_READS: f64 = 3.3;
+/// A sorter reads a large split over several connections, and opens one again where a file ends.
+const REOPENING_READS: f64 = 0.3;
 const LARGE_SPLIT_S: f64 = 0.6;
 /// The share of several buckets' reads that openings are planned to get. A fit gives 0.8, but the
 /// wide merges that this allows were slower than their forecasts.
@@ -164,9 +164,17 @@ impl Model<'_> {
         // Sorters that read many files are started only as fast as earlier ones leave reads unused.
         let throttled_s = match pass.sorts {
             true => {
-                let split_reads = SPLIT_READS * (pass.cell_s / LARGE_SPLIT_S).min(1.0);
-                let lanes_s = split_reads * pass.cells / (READ_USE * pass.reads_per_s);
-                reading_s.hypot(spans.share_s).max(lanes_s)
+                let split_reads = (f64::from(self.plan.lanes.get()) + REOPENING_READS)
+                    * (pass.cell_s / LARGE_SPLIT_S).min(1.0);
+                let starts = crate::x!("X_STARTS", 0.0) * spans.count;
+                let lanes_s = (split_reads * pass.cells + starts) / (READ_USE * pass.reads_per_s);
+                // A split's first read is made ahead of its need.
+                let ahead_s = crate::x!("X_AHEAD", 1.0) * (pass.cells - spans.count).max(0.0)
+                    / (READ_USE * pass.reads_per_s);
+                (reading_s - ahead_s)
+                    .hypot(spans.share_s)
+                    .max(lanes_s)
+                    .max(reading_s)
             }
             false => reading_s,
         };

@@ -9,6 +9,7 @@ use super::{MAX_PASSES, Prefer, Problem};
 use crate::budget::Budget;
 use crate::cost::Prices;
 use crate::formats::frame::Codec;
+use crate::input::Lanes;
 use crate::plan::Plan;
 use crate::platform::Platform;
 
@@ -24,6 +25,9 @@ const DEAR_WEIGHT: f64 = 0.2;
 /// little too, against plans that leave most workers unused because the store is the limit.
 const SLOW_LINK_FACTOR: f64 = 4.0;
 const SLOW_LINK_WEIGHT: f64 = 0.1;
+/// One connection may be slower than the link. So a plan with one lane must be better by this factor
+/// than any with all three.
+const ONE_LANE_FACTOR: f64 = 1.04;
 const RUN_RUNGS: usize = 14;
 const MOST_SHARD_THRIFT: u32 = 4;
 const MOST_NARROWING: u8 = 10;
@@ -44,6 +48,8 @@ pub(super) struct Choice {
     pub workers: u32,
     /// From 0 for the largest runs, up.
     pub run_rung: usize,
+    /// Fewer let the input's bucket serve smaller runs, and so smaller sorters.
+    pub lanes: Lanes,
     /// From 0 for a last fan-in that is like the others, up for smaller ones.
     pub narrowing: u8,
     /// Whether there are as many workers again, to back up the first pass.
@@ -128,6 +134,7 @@ impl Search<'_> {
             codec,
             workers: *self.worker_counts.last()?,
             run_rung: 1,
+            lanes: Lanes::ALL,
             narrowing: 0,
             has_backups: false,
             least_part_bytes: 0,
@@ -149,6 +156,7 @@ impl Search<'_> {
                 Self::vary_cells,
                 Self::vary_merge_memory,
                 Self::vary_sort_memory,
+                Self::vary_lanes,
                 Self::vary_blocks,
                 Self::vary_parts,
                 Self::vary_shards,
@@ -233,6 +241,22 @@ impl Search<'_> {
             .collect()
     }
 
+    /// A table is decoded in order, and so has one lane whatever its plan says.
+    fn vary_lanes(&self, choice: Choice) -> Vec<Choice> {
+        let with_each_size = |lanes| {
+            let sizes = self.platform.memory_choices();
+            sizes.map(move |sort_memory| Choice {
+                lanes,
+                sort_memory,
+                ..choice
+            })
+        };
+        (Lanes::choices().filter(|_| self.problem.layout.is_fixed()))
+            .flat_map(with_each_size)
+            .flat_map(with_each_run_size)
+            .collect()
+    }
+
     fn vary_cells(&self, choice: Choice) -> Vec<Choice> {
         let with_factors = |(cell_factor, part_factor)| Choice {
             cell_factor,
@@ -302,6 +326,8 @@ impl Search<'_> {
         };
         let slow_s = Forecast::new(self.problem, &slow_platform, plan).seconds;
         let seconds = seconds * (slow_s / seconds).powf(SLOW_LINK_WEIGHT);
+        let thinning = f64::from(Lanes::ALL.get()) / f64::from(plan.lanes.get());
+        let seconds = seconds * crate::x!("X_LANE", ONE_LANE_FACTOR).powf((thinning - 1.0) / 2.0);
         let dollars = Prices::lambda(self.platform.architecture).dollars(&usage);
         match self.problem.prefer {
             Prefer::Time => {

@@ -9,7 +9,7 @@ use super::{Problem, longest_file_s};
 use crate::budget::Budget;
 use crate::formats::frame::Codec;
 use crate::formats::index::Index;
-use crate::input::{Contour, MAX_TASK_WEIGHT};
+use crate::input::{Contour, Lanes, MAX_TASK_WEIGHT};
 use crate::plan::{Blocks, MergePass, Plan};
 use crate::platform::Platform;
 
@@ -57,6 +57,7 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
         memory_bytes,
         runs: 1,
         contour: Contour::EVEN,
+        lanes: Lanes::ALL,
         run_bytes: None,
         merges: Vec::new(),
         ties: problem.ties,
@@ -67,6 +68,17 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
 
 /// The plan of two or more passes that follows from `choice`, if it fits.
 pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<Plan> {
+    let forced = [
+        (crate::x!("X_SORT", 0.0), choice.sort_memory >> 20),
+        (crate::x!("X_MID", 0.0), choice.middle_memory >> 20),
+        (crate::x!("X_LAST", 0.0), choice.last_memory >> 20),
+    ];
+    if forced
+        .iter()
+        .any(|&(x, mib)| x > 0.0 && x as u64 != mib && mib != 2048)
+    {
+        return None;
+    }
     let budget = Budget::new(problem.layout, choice.sort_memory);
     let largest_run = match choice.codec {
         Codec::Packed => budget.packed_spill_bytes(),
@@ -86,6 +98,7 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
         memory_bytes: choice.sort_memory,
         runs,
         contour: Contour::EVEN,
+        lanes: choice.lanes,
         run_bytes: Some(problem.layout.floor(largest_run)),
         merges: merges(problem, platform, choice, runs, &fan_ins)?,
         ties: problem.ties,
@@ -378,7 +391,7 @@ fn merges(
 
 /// The size of cell of which two leave a merge the memory to keep its waiting streams open.
 fn room_beside_sips(budget: Budget, fan_in: u32, block_bytes: u64) -> u64 {
-    let sips = u64::from(fan_in) * SIPS_PER_STREAM;
+    let sips = (f64::from(fan_in) * crate::x!("X_SIPS", SIPS_PER_STREAM as f64)) as u64;
     let sip_bytes = sips * budget.merge_buffers(fan_in).held_bytes();
     let pool_bytes = budget.merge_pool_bytes(fan_in, block_bytes);
     pool_bytes.saturating_sub(sip_bytes) / 2 / 16 * 15

@@ -8,28 +8,26 @@
 //! - A *window* bounds the opening reads that have yet to be acknowledged by a worker's record. If
 //!   the store slows down suddenly, admission stops at once, before any refusal has been reported.
 //!
-//! Those are for the scratch buckets, if there are any. The input's bucket then has a limit of its
-//! own, on its [readers](super::readers).
+//! Those are for the scratch buckets, if there are any. The [input's bucket](super::input_bucket)
+//! then has limits of its own.
 
 use std::time::Duration;
 
 use super::Tuning;
 use super::congestion::{Congestion, Load};
-use super::readers::Readers;
+use super::input_bucket::InputBucket;
 use super::refusals::{Outcomes, requests_between};
 use crate::attempts::{Attempt, Demand};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
-use crate::step::Step;
+use crate::step::{Kind, Step};
 
 #[derive(Debug)]
 pub(super) struct Admission {
     tuning: Tuning,
     congestion: Congestion,
-    /// The rate that the input's bucket is believed to have, if the intermediates are in others.
-    input_rate: Option<f64>,
-    /// Nothing until a step that reads many files is to start.
-    readers: Option<Readers>,
+    /// The input's bucket, if the intermediates are in others.
+    pub input: Option<InputBucket>,
     /// The sum over the running attempts. Openings leave it when they are acknowledged.
     demand: Demand,
     /// The most that the window may be, in slow start.
@@ -63,8 +61,8 @@ impl Admission {
         Self {
             tuning,
             congestion: Congestion::new(platform.reads_per_s * buckets, tuning),
-            input_rate: (platform.scratch_buckets > 0).then_some(platform.reads_per_s),
-            readers: None,
+            input: (platform.scratch_buckets > 0)
+                .then(|| InputBucket::new(platform.reads_per_s, tuning)),
             demand: Demand::default(),
             proven_window: tuning.first_window * buckets,
             has_been_refused: false,
@@ -83,36 +81,22 @@ impl Admission {
         self.congestion.begin(now);
     }
 
-    /// Whether the workers of `step` are [`Readers`].
+    /// Whether the workers of `step` are limited by a window of [readers](super::readers).
     pub fn limits_readers(&self, step: &Step) -> bool {
-        let reads_many = step.cell_reads >= f64::from(self.tuning.least_paced);
-        self.input_rate.is_some() && step.kind.reads_input() && reads_many
+        self.input
+            .as_ref()
+            .is_some_and(|it| it.limits_readers(step))
     }
 
-    /// Takes in how many readers are `running`, and a guess at the reads a second of each.
-    pub fn count_readers(&mut self, now: Duration, running: u32, worker_rate: f64) {
-        if let Some(rate) = self.input_rate {
-            let first = || Readers::new(now, rate, worker_rate, self.tuning);
-            self.readers.get_or_insert_with(first).set_running(running);
-        }
-    }
-
-    /// How many workers of `step` are expected to run at once, if the input's bucket limits them.
-    pub fn expected_readers(&self, step: &Step) -> Option<f64> {
-        let readers = self.readers.as_ref().filter(|_| self.limits_readers(step));
-        readers?.expected_window()
-    }
-
-    /// How many readers the input's bucket keeps busy, if it is refusing them just now.
-    pub fn enough_readers(&self, now: Duration) -> Option<u32> {
-        let readers = self.readers.as_ref()?;
-        (now <= readers.last_refusing()? + self.tuning.limiting_period).then(|| readers.window())
+    /// The input's bucket, if work of this `kind` reads that and none with intermediates.
+    pub fn input_of(&mut self, kind: Kind) -> Option<&mut InputBucket> {
+        self.input.as_mut().filter(|_| kind.reads_input())
     }
 
     /// Whether an attempt at `step` may start. If not, the store is taken to be holding work back.
     pub fn admits(&mut self, now: Duration, step: &Step, is_urgent: bool) -> bool {
-        if self.limits_readers(step) {
-            return self.readers.as_mut().is_none_or(Readers::admits);
+        if let Some(input) = self.input_of(step.kind) {
+            return input.admits(now, step);
         }
         let burst = if is_urgent {
             self.tuning.urgent_burst
@@ -152,7 +136,7 @@ impl Admission {
         let cut = self.congestion.last_cut();
         cut.is_some_and(|cut| now <= cut + self.tuning.round_trips_to_drain * self.round_trip())
             || self.background() > self.tuning.high_background
-            || self.enough_readers(now).is_some()
+            || self.input.as_ref().is_some_and(|it| it.is_refusing(now))
     }
 
     /// Whether work is being held back because of the store's refusals.
@@ -222,11 +206,9 @@ impl Admission {
         let (mut reads, writes) = requests_between(&attempt.report, report);
         let interval = report.elapsed.saturating_sub(attempt.report.elapsed);
         let background = self.background();
-        if let Some(readers) = &mut self.readers
-            && attempt.launch.kind.reads_input()
-        {
-            let time = (attempt.reported_at(), interval);
-            readers.on_reads(now, time, std::mem::take(&mut reads), background);
+        if let Some(input) = self.input_of(attempt.launch.kind) {
+            let reads = std::mem::take(&mut reads);
+            input.on_reads(now, (attempt, interval), reads, background);
         }
         self.has_been_refused |= reads.refused > 0.0;
         let was_opening = attempt.demand.opening > 0.0;
@@ -290,10 +272,7 @@ impl Admission {
     }
 
     fn is_overloaded(&self) -> bool {
-        let refused = self
-            .congestion
-            .beyond_background(self.recent.refused_share());
-        self.recent.total() >= self.tuning.recent_reads / 2.0 && refused > self.tuning.overloaded
+        self.recent.show_overload(self.background(), &self.tuning)
     }
 
     /// Takes an opener's new `reads` out of its `demand`, or all that is left once it is open.
@@ -306,7 +285,7 @@ impl Admission {
         demand.opening -= served;
         self.demand.opening -= served;
         self.congestion.on_opened(served);
-        let refused = self.congestion.beyond_background(reads.refused_share());
+        let refused = reads.refused_beyond(self.background());
         self.proven_window += served * (1.0 - 2.0 * refused).clamp(0.0, 1.0);
         if is_open {
             let weight = self.tuning.opening_smoothing;

@@ -124,12 +124,6 @@ impl Congestion {
         self.writes.worst_share()
     }
 
-    /// Of the reads that the background lets through, the share that were `refused`.
-    pub fn beyond_background(&self, refused: f64) -> f64 {
-        let background = self.background();
-        (refused - background) / (1.0 - background).max(0.01)
-    }
-
     /// Takes in that so many opening `reads` have been served.
     pub fn on_opened(&mut self, reads: f64) {
         self.round.opened += reads;
@@ -155,7 +149,7 @@ impl Congestion {
         if refused < self.incurable / 2.0 {
             self.incurable = 0.0;
         }
-        let excess = self.beyond_background(refused);
+        let excess = self.round.reads.refused_beyond(self.background());
         // What was delivered shows the store's rate only if there was more to ask of it.
         let was_saturated = load
             .backlog_since

@@ -50,8 +50,11 @@ impl Scheduler<'_> {
         let worker_rate = self.reads_per_s(step, self.speeds.guessed_cell_time(step));
         let is_reader = |it: &Attempt| it.owns() && it.launch.kind.reads_input();
         let running = self.table.open.values().filter(|it| is_reader(it)).count() as u32;
-        self.admission.count_readers(self.now, running, worker_rate);
-        if let Some(enough) = self.admission.enough_readers(self.now)
+        let Some(input) = &mut self.admission.input else {
+            return;
+        };
+        input.count_readers(self.now, running, worker_rate);
+        if let Some(enough) = input.enough_readers(self.now)
             && f64::from(running) > f64::from(enough) * self.tuning.most_crowding
             && self.leads
             && self.config.has_records
@@ -126,7 +129,8 @@ impl Scheduler<'_> {
     /// its share of what is left, and they end together.
     fn readers_share(&self, step: StepId) -> f64 {
         let step = &self.board.steps()[step];
-        let Some(window) = self.admission.expected_readers(step) else {
+        let input = self.admission.input.as_ref();
+        let Some(window) = input.and_then(|it| it.expected_readers(step)) else {
             return 0.0;
         };
         let unread = (self.board.backlog()).filter(|(it, _)| it.kind.reads_input());
@@ -198,7 +202,14 @@ impl Scheduler<'_> {
         (attempt.tries, attempt.slow_tries) = (tries, slow_tries);
         (attempt.replace, attempt.demand) = (replace, demand);
         attempt.heard += self.speeds.lead_time(step);
-        self.admission.on_start(self.now, step.opens.into(), demand);
+        match self.admission.input_of(step.kind) {
+            Some(input) => {
+                // A span's first cell is counted with its start.
+                let later_cells = f64::from(self.table.running()) * f64::from(span.count() - 1);
+                input.on_start(self.now, step, later_cells / usual.as_secs_f64());
+            }
+            None => self.admission.on_start(self.now, step.opens.into(), demand),
+        }
         if step.kind.is_bulk() {
             let size = self.concurrency.size_of(step);
             self.concurrency.on_start(self.now, size);
@@ -240,7 +251,7 @@ impl Scheduler<'_> {
     }
 
     fn steady_reads_per_s(&self, step: &Step) -> f64 {
-        if self.admission.limits_readers(step) {
+        if self.admission.input.is_some() && step.kind.reads_input() {
             return 0.0;
         }
         let mut cell_time = self.speeds.cell_time(step);

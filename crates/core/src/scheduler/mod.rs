@@ -19,7 +19,7 @@
 //! | --- | --- |
 //! | Which cells are stored, and which can run? | `board` |
 //! | May another worker run? | `concurrency`, `turns` |
-//! | Can the store take its reads? | `admission`, `congestion`, `readers`, `refusals` |
+//! | Can the store take its reads? | `admission`, `congestion`, `input_bucket`, `readers`, `refusals` |
 //! | How many cells should it get? | `sizing`, `slots`, `speeds` |
 //! | How much memory? | `headroom` |
 //! | Should a running one be replaced? | `speculation`, `flags` |
@@ -51,6 +51,7 @@ mod estimates;
 mod flags;
 mod headroom;
 mod idle;
+mod input_bucket;
 mod invariants;
 mod monitor;
 mod patience;

@@ -29,6 +29,17 @@ impl Outcomes {
         self.refused / self.total().max(1.0)
     }
 
+    /// Of those that the `background` share of refusals lets through, the share that were refused.
+    pub fn refused_beyond(self, background: f64) -> f64 {
+        (self.refused_share() - background) / (1.0 - background).max(0.01)
+    }
+
+    /// Whether these recent reads are of a store that is serving all that it can.
+    pub fn show_overload(self, background: f64, tuning: &Tuning) -> bool {
+        self.total() >= tuning.recent_reads / 2.0
+            && self.refused_beyond(background) > tuning.overloaded
+    }
+
     /// Adds `more`, after scaling down what there was to a total of `most`.
     pub fn add_keeping(&mut self, most: f64, more: Self) {
         let keep = if self.total() > most {

@@ -87,6 +87,8 @@ tuning! {
     burst: Duration = Duration::from_millis(120),
     /// The same for work that holds up other work.
     urgent_burst: Duration = Duration::from_millis(300),
+    /// The same for sorters, on a bucket that has no intermediates.
+    input_burst: Duration = Duration::from_millis(1000),
     /// An attempt with fewer opening reads than this is not worth a wait, or the read that would
     /// acknowledge them.
     least_paced: u32 = 8,

@@ -81,6 +81,7 @@ pub fn job() -> Job {
             ties: Default::default(),
             speeds: Vec::new(),
             edges: Vec::new(),
+            lanes: Default::default(),
             contour: Default::default(),
             run_bytes: None,
             workers: 2,

@@ -217,7 +217,11 @@ fn start(
         buffers: invocation.budget.chunks_ahead().min(most_ahead) + 1,
         window_bytes,
         splits_overlap: matches!(invocation.task.work, Work::Scan(_)),
-        in_order: !invocation.layout.is_fixed(),
+        lanes: match &invocation.task.work {
+            _ if !invocation.layout.is_fixed() => 1,
+            Work::Sort { splits, .. } => splits.lanes.get().into(),
+            _ => schedule::LANES,
+        },
     };
     let (free, buffers) = mpsc::unbounded_channel();
     let mut memory = own_mapping((limits.chunk_bytes * limits.buffers) as usize);

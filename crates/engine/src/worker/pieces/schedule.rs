@@ -7,10 +7,9 @@
 
 use std::ops::Range;
 
-use skysort_core::input::Piece;
+use skysort_core::input::{Lanes, Piece};
 
-/// Connections that carry a third of the link each still fill it.
-pub(super) const LANES: u64 = 3;
+pub(super) const LANES: u64 = Lanes::ALL.get() as u64;
 /// A shorter lane is not worth its request.
 const FEWEST_CHUNKS_IN_LANE: u64 = 2;
 
@@ -25,8 +24,8 @@ pub(super) struct Limits {
     /// Whether several splits may share the link. A sort wants each as early as it can be had, to
     /// upload its run while the next arrives.
     pub splits_overlap: bool,
-    /// Whether chunks must come in order, as a decoder needs them. Then there is one lane.
-    pub in_order: bool,
+    /// The most lanes. With one, chunks come in order, as a decoder needs them.
+    pub lanes: u64,
 }
 
 /// How one split is read.
@@ -73,10 +72,10 @@ impl Schedule {
         let mut schedule = Self::default();
         for window in cut(0..bytes, limits.window_bytes) {
             let chunks = (window.end - window.start).div_ceil(limits.chunk_bytes);
-            let lanes = if overlaps || is_compressed || limits.in_order {
+            let lanes = if overlaps || is_compressed {
                 1
             } else {
-                (chunks / FEWEST_CHUNKS_IN_LANE).clamp(1, LANES)
+                (chunks / FEWEST_CHUNKS_IN_LANE).clamp(1, limits.lanes)
             };
             let mut lanes: Vec<_> = cut(window, chunks.div_ceil(lanes) * limits.chunk_bytes)
                 .map(|lane| schedule.add_lane(pieces, &starts, lane, limits).into_iter())
@@ -163,7 +162,7 @@ mod tests {
         buffers: 12,
         window_bytes: u64::MAX,
         splits_overlap: false,
-        in_order: false,
+        lanes: LANES,
     };
 
     fn pieces(sizes: &[u64]) -> Vec<Piece> {
@@ -181,6 +180,8 @@ mod tests {
         assert!(large.streams.iter().all(|stream| !stream.fits_in_memory));
         let offsets: Vec<_> = large.chunks[..4].iter().map(|chunk| chunk.offset).collect();
         assert_eq!(offsets, [0, 1000, 2000, 10]);
+        let thrifty = Schedule::new(&pieces(&[3000]), Limits { lanes: 1, ..LIMITS });
+        assert_eq!(thrifty.streams.len(), 1);
     }
 
     #[test]
@@ -200,6 +201,7 @@ mod tests {
                 &pieces,
                 Limits {
                     window_bytes,
+                    lanes: random.random_range(1..=LANES),
                     ..LIMITS
                 },
             );

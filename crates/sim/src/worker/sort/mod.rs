@@ -16,7 +16,7 @@ use skysort_engine::store::Store;
 use skysort_engine::worker::{input_stop, packer, resolve};
 use tokio::time::{Instant, sleep_until};
 
-use self::reads::{Batch, LANES, Limits, Reads};
+use self::reads::{Batch, Limits, Reads};
 use super::Worker;
 use super::costs::{Cost, is_packed};
 use super::memory::{Held, Pool};
@@ -66,6 +66,7 @@ impl Worker<'_> {
         let run_bytes = if spills { sort.run_bytes } else { u64::MAX };
         let limits = Limits {
             chunk_bytes: budget.chunk_bytes(),
+            lanes: sort.selection.lanes.get().into(),
             ahead_bytes: (budget.chunks_ahead() + 1) * budget.chunk_bytes(),
             run_bytes: self.data().floor(run_bytes).max(self.data().record_bytes()),
         };
@@ -267,11 +268,11 @@ impl Intake<'_> {
             self.reads.near_end_of(split);
         }
         (self.worker)
-            .take_in(bytes - tail_bytes, LANES as usize, cost, memory)
+            .take_in(bytes - tail_bytes, self.limits.lanes as usize, cost, memory)
             .await;
         self.reads.open_ahead(tail_bytes);
         (self.worker)
-            .take_in(tail_bytes, LANES as usize, cost, memory)
+            .take_in(tail_bytes, self.limits.lanes as usize, cost, memory)
             .await;
     }
 

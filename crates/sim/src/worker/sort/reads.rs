@@ -7,14 +7,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use skysort_core::input::Piece;
+use skysort_core::input::{Lanes, Piece};
 use skysort_engine::store::{READS_OF_DAMAGE, Store, StoreError};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::records::{Marker, PROBE};
 
 /// As in the engine: the lanes of a run, and the fewest chunks that make one worth its request.
-pub const LANES: u64 = 3;
+const LANES: u64 = Lanes::ALL.get() as u64;
 const FEWEST_CHUNKS_IN_LANE: u64 = 8;
 /// However tiny the files. The engine's `Store` lets far fewer requests out at once.
 const MOST_BATCHES_AHEAD: usize = 256;
@@ -26,6 +26,7 @@ pub struct Limits {
     /// The memory that downloads have ahead of the sort.
     pub ahead_bytes: u64,
     pub run_bytes: u64,
+    pub lanes: u64,
 }
 
 /// Streams that are opened together and read side by side.
@@ -80,7 +81,8 @@ pub fn batches(sizes: &[u64], limits: Limits) -> Vec<Batch> {
             continue;
         }
         let bytes = run.end - run.start;
-        let lanes = (bytes.div_ceil(limits.chunk_bytes) / FEWEST_CHUNKS_IN_LANE).clamp(1, LANES);
+        let lanes =
+            (bytes.div_ceil(limits.chunk_bytes) / FEWEST_CHUNKS_IN_LANE).clamp(1, limits.lanes);
         batches.push(Batch {
             bytes,
             streams: cut(run, bytes.div_ceil(lanes))
@@ -180,6 +182,7 @@ mod tests {
             chunk_bytes: 1,
             ahead_bytes: 120,
             run_bytes: 600,
+            lanes: LANES,
         };
         let batches = batches(&vec![file_bytes; files], limits).into_iter();
         batches.map(|batch| (batch.bytes, batch.streams)).collect()
