@@ -83,13 +83,16 @@ pub fn batches(sizes: &[u64], limits: Limits) -> Vec<Batch> {
         let bytes = run.end - run.start;
         let lanes =
             (bytes.div_ceil(limits.chunk_bytes) / FEWEST_CHUNKS_IN_LANE).clamp(1, limits.lanes);
-        batches.push(Batch {
-            bytes,
-            streams: cut(run, bytes.div_ceil(lanes))
-                .flat_map(|lane| within(&lane))
-                .collect(),
-            ends_run: true,
-        });
+        let streams = Vec::from_iter(cut(run, bytes.div_ceil(lanes)).flat_map(|it| within(&it)));
+        // Each lane opens its next file only as it nears the end of the one before.
+        let count = (streams.len() as u64 / lanes).max(1);
+        let share = |whole: u64, number: u64| whole * number / count;
+        let stream_at = |number| share(streams.len() as u64, number) as usize;
+        batches.extend((0..count).map(|number| Batch {
+            bytes: share(bytes, number + 1) - share(bytes, number),
+            streams: streams[stream_at(number)..stream_at(number + 1)].to_vec(),
+            ends_run: number + 1 == count,
+        }));
     }
     batches
 }
@@ -194,6 +197,10 @@ mod tests {
         assert_eq!(
             streams(450, 2),
             [(600, vec![0, 0, 0, 1]), (300, vec![1, 1, 1])]
+        );
+        assert_eq!(
+            streams(100, 6),
+            [(300, vec![0, 1, 2]), (300, vec![3, 4, 5])]
         );
     }
 }
