@@ -12,6 +12,7 @@ use super::Problem;
 use super::pass::{self, Pass, round_trip_s};
 use super::scale_up::ScaleUp;
 use crate::cost::Usage;
+use crate::input::Lanes;
 use crate::plan::Plan;
 use crate::platform::Platform;
 use crate::scheduler::Tuning;
@@ -161,21 +162,8 @@ impl Model<'_> {
         let wanted = spans.at_once * spans.copies;
         let delay_s = self.scale_up.delay_s(pass.billed_bytes, wanted, start_s);
         let reading_s = spans.reads / (READ_USE * pass.reads_per_s);
-        // Sorters that read many files are started only as fast as earlier ones leave reads unused.
         let throttled_s = match pass.sorts {
-            true => {
-                let split_reads = (f64::from(self.plan.lanes.get()) + REOPENING_READS)
-                    * (pass.cell_s / LARGE_SPLIT_S).min(1.0);
-                let starts = crate::x!("X_STARTS", 0.0) * spans.count;
-                let lanes_s = (split_reads * pass.cells + starts) / (READ_USE * pass.reads_per_s);
-                // A split's first read is made ahead of its need.
-                let ahead_s = crate::x!("X_AHEAD", 1.0) * (pass.cells - spans.count).max(0.0)
-                    / (READ_USE * pass.reads_per_s);
-                (reading_s - ahead_s)
-                    .hypot(spans.share_s)
-                    .max(lanes_s)
-                    .max(reading_s)
-            }
+            true => self.sorting_s(pass, &spans),
             false => reading_s,
         };
         // Workers' records go to the scratch buckets, if there are any, and the result's files do not.
@@ -222,6 +210,20 @@ impl Model<'_> {
             last_s,
         };
         self.bill(pass, &spans, later.is_empty());
+    }
+
+    /// How long the `spans` of the sorting `pass` take, for all that they ask of the input's bucket.
+    fn sorting_s(&self, pass: &Pass, spans: &Spans) -> f64 {
+        let seconds = |reads: f64| reads / (READ_USE * pass.reads_per_s);
+        let lanes = f64::from(self.plan.lanes.get());
+        let split_reads = (lanes + REOPENING_READS) * (pass.cell_s / LARGE_SPLIT_S).min(1.0);
+        let spared_share = 1.0 - lanes / f64::from(Lanes::ALL.get());
+        let reads = spans.reads - spans.count * (pass.opens + SPAN_READS) * spared_share;
+        // After their first splits, sorters are out of step, and open the next without a wait.
+        let unawaited = (pass.cells - SHORT_SPAN_CELLS * spans.count).max(0.0);
+        // Sorters that read many files are started only as fast as earlier ones leave reads unused.
+        (seconds(reads - unawaited).hypot(spans.share_s))
+            .max(seconds(reads.max(split_reads * pass.cells)))
     }
 
     fn spans(&self, pass: &Pass) -> Spans {

@@ -28,6 +28,8 @@ const SLOW_LINK_WEIGHT: f64 = 0.1;
 /// One connection may be slower than the link. So a plan with one lane must be better by this factor
 /// than any with all three.
 const ONE_LANE_FACTOR: f64 = 1.04;
+/// Sorters keep all their lanes if the input's bucket has this many reads a second for each.
+const AMPLE_READS_PER_S: f64 = 2.5;
 const RUN_RUNGS: usize = 14;
 const MOST_SHARD_THRIFT: u32 = 4;
 const MOST_NARROWING: u8 = 10;
@@ -243,6 +245,7 @@ impl Search<'_> {
 
     /// A table is decoded in order, and so has one lane whatever its plan says.
     fn vary_lanes(&self, choice: Choice) -> Vec<Choice> {
+        let is_crowded = f64::from(choice.workers) * AMPLE_READS_PER_S > self.platform.reads_per_s;
         let with_each_size = |lanes| {
             let sizes = self.platform.memory_choices();
             sizes.map(move |sort_memory| Choice {
@@ -251,7 +254,7 @@ impl Search<'_> {
                 ..choice
             })
         };
-        (Lanes::choices().filter(|_| self.problem.layout.is_fixed()))
+        (Lanes::choices().filter(|_| is_crowded && self.problem.layout.is_fixed()))
             .flat_map(with_each_size)
             .flat_map(with_each_run_size)
             .collect()

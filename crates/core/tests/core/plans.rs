@@ -399,3 +399,22 @@ fn figures_of_other_sizes_or_another_processor_are_not_used() {
         assert_eq!(platform.with_measured(&figures), platform);
     }
 }
+
+#[test]
+fn only_a_fleet_that_would_overload_the_inputs_bucket_has_fewer_lanes() {
+    let files =
+        Vec::from_iter((0..100_000).map(|it| InputFile::new(format!("{it}"), 1_000_000_000, "e")));
+    let problem = Problem::new(Layout::default(), &Input::new(&files));
+    let lanes = |concurrency, reads_per_s| {
+        let platform = Platform {
+            concurrency,
+            reads_per_s,
+            scratch_buckets: 64,
+            reads_back: false,
+            ..lambda().on_functions(20)
+        };
+        planner::plan(&problem, &platform).unwrap().lanes.get()
+    };
+    let found = [(2000, 5500.0), (10_000, 5500.0), (10_000, 55_000.0)].map(|it| lanes(it.0, it.1));
+    assert_eq!(found, [3, 1, 3]);
+}
