@@ -393,6 +393,27 @@ mod tests {
     }
 
     #[test]
+    fn refusals_of_the_inputs_bucket_leave_the_rate_of_the_scratch_buckets() {
+        let platform = Platform {
+            scratch_buckets: 8,
+            ..platform()
+        };
+        let mut admission = Admission::new(&platform, TUNING);
+        let mut sorter = Attempt {
+            state: State::Running,
+            report: record(100, 0, 1.0),
+            ..attempt(0..1)
+        };
+        sorter.launch.kind = Kind::Sort;
+        admission.on_report(TUNING.round, &mut sorter, 1, &record(120, 400, 2.0));
+        assert_eq!(admission.reads_per_s(), platform.intermediate_reads_per_s());
+        assert!(
+            admission.is_refusing(TUNING.round),
+            "so sorters are excused"
+        );
+    }
+
+    #[test]
     fn running_workers_that_are_mostly_refused_cut_the_rate_though_none_is_opening() {
         let mut admission = Admission::new(&platform(), TUNING);
         let mut running = Attempt {

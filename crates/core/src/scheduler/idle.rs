@@ -3,11 +3,13 @@
 //! A pass ends with its last worker. So when slots and the store are idle, they are spent on
 //! whichever running attempt is likely to hold up the rest.
 
+use std::time::Duration;
+
 use tracing::{debug, info};
 
 use super::board::Claim;
 use super::speeds::Basis;
-use super::{Action, Reason, Scheduler, Ticket};
+use super::{Action, Reason, Scheduler};
 use crate::attempts::{Attempt, Role};
 use crate::report::Phase;
 use crate::step::Span;
@@ -25,13 +27,17 @@ impl Scheduler<'_> {
         if let Some(backup) = self.start_backup() {
             return Some(backup);
         }
-        if self.now < self.next_search {
-            return None;
+        if self.now >= self.next_search {
+            let searching = self.table.open.len() as f64 / self.tuning.most_searched_per_s;
+            let period = (self.tuning.search_period).max(Duration::from_secs_f64(searching));
+            self.next_search = self.now + period;
+            self.copy_overdue();
+            let end = |(&ticket, attempt)| Some((self.end_of_victim(attempt)?, ticket));
+            self.victims = self.table.open.iter().filter_map(end).collect();
         }
-        self.copy_overdue();
         let theft = self.steal();
         if theft.is_none() {
-            self.next_search = self.now + self.tuning.search_period;
+            self.victims.clear();
         }
         theft
     }
@@ -77,8 +83,9 @@ impl Scheduler<'_> {
             (self.speculation).is_overdue(self.now, attempt, step, &self.speeds)
                 || (self.speculation).is_slow(attempt, step, &self.speeds, fleet)
         };
-        let overdue = self.comparable().filter(|(_, attempt)| is_overdue(attempt));
-        for ticket in Vec::from_iter(overdue.map(|(ticket, _)| ticket)) {
+        let overdue =
+            (self.table.open.iter()).filter(|(_, it)| self.is_comparable(it) && is_overdue(it));
+        for ticket in Vec::from_iter(overdue.map(|(&ticket, _)| ticket)) {
             if self.speculation.take_budget(self.now) {
                 info!(%ticket, "copying an overdue worker");
                 self.dismiss(ticket, Reason::Speculation, None);
@@ -95,22 +102,15 @@ impl Scheduler<'_> {
         if self.concurrency.only_spares_left(self.table.running()) {
             return None;
         }
-        let step_of = |attempt: &Attempt| &self.board.steps()[attempt.span.step];
-        let unstarted = |attempt: &Attempt| {
-            (attempt.span.count()).saturating_sub(attempt.report.done.len() as u32 + 1)
+        let (end, ticket) = loop {
+            let (_, ticket) = self.victims.pop()?;
+            if let Some(end) = (self.table.open.get(&ticket)).and_then(|it| self.end_of_victim(it))
+            {
+                break (end, ticket);
+            }
         };
-        let (end, ticket) = self
-            .comparable()
-            .filter(|(_, attempt)| attempt.report.phase == Phase::Working && unstarted(attempt) > 0)
-            .map(|(ticket, attempt)| {
-                (
-                    attempt.estimated_end(step_of(attempt), &self.speeds),
-                    ticket,
-                )
-            })
-            .max()?;
         let victim = &self.table.open[&ticket];
-        let step = step_of(victim);
+        let step = &self.board.steps()[victim.span.step];
         // The slots are idle only until the pass's other groups are ready, and those will end later.
         // Less than a cell is only what rounding has left over.
         if self.sizing.awaited_bytes(&self.board, step.pass) >= step.cell_bytes {
@@ -150,16 +150,20 @@ impl Scheduler<'_> {
         Some(self.start(claim, Role::Owner { has_backup: false }))
     }
 
-    /// The attempts that are alone with their cells, and whose peers' speed is known.
-    fn comparable(&self) -> impl Iterator<Item = (Ticket, &Attempt)> {
-        let attempts = self
-            .table
-            .open
-            .iter()
-            .map(|(&ticket, attempt)| (ticket, attempt));
-        attempts.filter(|(_, attempt)| {
-            attempt.role == Role::Owner { has_backup: false }
-                && self.speeds.basis(&self.board.steps()[attempt.span.step]) == Basis::Peers
-        })
+    /// When `attempt` will end, if it has cells that another could take.
+    fn end_of_victim(&self, attempt: &Attempt) -> Option<Duration> {
+        let has_cells = attempt.report.phase == Phase::Working && unstarted(attempt) > 0;
+        (has_cells && self.is_comparable(attempt))
+            .then(|| attempt.estimated_end(&self.board.steps()[attempt.span.step], &self.speeds))
     }
+
+    /// Whether `attempt` is alone with its cells, and its peers' speed is known.
+    fn is_comparable(&self, attempt: &Attempt) -> bool {
+        attempt.role == Role::Owner { has_backup: false }
+            && self.speeds.basis(&self.board.steps()[attempt.span.step]) == Basis::Peers
+    }
+}
+
+fn unstarted(attempt: &Attempt) -> u32 {
+    (attempt.span.count()).saturating_sub(attempt.report.done.len() as u32 + 1)
 }

@@ -108,3 +108,33 @@ impl InputBucket {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::testing::TUNING;
+    use super::*;
+    use crate::step::Kind;
+
+    /// How many sorters start in the ten seconds after the first burst, beside so many `cells_per_s`.
+    fn paced_starts(cells_per_s: f64) -> u32 {
+        let step = Step {
+            cell_reads: 1.0,
+            ..Step::new(Kind::Sort, 1, 1)
+        };
+        let (mut bucket, mut started) = (InputBucket::new(5000.0, TUNING), 0);
+        for tenth in 0..=100 {
+            let now = Duration::from_millis(100) * tenth;
+            while bucket.admits(now, &step) {
+                bucket.on_start(now, &step, cells_per_s);
+                started += u32::from(tenth > 0);
+            }
+        }
+        started
+    }
+
+    #[test]
+    fn sorters_start_as_fast_as_the_running_ones_leave_reads_unused() {
+        assert_eq!(paced_starts(0.0), 10_000);
+        assert_eq!(paced_starts(2500.0 / 3.0), 5000);
+    }
+}

@@ -71,7 +71,7 @@ mod tests;
 mod tuning;
 mod turns;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use admission::Admission;
@@ -145,6 +145,8 @@ pub struct Scheduler<'t> {
     actions: VecDeque<Action>,
     now: Duration,
     next_search: Duration,
+    /// The attempts that the last search found could be shortened, by when they will end.
+    victims: BinaryHeap<(Duration, Ticket)>,
     /// Whether the driver may invoke workers.
     leads: bool,
     /// Whether any worker has died, fallen silent or been slow.
@@ -194,6 +196,7 @@ impl<'t> Scheduler<'t> {
             recent_needs: VecDeque::new(),
             actions: VecDeque::new(),
             next_search: Duration::ZERO,
+            victims: BinaryHeap::new(),
             has_faults: false,
             outlook: Vec::new(),
         };

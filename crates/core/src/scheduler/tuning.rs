@@ -313,6 +313,8 @@ tuning! {
     least_gain: Duration = Duration::from_secs(2),
     /// How often all the running attempts are searched for one to help.
     search_period: Duration = Duration::from_millis(100),
+    /// A large fleet is searched less often. This many attempts take a fiftieth of a processor.
+    most_searched_per_s: f64 = 20_000.0,
 
     // Patience
 
