@@ -67,6 +67,8 @@ pub(crate) struct Parts {
     pub takes_unlabelled: bool,
     /// How much one check of them may download.
     pub most_download_bytes: u64,
+    /// How many requests it may make side by side.
+    reads_at_once: usize,
 }
 
 /// What is kept of receipts that are found in the store.
@@ -122,6 +124,7 @@ impl Parts {
             listed: None,
             takes_unlabelled: false,
             most_download_bytes: MOST_DOWNLOAD_BYTES,
+            reads_at_once: READS_OF_A_TALLY,
         }
     }
 
@@ -430,11 +433,10 @@ impl Parts {
     }
 
     fn inspector(&self) -> Inspector<'_> {
-        Inspector::new(
-            &self.store,
-            self.expected.form.layout(),
-            self.most_download_bytes,
-        )
+        let layout = self.expected.form.layout();
+        let mut inspector = Inspector::new(&self.store, layout, self.most_download_bytes);
+        inspector.reads_at_once = self.reads_at_once;
+        inspector
     }
 }
 

@@ -17,6 +17,7 @@ pub use striping::{LANES, Striping};
 
 use crate::group::Group;
 use crate::records::{Layout, Row, RowEstimate};
+use crate::tuning::READS_AT_ONCE;
 
 /// The division of one worker's memory.
 #[derive(Clone, Copy, Debug)]
@@ -161,6 +162,13 @@ impl Budget {
     pub fn buffers(&self, connections: u32) -> Buffers {
         let share = self.memory_bytes / 20 / u64::from(connections.max(1));
         Buffers::new(share / 2)
+    }
+
+    /// How many reads, of the `most` that are of use, a worker that moves no records makes at once if
+    /// each holds `body_bytes`. They take a third of its memory.
+    pub fn reads_at_once(&self, most: usize, body_bytes: u64) -> usize {
+        let each = self.buffers(READS_AT_ONCE as u32).held_bytes() + PROTOCOL_BYTES + body_bytes;
+        ((self.usable_bytes() / 3 / each) as usize).clamp(1, most)
     }
 
     /// The largest buffers of each connection of a merge. A sip must empty them, so they are
@@ -397,6 +405,12 @@ mod tests {
                 assert!(kernel_bytes < memory_bytes / 16, "{budget:?}, {fan_in}");
             }
         }
+    }
+
+    #[test]
+    fn only_a_small_worker_makes_fewer_reads_at_once() {
+        let reads = |mib| Budget::new(Layout::default(), mib * MIB).reads_at_once(256, MIB / 4);
+        assert_eq!([32, 768].map(reads), [6, 256]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::{READS_OF_A_TALLY, Result};
 use crate::store::{END, Head, Object, Rereads, Store, StoreError};
 
 /// How much of a part is read at a time.
-const READ_BYTES: u64 = 1 << 20;
+pub(super) const READ_BYTES: u64 = 256 << 10;
 /// How much a check may download, if it has no workers to leave that to. It may be made on a laptop.
 pub(crate) const MOST_DOWNLOAD_BYTES: u64 = 1 << 30;
 
@@ -59,6 +59,7 @@ pub(crate) struct Inspector<'a> {
     layout: Layout,
     /// How much more it may download.
     left_bytes: AtomicU64,
+    pub(super) reads_at_once: usize,
 }
 
 /// What reading a part has shown.
@@ -76,6 +77,7 @@ impl<'a> Inspector<'a> {
             store,
             layout,
             left_bytes: AtomicU64::new(most_bytes),
+            reads_at_once: READS_OF_A_TALLY,
         }
     }
 
@@ -140,7 +142,7 @@ impl<'a> Inspector<'a> {
     pub fn at_once(&self) -> usize {
         match self.store.is_local() {
             true => 1,
-            false => READS_OF_A_TALLY,
+            false => self.reads_at_once,
         }
     }
 

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::StreamExt;
 use skysort_core::commit::{CommitTask, Finding, InspectTask, Publishing, Tallied, superseded};
 use skysort_core::formats::sealed::seal;
 use skysort_core::names::Generation;
 use skysort_core::task::Stop;
 
+use super::inspector::READ_BYTES;
 use super::{Joined, Keep, Parts, READS_OF_A_TALLY, Result, list, read_receipts, sheets};
 use crate::fate;
 use crate::store::Condition;
@@ -26,7 +28,9 @@ pub(crate) async fn serve(
     task: &CommitTask,
     outbox: Outbox,
 ) -> std::result::Result<(), Stop> {
-    invocation.stores.keep_reads_in_flight(READS_OF_A_TALLY);
+    invocation
+        .stores
+        .keep_reads_in_flight(reads_at_once(invocation));
     let generation = invocation.task.context.generation.ok_or(Stop::Ended)?;
     let tallied = match &task.publish {
         Some(Publishing::Join { sheets, crc32 }) => {
@@ -55,6 +59,11 @@ pub(crate) async fn inspect(
     let inspected = parts.read(&task.cells, DOWNLOADS_AT_ONCE, time).await;
     invocation.report().inspected = inspected.map_err(store_stop)?.into_iter().collect();
     finish(invocation, &outbox)
+}
+
+/// How many records or parts the worker of `invocation` has the memory to read side by side.
+fn reads_at_once(invocation: &Invocation) -> usize {
+    (invocation.budget).reads_at_once(READS_OF_A_TALLY, invocation.layout.fit(READ_BYTES))
 }
 
 /// Either task has one cell, and stores nothing for it.
@@ -98,6 +107,7 @@ async fn tally(
         first => format!("{}-{first:08}", job.receipts()),
     };
     let mut parts = Parts::new(store, task.expected.clone());
+    parts.reads_at_once = reads_at_once(invocation);
     parts.fix_editions(task.renamed.clone());
     parts.add_receipts(task.receipts.clone(), Keep::Receipts);
     let gather = async {
@@ -105,7 +115,12 @@ async fn tally(
             parts.add_receipts(stored, Keep::Receipts);
         }
         if parts.lacks_receipts(cells()) {
-            (parts.load_records(&task.records, READS_OF_A_TALLY, Keep::Receipts)).await;
+            let mut found = parts.read_records(&task.records, parts.reads_at_once);
+            while let Some((_, receipt)) = found.next().await {
+                // A span can reach far beyond this range.
+                let own = Some(receipt).filter(|(cell, _)| task.cells.contains(cell));
+                parts.add_receipts(own, Keep::Receipts);
+            }
         }
         Result::Ok(())
     };

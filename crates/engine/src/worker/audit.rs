@@ -44,9 +44,10 @@ pub(super) async fn run(
             read => read,
         }
     };
-    invocation.stores.keep_reads_in_flight(LOOKS_AT_ONCE);
+    let at_once = invocation.budget.reads_at_once(LOOKS_AT_ONCE, 1);
+    invocation.stores.keep_reads_in_flight(at_once);
     let objects = stream::iter(Vec::from_iter(objects)).map(Ok);
-    objects.try_for_each_concurrent(LOOKS_AT_ONCE, look).await?;
+    objects.try_for_each_concurrent(at_once, look).await?;
     outbox.send(Cell {
         number: 0,
         object: None,
