@@ -76,6 +76,9 @@ impl<'a> Adviser<'a> {
             ("wait", ErrorKind::Interrupted, _) | (_, _, [Remedy::Wait(_)]) => {
                 "This has not stopped the job".to_owned()
             }
+            (.., remedies) if remedies.iter().any(|it| self.lacks_option(it)) => {
+                "To resume, run that `sort` command with that change".to_owned()
+            }
             ("wait", ..) => format!("To resume, run {resume}"),
             _ => format!("To resume, {again}"),
         };
@@ -252,7 +255,8 @@ mod tests {
     /// The advice to `line` for an error with `remedy`, and on how to resume.
     fn advise(line: &str, remedy: Remedy) -> (String, String) {
         let matches = Cli::command().get_matches_from(shlex::split(line).unwrap());
-        let adviser = Adviser::new("sort", matches.subcommand().unwrap().1);
+        let (command, arguments) = matches.subcommand().unwrap();
+        let adviser = Adviser::new(command, arguments);
         let error = ErrorKind::Setup.error("no").with_remedy(remedy);
         (adviser.explain(&error), adviser.resumption(&error))
     }
@@ -282,6 +286,15 @@ mod tests {
         ] {
             let (said, _) = advise("skysort sort in out", remedy);
             assert!(said.ends_with(advice), "{said}");
+        }
+    }
+
+    #[test]
+    fn a_command_that_lacks_the_option_that_would_help_is_not_advised() {
+        for line in ["skysort wait out", "skysort resume out"] {
+            let (error, resume) = advise(line, Remedy::BadRowLimit);
+            assert!(error.contains("`skysort status out`"), "{error}");
+            assert!(resume.contains("run that `sort` command"), "{resume}");
         }
     }
 

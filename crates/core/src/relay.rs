@@ -30,8 +30,6 @@ pub const LOST: Duration = Duration::from_secs(10);
 /// How long a relay may go on once its job is at its cost limit, if its driver dies just then. The limit
 /// keeps back what that costs.
 pub const WINDING_UP: Duration = LOST.saturating_mul(2);
-/// How long a driver is taken to have run after its last save, which its successor bills.
-pub const UNSAVED: Duration = BEAT.saturating_mul(3);
 
 /// A handover begins this long before a driver's time limit, or a quarter of that limit if less.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(60);

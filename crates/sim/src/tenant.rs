@@ -33,6 +33,8 @@ pub struct Tenant {
     pub uploads: Mutex<Uploads>,
     /// The true bill, which includes what dead workers never reported.
     pub bill: Mutex<Usage>,
+    /// For each driver that was frozen: the GB-seconds of that, and when it could first have told of them.
+    pub freezes: Mutex<Vec<(f64, Duration)>>,
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
@@ -101,6 +103,7 @@ impl Tenant {
             data: Data::new(&world.scenario, bytes),
             objects: Mutex::default(),
             uploads: Mutex::default(),
+            freezes: Mutex::default(),
             bill: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),

@@ -131,9 +131,14 @@ fn they_hold_for_drivers_in_functions_and_every_relay_ends() {
 }
 
 #[test]
-#[should_panic(expected = "GB-seconds were estimated")]
 fn drivers_in_functions_are_in_the_bill() {
     assert_all_pass(Family::RelayedBilled);
+}
+
+/// In each, reading back the parts that have no receipts takes longer than a driver lives.
+#[test]
+fn what_one_driver_has_had_read_back_is_not_read_again_for_the_next() {
+    assert_pass(Family::RelayedBilled, [25, 33]);
 }
 
 #[test]

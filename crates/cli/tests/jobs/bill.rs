@@ -131,7 +131,7 @@ fn the_bill_is_true_when_invoke_connections_are_cut() {
 
 #[test]
 fn the_bill_is_true_when_invocations_run_twice() {
-    Meter::new("--invoke-twice 30% --concurrency 16 --no-driver-function").finish();
+    Meter::new("--invoke-twice 30% --concurrency 16").finish();
 }
 
 #[test]

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::world::{World, until};
 
 /// Sixteen workers with about three seconds of downloading in each pass.
-const CLOUD: &str = "--no-driver-function --concurrency 64 --memory 64MiB --link 512KiB";
+const CLOUD: &str = "--concurrency 64 --memory 64MiB --link 512KiB";
 const SORT: &str = "sort @in @out --workers 16 --worker-link 512KiB --passes 2";
 const RECORDS: usize = 250_000;
 const LINK_BYTES_PER_S: f64 = (512 << 10) as f64;

@@ -7,6 +7,7 @@
 //! rows and the allowances of the open ones never add up to more than the limit.
 
 use super::attempt::{Attempt, State, Ticket};
+use super::roster::Roster;
 use super::table::{AttemptTable, LONGEST_RETURN};
 use crate::allowance::Allowance;
 use crate::cost::{Bill, InputReads, Prices, Usage};
@@ -84,7 +85,6 @@ impl Account {
     fn is_guess(&self) -> bool {
         // Once a worker has been frozen, the freezes that no reply has shown are guessed.
         let has_freezes = self.silences.frozen > 0;
-        // A driver in a function cannot count its own last moments.
         let has_unlisted = self.unlisted.0.invocations > 0;
         !self.is_counted || self.uncounted_rows > 0 || has_freezes || has_unlisted
     }
@@ -154,6 +154,25 @@ impl AttemptTable {
         self.account(self.session).unlisted.0 = usage;
     }
 
+    /// Takes in what this driver, which runs in a function, knows of its `relay`.
+    pub fn set_relay(&mut self, relay: &Roster) {
+        self.is_in_function = true;
+        self.drivers.merge(relay);
+    }
+
+    /// What silent drivers in functions have cost beyond the bill, if they are only frozen.
+    pub fn unseen_drivers_dollars(&self) -> f64 {
+        let most = self.drivers_bill(self.drivers.most(self.now));
+        (most.dollars() - self.drivers_bill(self.drivers.likely(self.now)).dollars()).max(0.0)
+    }
+
+    /// The price of such drivers' `usage`. A session with local workers pays nothing for time.
+    fn drivers_bill(&self, usage: Usage) -> Bill {
+        let bills = (self.accounts.values()).map(|it| it.prices.bill(usage, InputReads::default()));
+        let dearest = bills.max_by(|a, b| a.dollars().total_cmp(&b.dollars()));
+        dearest.unwrap_or_default()
+    }
+
     /// Sets whether this session has begun the work. If none has, a driver has died unsaved.
     pub fn set_first(&mut self, is_first: bool) {
         self.account(self.session).is_first = is_first;
@@ -185,11 +204,14 @@ impl AttemptTable {
             self.accounts.values().map(Account::bill),
             self.unsaved_first(),
         );
+        let drivers = self.drivers_bill(self.drivers.likely(self.now));
         Bill {
+            // A driver in a function cannot count its own last moments.
             is_estimate: !self.open.is_empty()
+                || !self.drivers.is_empty()
                 || self.accounts.values().any(Account::is_guess)
                 || first.is_some(),
-            ..saved.chain(first).chain(open).sum()
+            ..saved.chain(first).chain(open).chain([drivers]).sum()
         }
     }
 
@@ -199,7 +221,6 @@ impl AttemptTable {
         let Some(limit) = self.limit else {
             return false;
         };
-        let is_in_function = self.accounts[&self.session].unlisted.0.invocations > 0;
         let when_stopped = |(session, attempt): (u32, &Attempt)| {
             // It learns of it at its next record, and the driver may be as late again.
             let seconds = self.age_s(attempt) + 2.0 * attempt.renewal_pause().as_secs_f64();
@@ -210,7 +231,7 @@ impl AttemptTable {
             let dollars = self.price(session, &entry).dollars();
             let allowed = attempt.launch.dollars.unwrap_or(dollars);
             // A driver in a function would otherwise spend what a silent worker may be spending too.
-            match is_in_function && attempt.is_silent() && !attempt.has_ended() {
+            match self.is_in_function && attempt.is_silent() && !attempt.has_ended() {
                 true => allowed,
                 false => dollars.min(allowed),
             }
@@ -462,6 +483,7 @@ impl AttemptTable {
             .values()
             .map(|it| it.bill().dollars() + it.unseen_dollars)
             .chain(self.unsaved_first().map(|it| it.dollars()))
+            .chain([self.drivers_bill(self.drivers.most(self.now)).dollars()])
             .sum()
     }
 

@@ -12,6 +12,7 @@
 //! | `uplink` | how long invocations wait on the driver's link |
 //! | `peers` | what is usual for each kind of work |
 //! | `bill` | the cost as a sum over the rows, and what the next worker may spend |
+//! | `roster` | what drivers in functions have used |
 //! | `remakes` | which parts may have been made again |
 //! | `incidents` | what went wrong, and what that cost |
 //!
@@ -23,6 +24,7 @@ mod incidents;
 mod peers;
 mod remakes;
 mod replay;
+mod roster;
 mod table;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -35,5 +37,6 @@ pub(crate) use attempt::{Attempt, Demand, Role};
 pub use incidents::{Incident, Setback, setbacks};
 pub use peers::quantile;
 pub use remakes::Remakes;
+pub use roster::{DriverLine, Roster, Sequel};
 pub(crate) use table::LONGEST_GAP;
 pub use table::{AttemptTable, Event};

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::attempt::{Attempt, CLOCK_SLACK, Role, State, Ticket, duration, reported};
+use super::roster::Roster;
 use super::table::{AttemptTable, Event};
 use crate::formats::session::{AttemptEntry, Fate, Launch, Running, Session, Unlisted};
 use crate::report::{Phase, Report};
@@ -35,6 +36,7 @@ impl AttemptTable {
         session.seconds = self.seconds();
         session.prices = Some(account.prices);
         session.driver_usage = account.unlisted.0;
+        session.drivers = self.drivers.clone();
         session.silences = account.silences;
         session.is_first = account.is_first;
         let uncounted = self.accounts.iter().filter(|(_, it)| !it.is_counted);
@@ -103,6 +105,11 @@ impl AttemptTable {
                 attempt.entry = known.clone();
             }
         }
+    }
+
+    /// Takes in the stored lines of `drivers` in functions.
+    pub fn replay_drivers(&mut self, drivers: &Roster) {
+        self.drivers.merge(drivers);
     }
 
     /// Takes in that there has been a session `id`. Unless its record follows, nobody has counted its

@@ -14,6 +14,7 @@ use std::time::Duration;
 use super::attempt::{Attempt, State, Ticket, reported, shorten};
 use super::bill::Account;
 use super::peers::Peers;
+use super::roster::Roster;
 use super::uplink::Uplink;
 use crate::cost::{Prices, Usage};
 use crate::formats::session::{AttemptEntry, Fate, Launch};
@@ -80,6 +81,10 @@ pub struct AttemptTable {
     pub(super) accounts: BTreeMap<u32, Account>,
     /// What the job's record says that its first driver had used.
     pub(super) first_usage: Usage,
+    /// The job's drivers in functions.
+    pub(super) drivers: Roster,
+    /// Whether this command's driver is one of them.
+    pub(super) is_in_function: bool,
     /// The most that the job may cost.
     pub(super) limit: Option<f64>,
     /// How many workers have replied after their last records.
@@ -113,6 +118,8 @@ impl AttemptTable {
             unsaved: BTreeSet::new(),
             accounts: BTreeMap::from([(session, Account::new(prices))]),
             first_usage: Usage::default(),
+            drivers: Roster::default(),
+            is_in_function: false,
             limit: None,
             replies: 0,
             missing_replies: 0,

@@ -10,6 +10,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::legacy::request::EarlierRequest;
+use crate::attempts::Roster;
 use crate::cost::{InputReads, Prices, Requests, Usage};
 use crate::input::Filter;
 use crate::names::{JobId, Scratch, Series};
@@ -54,6 +55,9 @@ pub struct Session {
     pub silences: Silences,
     /// The driver's own requests.
     pub driver_usage: Usage,
+    /// What the job's drivers in functions have used besides, as far as it knows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub drivers: Roster,
     /// The prices that it pays.
     pub prices: Option<Prices>,
     /// Where the job's files are, so that they can be found even if the job's record is damaged.
@@ -213,6 +217,17 @@ pub struct Hold {
 pub struct AttemptPage {
     /// The attempts.
     pub page: Vec<AttemptEntry>,
+}
+
+/// An [`AttemptPage`] that may also have the lines of drivers in functions, as one of those stores it
+/// when it leaves.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PageWithDrivers {
+    /// The attempts.
+    pub page: Vec<AttemptEntry>,
+    /// The drivers.
+    #[serde(default)]
+    pub drivers: Roster,
 }
 
 /// What the driver knows of an invocation when it starts it. The worker repeats this in its

@@ -98,6 +98,7 @@ impl Client {
                 ));
             }
         }
+        self.note_lead();
         ledger.recorder.term = Some(lease.term());
         let committer = Committer::new(self, open, waivers, ledger)?;
         let ending = tokio::select! {

@@ -226,9 +226,9 @@ impl Ledger {
         limit: Option<f64>,
         forecast_dollars: f64,
     ) -> Result<()> {
-        let spent = self.bill().dollars();
-        match limit.filter(|&limit| spent + self.closing_dollars(job) > limit) {
-            Some(limit) => Err(cost_limit(spent, limit, forecast_dollars).resumable()),
+        let (spent, unseen) = (self.bill().dollars(), self.table.unseen_drivers_dollars());
+        match limit.filter(|&limit| spent + unseen + self.closing_dollars(job) > limit) {
+            Some(limit) => Err(cost_limit((spent, unseen), limit, forecast_dollars).resumable()),
             None => Ok(()),
         }
     }
@@ -246,6 +246,9 @@ impl Ledger {
     pub async fn replay(&mut self, sessions: &mut Sessions, purpose: Purpose) -> Result<()> {
         let news = sessions.read(Known::new(&self.table, purpose)).await?;
         sessions.replay(news, self.recorder.advance(&mut self.table));
+        if let Some(shift) = &self.recorder.shift {
+            shift.meter.forget(&sessions.drivers);
+        }
         Ok(())
     }
 
@@ -292,6 +295,9 @@ impl Ledger {
         if self.recorder.has_job() {
             self.end_run();
             self.recorder.session.ended = true;
+            if let Some(shift) = &self.recorder.shift {
+                shift.meter.close();
+            }
             // A store that has stopped renewing the lease has had the user's patience already.
             let patience = match self.recorder.leads() {
                 true => 2 * CLOSING_PATIENCE,
@@ -349,14 +355,16 @@ impl Recorder {
     pub fn advance<'t>(&self, table: &'t mut AttemptTable) -> &'t mut AttemptTable {
         table.advance(self.clock.now());
         table.watch_link(self.term.as_ref().map(Term::is_fresh));
-        let mut usage = self.stores.usage();
-        usage += self.relay_usage();
-        table.set_driver_usage(usage);
+        table.set_driver_usage(self.usage());
+        if let Some(shift) = &self.shift {
+            table.set_relay(&shift.meter.roster());
+        }
         table
     }
 
-    fn relay_usage(&self) -> Usage {
-        self.shift.as_deref().map(Shift::usage).unwrap_or_default()
+    /// The driver's own requests for the job.
+    pub fn usage(&self) -> Usage {
+        self.stores.usage()
     }
 
     fn bill(&self, table: &AttemptTable) -> Bill {
@@ -447,7 +455,8 @@ impl Recorder {
     pub fn cost_limit(&self, table: &AttemptTable) -> Error {
         let request = self.session.request.as_ref();
         let limit = request.and_then(|it| it.max_dollars).unwrap_or_default();
-        cost_limit(table.bill().dollars(), limit, self.forecast_dollars)
+        let spent = (table.bill().dollars(), table.unseen_drivers_dollars());
+        cost_limit(spent, limit, self.forecast_dollars)
     }
 
     /// The session as it stands. It lists the open rows if they are `most` or fewer.
@@ -461,7 +470,6 @@ impl Recorder {
         Draft {
             session,
             closed: table.take_unsaved(),
-            relay_requests: self.relay_usage().requests,
             slack: Requests {
                 get: slack(get + put + list),
                 list: slack(put + list),
@@ -476,10 +484,11 @@ impl Recorder {
     }
 }
 
-/// The error of a job that has `spent` so much that it cannot go on within its `limit`.
-fn cost_limit(spent: f64, limit: f64, forecast_dollars: f64) -> Error {
+/// The error of a job that has `spent` so much, and may have spent more `unseen`, that it cannot go on
+/// within its `limit`.
+fn cost_limit((spent, unseen): (f64, f64), limit: f64, forecast_dollars: f64) -> Error {
     tracing::warn!(spent, limit, "stopping at the cost limit");
-    let enough = spent.max(limit) + forecast_dollars * FORECAST_MARGIN;
+    let enough = (spent + unseen).max(limit) + forecast_dollars * FORECAST_MARGIN;
     ErrorKind::CostLimit
         .error(format!(
             "the job was stopped at a cost of ${spent:.4}, because more work could pass its limit of ${limit}"

@@ -36,6 +36,17 @@ impl Client {
         }
     }
 
+    /// Does what [`detach`](Self::detach) does, for the job that [`resume`](Self::resume) would take up.
+    pub async fn resume_detached(&self, output: &Location, max_dollars: Option<f64>) -> Result<()> {
+        let started = Instant::now();
+        let recalled = Box::pin(self.recall(output, max_dollars));
+        let (client, request, access, stored) = self.interruptible(recalled).await?;
+        if !(client.leave_to_relay(&request, Subject::Stored(&stored))).await? {
+            Box::pin(client.resume_here(&request, (started, access), stored, true)).await?;
+        }
+        Ok(())
+    }
+
     /// Sees the job `id` of `generation` to its end, as a driver in a function. It looks at the input
     /// only if it `compares`.
     pub(super) async fn take_up(

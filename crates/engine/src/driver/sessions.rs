@@ -11,10 +11,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
-use skysort_core::attempts::{AttemptTable, Ticket};
+use skysort_core::attempts::{AttemptTable, Roster, Ticket};
 use skysort_core::cost::{Architecture, Prices};
 use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, Session};
+use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, PageWithDrivers, Session};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::report::Report;
 use skysort_core::scheduler::PassProgress;
@@ -39,6 +39,8 @@ pub(super) struct Sessions {
     etags: BTreeMap<String, String>,
     /// The other drivers' sessions, each with the time since it was saved.
     stored: BTreeMap<u32, (Session, Duration)>,
+    /// The lines of drivers in functions that they and the pages hold.
+    pub drivers: Roster,
     /// The sessions of other jobs that have had this generation's number.
     foreign: BTreeSet<u32>,
     /// The names of the workers' records, as they were last listed.
@@ -111,6 +113,7 @@ impl Sessions {
             job,
             etags: BTreeMap::new(),
             stored: BTreeMap::new(),
+            drivers: Roster::default(),
             foreign: BTreeSet::new(),
             records: Vec::new(),
             lease: None,
@@ -277,6 +280,7 @@ impl Sessions {
         if news.purpose == Purpose::Run {
             followed.extend(table.open_tickets());
         }
+        table.replay_drivers(&self.drivers);
         let leader = self.leader.map(|it| it.session);
         if let Some(id) = leader.filter(|id| !self.foreign.contains(id)) {
             table.replay_name(id);
@@ -349,7 +353,7 @@ impl Sessions {
         let (leader, read, pages) = tokio::try_join!(
             leader,
             self.read_changed::<Session>(&sessions, known.purpose),
-            self.read_changed::<AttemptPage>(&pages, known.purpose),
+            self.read_changed::<PageWithDrivers>(&pages, known.purpose),
         )?;
         self.leader = leader.filter(|it| it.session != own);
         self.lease = lease.cloned();
@@ -360,10 +364,12 @@ impl Sessions {
                 continue;
             }
             entries.extend(session.attempts.drain(..).map(|entry| (id, entry)));
+            self.drivers.merge(&std::mem::take(&mut session.drivers));
             self.stored.insert(id, (session, Duration::ZERO));
         }
-        for (id, AttemptPage { page }) in pages {
+        for (id, PageWithDrivers { page, drivers }) in pages {
             if !self.foreign.contains(&id) {
+                self.drivers.merge(&drivers);
                 entries.extend(page.into_iter().map(|entry| (id, entry)));
             }
         }

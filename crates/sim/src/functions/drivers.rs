@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use skysort_core::cost::Usage;
 use skysort_engine::{Client, Settings};
 use skysort_local_cloud::{Function, Strike};
 use tokio::task::{JoinHandle, spawn_local};
@@ -68,7 +69,17 @@ async fn invocation(
             match (within(after, &mut work).await, strike) {
                 (Some(answer), _) => return Some(answer),
                 (None, Strike::Kill) => return None,
-                (None, Strike::Pause) => sleep(faults.pause_for).await,
+                (None, Strike::Pause) => {
+                    let length = faults.pause_for.min(faults.timeout.saturating_sub(after));
+                    let wakes_at = match length < faults.pause_for {
+                        true => Duration::MAX,
+                        false => world.elapsed() + length,
+                    };
+                    let mut frozen = Usage::default();
+                    frozen.add_time(version.memory_bytes, length.as_secs_f64());
+                    tenant.freezes.lock().push((frozen.gb_seconds, wakes_at));
+                    sleep(faults.pause_for).await;
+                }
             }
         }
         Some(work.await)

@@ -37,8 +37,8 @@ pub struct Play<'a> {
     input_version: AtomicU8,
     /// Whether a `cancel` or a restart has begun while a part may have been missing.
     may_be_cancelled: AtomicBool,
-    /// What the command that finished the job said it had used.
-    reported: OnceLock<Bill>,
+    /// What the command that finished the job said it had used, and when.
+    reported: OnceLock<(Bill, Duration)>,
     broken: Mutex<BTreeSet<String>>,
 }
 
@@ -205,28 +205,37 @@ impl<'a> Play<'a> {
             Err(error) if is_final(result) && !self.may_fail_for_good() => self.fail(format!(
                 "a job failed for good, after faults that it should survive: {error}"
             )),
-            Ok(sorted) => drop(self.reported.get_or_init(|| sorted.bill)),
+            Ok(sorted) => drop(
+                self.reported
+                    .get_or_init(|| (sorted.bill, self.tenant.world.elapsed())),
+            ),
             Err(_) => {}
         }
     }
 
-    fn check_bill(&self, reported: &Bill) {
+    fn check_bill(&self, (reported, at): &(Bill, Duration)) {
         let word = if reported.is_estimate {
             "estimated"
         } else {
             "reported as counted"
         };
-        let check = |what, figure: fn(&Usage) -> f64| {
+        // Nothing tells a driver that has not woken from one that was killed.
+        let freezes = self.tenant.freezes.lock();
+        let untold = freezes.iter().filter(|(_, wakes_at)| wakes_at > at);
+        let untold_gb_seconds = untold.map(|(gb_seconds, _)| gb_seconds).sum();
+        let check = |what, untold: f64, figure: fn(&Usage) -> f64| {
             let (said, used) = (figure(&reported.usage), figure(&self.tenant.bill.lock()));
-            if (said - used).abs() > BILL_TOLERANCE * used {
+            if said < (1.0 - BILL_TOLERANCE) * (used - untold)
+                || said > (1.0 + BILL_TOLERANCE) * used
+            {
                 self.fail(format!(
                     "{said:.0} {what} were {word}, but {used:.0} were used"
                 ));
             }
         };
-        check("GB-seconds", |usage| usage.gb_seconds);
-        check("reads", |usage| usage.requests.get as f64);
-        check("writes and listings", |usage| {
+        check("GB-seconds", untold_gb_seconds, |usage| usage.gb_seconds);
+        check("reads", 0.0, |usage| usage.requests.get as f64);
+        check("writes and listings", 0.0, |usage| {
             (usage.requests.put + usage.requests.list) as f64
         });
     }

@@ -135,7 +135,12 @@ fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
         Command::new(&job).sort(false).await.unwrap();
         dollars(&job).await
     });
-    for drivers in ["", "--kill-driver 30%", "--double-event 100%"] {
+    for drivers in [
+        "",
+        "--kill-driver 30%",
+        "--pause-driver 30% --pause-for 1h",
+        "--double-event 100%",
+    ] {
         run(async {
             let job = job(&format!("--timeout 30s --slow 100% {drivers}"));
             let mut command = Command::new(&job);
@@ -147,4 +152,29 @@ fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
             assert!(spent <= limit, "${spent} of ${limit} with {drivers}");
         });
     }
+}
+
+/// The reported GB-seconds over the true ones, for a job whose drivers are frozen for so long.
+fn billed_share(pause: &str) -> f64 {
+    run(async {
+        let job = job(&format!(
+            "--timeout 60s --pause-driver 50% --pause-for {pause}"
+        ));
+        let said = Command::new(&job).sort(false).await.unwrap().bill;
+        dollars(&job).await;
+        said.usage.gb_seconds / job.bill.lock().gb_seconds
+    })
+}
+
+#[test]
+fn drivers_that_were_frozen_are_billed_for_that_time() {
+    let share = billed_share("15s");
+    assert!((share - 1.0).abs() < 0.05, "{share}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn drivers_that_are_frozen_until_their_time_limit_are_billed_for_that_time() {
+    let share = billed_share("1h");
+    assert!(share > 0.95, "known issue: the bill has only {share} of it");
 }

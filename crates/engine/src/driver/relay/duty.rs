@@ -6,14 +6,14 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use skysort_core::cost::Usage;
+use skysort_core::attempts::{DriverLine, Sequel};
 use skysort_core::formats::session::Limit;
 use skysort_core::relay::{BEAT, Exhaustion, LONGEST_LIFE, SILENT, Silence};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::meter::{Carried, Meter};
+use super::meter::Meter;
 use super::records::{Answer, Brief, Bulletin, JobName, Seat};
 use super::standby::Member;
 use crate::driver::output::StoredJob;
@@ -37,6 +37,7 @@ pub(super) struct Duty<'a> {
 
 /// What the work of a shift shares with the rest of it.
 pub(in crate::driver) struct Shift {
+    pub meter: Arc<Meter>,
     state: Mutex<State>,
     /// Told when there is something that should not wait for the next beat.
     news: Notify,
@@ -47,11 +48,10 @@ pub(in crate::driver) struct Shift {
 struct State {
     bulletin: Bulletin,
     events: Vec<Event>,
-    meter: Meter,
     /// When `bulletin` was last told the time.
     dated: Instant,
-    /// When it was last sent to the store, which took it.
-    published: Instant,
+    /// Whether the relay has only followed another driver so far.
+    is_following: bool,
     /// Whether the work is being stopped for a handover, which the user need not hear of.
     is_handing_over: bool,
 }
@@ -73,19 +73,28 @@ impl<'a> Duty<'a> {
         last: Option<Bulletin>,
         silence: Duration,
     ) -> Result<Option<Self>> {
-        let Member { relay, tenure, .. } = member;
+        let Member { relay, meter, .. } = member;
+        let tenure = &meter.tenure;
         let seat = relay.duty(tenure.driver, last.as_ref().map(Bulletin::write));
         let Some(mut seat) = seat.await? else {
             return Ok(None);
         };
         let now = member.client.unix_time();
         let is_rescue = last.as_ref().is_some_and(|it| !it.is_vacant);
+        match &last {
+            Some(last) => relay.inherit(last, meter).await?,
+            None => {
+                let (usage, at, sequel) = (brief.spent, Duration::ZERO, Sequel::Left);
+                meter.hear(relay.id, DriverLine { usage, at, sequel });
+            }
+        }
         let mut bulletin = last.unwrap_or_else(|| Bulletin {
             begun_at: now - tenure.age().as_secs_f64(),
-            carried: Carried::unbilled(brief.spent),
+            is_detached: brief.is_detached,
             ..Bulletin::default()
         });
         (bulletin.driver, bulletin.is_vacant, bulletin.has_standby) = (tenure.driver, false, false);
+        (bulletin.drivers, bulletin.spares_standby) = (meter.roster(), false);
         bulletin.seconds = bulletin.seconds.max(now - bulletin.begun_at);
         bulletin.endurance.begin_shift(silence);
         let dated = Instant::now();
@@ -95,13 +104,13 @@ impl<'a> Duty<'a> {
         tracing::info!(relay = relay.id, ?silence, "took the duty");
         let shift = Arc::new(Shift {
             continues: bulletin.job.is_some(),
+            meter: meter.clone(),
             news: Notify::new(),
             state: Mutex::new(State {
-                meter: Meter::new(tenure.clone(), bulletin.carried),
                 bulletin,
                 events: Vec::new(),
                 dated,
-                published: dated,
+                is_following: false,
                 is_handing_over: false,
             }),
         });
@@ -155,6 +164,7 @@ impl<'a> Duty<'a> {
         };
         let last = last.map_err(|error| failure.unwrap_or(error))?;
         if last.is_some() {
+            member.meter.note_end();
             relay.stop().await?;
             relay.prune().await;
         }
@@ -204,11 +214,15 @@ impl<'a> Duty<'a> {
             self.shift.state().bulletin.log_pages += 1;
         }
         let bulletin = self.shift.next_bulletin();
-        let sent = Instant::now();
         if !self.seat.hold(&bulletin).await? {
             return Ok(None);
         }
-        self.shift.state().published = sent;
+        // A line that is given once the session has ended is in no bill.
+        if let Some(line) =
+            (bulletin.drivers.line(bulletin.driver)).filter(|it| it.sequel != Sequel::Presumed)
+        {
+            self.shift.meter.note_told(line);
+        }
         Ok(Some(bulletin))
     }
 }
@@ -267,7 +281,7 @@ impl Member<'_> {
             .endurance
             .exhaustion(patience)
             .map(Leave::Exhausted);
-        exhausted.or((self.tenure.age() >= shift_end).then_some(Leave::Handover))
+        exhausted.or((self.meter.tenure.age() >= shift_end).then_some(Leave::Handover))
     }
 
     /// Ends when the brief is gone. Once the relay has a job, it also clears away earlier relays, so
@@ -279,34 +293,45 @@ impl Member<'_> {
             if self.relay.has_brief().await == Ok(false) {
                 return;
             }
-            let has_job = shift.state().bulletin.job.is_some();
-            if has_job && !has_cleared {
-                has_cleared = self.relay.remove_silent_others().await.is_ok();
+            let job = shift.state().bulletin.job;
+            if let Some(job) = job.filter(|_| !has_cleared) {
+                has_cleared = self
+                    .relay
+                    .remove_silent_others(job.id, &self.meter)
+                    .await
+                    .is_ok();
             }
         }
     }
 
     /// Watches the standby, and summons another whenever there is none.
     async fn keep_standby(&self, brief: &Brief, shift: &Shift) -> Infallible {
+        let tenure = &self.meter.tenure;
         let mut summoner = self.client.summoner(&self.relay, &brief.settings);
         let (mut silence, mut looked) = (Silence::default(), Instant::now());
         let (mut next_summons, mut pause) = (Instant::now(), SUMMONS_PAUSE.0);
         loop {
             let standby = self.relay.standby().await.ok().flatten();
-            let standby = standby.filter(|it| it.driver != self.tenure.driver);
+            let standby = standby.filter(|it| it.driver != tenure.driver);
             let age = silence.look(standby.map(|it| (it.driver, it.beat)), looked.elapsed());
+            if let Some(standby) = standby {
+                self.meter.hear(standby.driver, standby.line);
+            }
+            self.meter.note_look(looked.elapsed());
             looked = Instant::now();
             let has_standby = standby.is_some_and(|it| !it.has_left && age < SILENT);
-            {
-                let mut state = shift.state();
-                // A driver that may have a successor leaves it to bill the standby.
-                let is_on_duty = !state.bulletin.is_vacant && state.published.elapsed() < SILENT;
-                if let Some(standby) = standby.filter(|_| is_on_duty) {
-                    state.meter.see(standby);
-                }
-                state.bulletin.has_standby = has_standby;
-            }
-            if has_standby {
+            let is_young = tenure.age() < self.timetable.retires;
+            let needs_none = {
+                let State {
+                    bulletin,
+                    is_following,
+                    ..
+                } = &mut *shift.state();
+                bulletin.spares_standby = *is_following && is_young && !brief.is_detached;
+                bulletin.has_standby = has_standby && !bulletin.spares_standby;
+                has_standby || bulletin.spares_standby
+            };
+            if needs_none {
                 (next_summons, pause) = (looked, SUMMONS_PAUSE.0);
             } else if looked >= next_summons {
                 if let Err(error) = summoner.send().await {
@@ -315,7 +340,7 @@ impl Member<'_> {
                     )));
                 }
                 next_summons = looked + pause;
-                pause = match self.tenure.age() < self.timetable.retires {
+                pause = match is_young {
                     true => (pause * 2).min(SUMMONS_PAUSE.1),
                     false => SUMMONS_PAUSE.0,
                 };
@@ -330,7 +355,15 @@ impl Client {
     pub(in crate::driver) fn note_job(&self, stored: &StoredJob) {
         if let Some(shift) = &self.shift {
             shift.state().bulletin.job = JobName::of(stored);
+            shift.meter.note_job(JobName::of(stored));
             shift.news.notify_one();
+        }
+    }
+
+    /// Tells it that this driver has taken the job's lease.
+    pub(in crate::driver) fn note_lead(&self) {
+        if let Some(shift) = &self.shift {
+            shift.state().is_following = false;
         }
     }
 
@@ -377,13 +410,9 @@ impl Client {
 }
 
 impl Shift {
-    /// What the driver's session must bill for the relay.
-    pub fn usage(&self) -> Usage {
-        self.state().meter.usage()
-    }
-
     fn hear(&self, event: Event) {
         let mut state = self.state();
+        state.is_following |= matches!(event, Event::OtherDriver) && !self.continues;
         match event {
             _ if state.is_handing_over => {}
             Event::Progress(progress) => {
@@ -407,16 +436,13 @@ impl Shift {
 
     fn next_bulletin(&self) -> Bulletin {
         let State {
-            bulletin,
-            meter,
-            dated,
-            ..
+            bulletin, dated, ..
         } = &mut *self.state();
         let time = std::mem::replace(dated, Instant::now()).elapsed();
         bulletin.beat += 1;
         bulletin.seconds += time.as_secs_f64();
         bulletin.endurance.pass(time);
-        bulletin.carried = meter.carried(bulletin.job.is_some());
+        bulletin.drivers = self.meter.roster();
         bulletin.clone()
     }
 

@@ -1,125 +1,177 @@
-//! What a relay's drivers use. Only the one on duty has a session, which bills its standbys too.
+//! What one driver knows of its relay's use, and how that gets into the job's bill.
 
-use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use skysort_core::cost::Usage;
-use skysort_core::relay::{BEAT, STANDBY_BEAT, UNSAVED};
+use skysort_core::attempts::{DriverLine, Roster, Sequel};
+use skysort_core::formats::sealed::seal;
+use skysort_core::formats::session::PageWithDrivers;
+use skysort_core::relay::{BEAT, STANDBY_BEAT};
 use tokio::time::Instant;
 
-use super::records::Standby;
-use crate::store::Stores;
+use super::records::{JobName, Relay};
+use crate::driver::clock::Clock;
+use crate::error::Result;
+use crate::fate;
+use crate::store::{Condition, Stores};
 
 /// One invocation of the driver's function.
-#[derive(Clone)]
 pub(super) struct Tenure {
     pub driver: u32,
     pub started: Instant,
+    pub time_limit: Duration,
     pub memory_bytes: u64,
     /// Its way to the relay's records. The job's requests go another.
     pub stores: Stores,
 }
 
-/// What a successor must know so that all is billed once.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Carried {
-    /// The last standby, and what it has been billed.
-    billed: Option<(u32, Usage)>,
-    /// What drivers have used that is in no session.
-    unbilled: Usage,
+/// Counts for one driver, and keeps the lines that it has seen of the others.
+pub(in crate::driver) struct Meter {
+    pub(super) tenure: Tenure,
+    clock: Clock,
+    state: Mutex<State>,
 }
 
-/// The sum for one shift.
-pub(super) struct Meter {
-    tenure: Tenure,
-    carried: Carried,
-    /// Each standby's last record, and when that was first seen.
-    standbys: BTreeMap<u32, (Standby, Instant)>,
-    latest: Option<u32>,
+#[derive(Default)]
+struct State {
+    others: Roster,
+    /// The job that pays.
+    job: Option<JobName>,
+    /// The last line of its own that another driver can have seen.
+    told: Option<DriverLine>,
+    /// Whether its session has ended.
+    is_closed: bool,
 }
 
 impl Tenure {
     pub fn age(&self) -> Duration {
         self.started.elapsed()
     }
-
-    pub fn usage(&self) -> Usage {
-        let mut usage = self.stores.usage();
-        usage.invocations += 1;
-        usage.add_time(self.memory_bytes, self.age().as_secs_f64());
-        usage
-    }
-}
-
-impl Carried {
-    pub fn unbilled(usage: Usage) -> Self {
-        Self {
-            billed: None,
-            unbilled: usage,
-        }
-    }
 }
 
 impl Meter {
-    pub fn new(tenure: Tenure, carried: Carried) -> Self {
-        Self {
+    pub(super) fn new(tenure: Tenure, clock: Clock) -> Self {
+        let state = Mutex::default();
+        let meter = Self {
             tenure,
-            carried,
-            standbys: BTreeMap::new(),
-            latest: None,
-        }
-    }
-
-    /// Takes in the record of another driver.
-    pub fn see(&mut self, standby: Standby) {
-        let known = self.standbys.get(&standby.driver);
-        if known.is_none_or(|(known, _)| known.beat < standby.beat) {
-            (self.standbys).insert(standby.driver, (standby, Instant::now()));
-        }
-        self.latest = Some(standby.driver);
-    }
-
-    /// What this shift's session must bill, besides the job's own requests.
-    pub fn usage(&self) -> Usage {
-        let mut usage = self.carried.unbilled;
-        let standbys = self.standbys.keys().map(|&it| (it, self.used_by(it)));
-        for (driver, used) in standbys.chain([(self.tenure.driver, self.tenure.usage())]) {
-            let billed = self.carried.billed.filter(|(it, _)| *it == driver);
-            usage += billed.map_or(used, |(_, billed)| used.without(billed));
-        }
-        usage
-    }
-
-    /// What to tell a successor, if this driver `has_session` or has none.
-    pub fn carried(&self, has_session: bool) -> Carried {
-        let latest = self.latest.map(|it| (it, self.used_by(it)));
-        let mut unbilled = match has_session {
-            true => Usage::default(),
-            false => self.usage(),
+            clock,
+            state,
         };
-        unbilled.add_time(self.tenure.memory_bytes, UNSAVED.as_secs_f64());
-        Carried {
-            billed: latest.or(self.carried.billed),
-            unbilled,
+        meter.note_told(meter.line(STANDBY_BEAT));
+        meter
+    }
+
+    /// Its own line, if the next is to come after `pause`.
+    pub(super) fn line(&self, pause: Duration) -> DriverLine {
+        let Tenure {
+            memory_bytes,
+            time_limit,
+            ..
+        } = self.tenure;
+        let (mut usage, age) = (self.tenure.stores.usage(), self.tenure.age());
+        usage.invocations += 1;
+        usage.add_time(memory_bytes, age.as_secs_f64());
+        // The write that carries the line is billed too.
+        usage.requests.put += 1;
+        let time_left = time_limit.saturating_sub(age);
+        DriverLine {
+            usage,
+            at: self.clock.now(),
+            sequel: Sequel::Runs {
+                memory_bytes,
+                pause,
+                time_left,
+            },
         }
     }
 
-    /// A standby that has not left has run on since its record, at most until the next was due.
-    fn used_by(&self, driver: u32) -> Usage {
-        let (
-            Standby {
-                mut usage,
-                has_left,
-                ..
-            },
-            seen,
-        ) = self.standbys[&driver];
-        if !has_left {
-            let since = (seen.elapsed() + BEAT / 2).min(STANDBY_BEAT);
-            usage.requests.get += (2.0 * since.div_duration_f64(BEAT)) as u64;
-            usage.add_time(self.tenure.memory_bytes, since.as_secs_f64());
+    /// All its lines, as the driver on duty passes them on.
+    pub fn roster(&self) -> Roster {
+        let state = self.state();
+        let mut roster = state.others.clone();
+        roster.hear(self.tenure.driver, self.line(BEAT));
+        if state.is_closed {
+            roster.dismiss(self.clock.now());
         }
-        usage
+        roster
+    }
+
+    /// Drops the lines that the job has `stored`, which keeps the bulletin small.
+    pub fn forget(&self, stored: &Roster) {
+        self.state().others.forget(stored);
+    }
+
+    /// Takes in that the driver's session is saved for the last time.
+    pub fn close(&self) {
+        self.state().is_closed = true;
+    }
+
+    pub(super) fn hear(&self, driver: u32, line: DriverLine) {
+        self.state().others.hear(driver, line);
+    }
+
+    pub(super) fn merge(&self, roster: &Roster) {
+        self.state().others.merge(roster);
+    }
+
+    /// Takes in that a look at the store `took` so long.
+    pub(super) fn note_look(&self, took: Duration) {
+        if took > STANDBY_BEAT {
+            self.note_outage(self.clock.now().saturating_sub(took));
+        }
+    }
+
+    /// Takes in that no driver has reached the store since `start`.
+    pub(super) fn note_outage(&self, start: Duration) {
+        self.state().others.note_outage(start, self.clock.now());
+    }
+
+    pub(super) fn note_job(&self, job: Option<JobName>) {
+        let mut state = self.state();
+        state.job = job.or(state.job);
+    }
+
+    pub(super) fn note_told(&self, line: DriverLine) {
+        self.state().told = Some(line);
+    }
+
+    /// Stores its last line beside the job's sessions, unless the `relay` has ended while this driver
+    /// was heard. The last session has then billed it, and OUTPUT should be left alone.
+    pub(super) async fn sign_off(&self, relay: &Relay) -> Result<()> {
+        let State { job, told, .. } = *self.state();
+        let Some(JobName { generation, id }) = job else {
+            return Ok(());
+        };
+        let is_heard = told.is_some_and(|it| it.is_fresh(self.clock.now()));
+        let is_billed = async { Ok(is_heard && !relay.has_brief().await?) };
+        let is_removed =
+            async { Result::<_>::Ok(fate::is_removed(&relay.store, generation, id).await?) };
+        if tokio::try_join!(is_billed, is_removed)? != (false, false) {
+            return Ok(());
+        }
+        let (mut drivers, sequel) = (self.state().others.clone(), Sequel::Left);
+        drivers.hear(
+            self.tenure.driver,
+            DriverLine {
+                sequel,
+                ..self.line(BEAT)
+            },
+        );
+        let (name, page) = (generation.page(self.tenure.driver, 1), Vec::new());
+        let payload = seal(&PageWithDrivers { page, drivers }).into();
+        relay.store.put(&name, &payload, &Condition::Any).await?;
+        Ok(())
+    }
+
+    /// Takes in that the relay has ended, which spares [`sign_off`](Self::sign_off) its looks.
+    pub(super) fn note_end(&self) {
+        let mut state = self.state();
+        if state.told.is_some_and(|it| it.is_fresh(self.clock.now())) {
+            state.job = None;
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -7,13 +7,14 @@ use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skysort_core::ENGINE_VERSION;
+use skysort_core::attempts::{DriverLine, Roster};
 use skysort_core::cost::Usage;
 use skysort_core::formats::sealed::seal;
 use skysort_core::names::{Generation, JobId, RELAYS};
 use skysort_core::relay::{Endurance, LOST, STANDBY_BEAT};
 use skysort_core::spec::JobSpec;
 
-use super::meter::Carried;
+use super::meter::Meter;
 use crate::commit::{read_briefly, read_if_sound};
 use crate::driver::{Event, Progress, Settings, SortOptions, Sorted};
 use crate::error::Result;
@@ -49,6 +50,9 @@ pub(super) struct Brief {
     pub job: Option<JobName>,
     /// What the laptop has used to start the relay.
     pub spent: Usage,
+    /// Whether the laptop means to leave before the end.
+    #[serde(default)]
+    pub is_detached: bool,
 }
 
 /// One job of an OUTPUT.
@@ -71,6 +75,12 @@ pub(super) struct Bulletin {
     /// Whether the driver has given up the duty.
     pub is_vacant: bool,
     pub has_standby: bool,
+    /// Whether it wants none, because it only follows another driver while its laptop watches.
+    #[serde(default)]
+    pub spares_standby: bool,
+    /// As in the brief.
+    #[serde(default)]
+    pub is_detached: bool,
     /// The job, once it has been found or begun.
     pub job: Option<JobName>,
     pub progress: Option<Progress>,
@@ -79,7 +89,9 @@ pub(super) struct Bulletin {
     /// How many pages of the log are.
     pub log_pages: u32,
     pub endurance: Endurance,
-    pub carried: Carried,
+    /// The lines of its drivers that may be in none of the job's sessions.
+    #[serde(default)]
+    pub drivers: Roster,
     /// How the command has ended. Its seconds count from `begun_at`.
     pub end: Option<Result<Sorted>>,
 }
@@ -90,7 +102,7 @@ pub(super) struct Standby {
     pub driver: u32,
     /// Rises with each write.
     pub beat: u64,
-    pub usage: Usage,
+    pub line: DriverLine,
     pub has_left: bool,
 }
 
@@ -216,19 +228,45 @@ impl Relay {
         }))
     }
 
-    /// Stops the relays of `job`, or those that have none yet. Says whether there were any.
-    pub async fn stop_all(store: &Store, job: Option<JobId>) -> Result<bool> {
-        let mut relays = Self::all(store).await?;
-        relays.retain(|it| it.is_open() && it.job() == job);
-        try_join_all(Vec::from_iter(relays.iter().map(|it| it.relay.stop()))).await?;
-        Ok(!relays.is_empty())
+    /// Stops the open relays that `are_meant`. Gives those, and the other open ones.
+    pub(super) async fn stop_all(
+        store: &Store,
+        are_meant: impl Fn(&Found) -> bool,
+    ) -> Result<(Vec<Found>, Vec<Found>)> {
+        let open = Self::all(store).await?.into_iter().filter(Found::is_open);
+        let (meant, others): (Vec<_>, _) = open.partition(are_meant);
+        try_join_all(Vec::from_iter(meant.iter().map(|it| it.relay.stop()))).await?;
+        Ok((meant, others))
     }
 
-    /// Deletes the records of the other relays whose drivers have ended or are lost.
-    pub(super) async fn remove_silent_others(&self) -> Result<()> {
+    /// Deletes the records of the other relays whose drivers have ended or are lost. The `meter` gets the
+    /// lines of those that worked on `job`.
+    pub(super) async fn remove_silent_others(&self, job: JobId, meter: &Meter) -> Result<()> {
         let mut relays = Self::all(&self.store).await?;
         relays.retain(|it| it.is_silent() && it.relay.id != self.id);
-        try_join_all(Vec::from_iter(relays.iter().map(|it| it.relay.remove()))).await?;
+        for found in relays {
+            if let Some(last) = found.bulletin.as_ref().filter(|_| found.job() == Some(job)) {
+                found.relay.inherit(last, meter).await?;
+            }
+            found.relay.remove().await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the `meter` the lines of its drivers, from their `last` bulletin on.
+    pub(super) async fn inherit(&self, last: &Bulletin, meter: &Meter) -> Result<()> {
+        meter.merge(&last.drivers);
+        let is_lost = !last.is_vacant && last.end.is_none();
+        if let Some(leader) = last.drivers.line(last.driver).filter(|_| is_lost)
+            && let Some(Standby { driver, line, .. }) = self.standby().await?
+            && ![last.driver, meter.tenure.driver].contains(&driver)
+        {
+            meter.hear(driver, line);
+            // Two that fall silent at one moment have more likely been cut off than killed.
+            if leader.is_fresh(line.at) && line.is_fresh(leader.at) {
+                meter.note_outage(leader.at.max(line.at));
+            }
+        }
         Ok(())
     }
 

@@ -3,17 +3,20 @@
 //! Every summons is the same, and a driver finds its role in the store. So one that comes twice or
 //! late does no harm.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
+use skysort_core::attempts::Sequel;
 use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable, affordable_time};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::duty::Duty;
 use super::log::Log;
-use super::meter::Tenure;
+use super::meter::{Meter, Tenure};
 use super::records::{Answer, Brief, Bulletin, Found, Relay, Standby, Summons};
 use crate::driver::Client;
+use crate::driver::clock::Clock;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 
@@ -21,7 +24,7 @@ use crate::store::Location;
 pub(super) struct Member<'a> {
     pub client: &'a Client,
     pub relay: Relay,
-    pub tenure: Tenure,
+    pub meter: Arc<Meter>,
     pub timetable: Timetable,
     pub log: &'a Log,
 }
@@ -42,32 +45,40 @@ impl Client {
         log: &Log,
     ) -> Vec<u8> {
         let (started, timetable) = (Instant::now(), Timetable::new(time_left));
-        let serve = async {
+        let join = async {
             let (summons, output) = understood(payload)?;
             let stores = self
                 .environment
                 .stores(&output, summons.patience, Box::new(drop));
             let stores = stores.await?;
             stores.await_permissions();
-            let member = Member {
+            let tenure = Tenure {
+                driver: self.new_session_id(),
+                started,
+                time_limit: time_left,
+                memory_bytes,
+                stores: stores.clone(),
+            };
+            Result::<_>::Ok(Member {
                 client: self,
                 relay: Relay {
                     store: stores.open(&output),
                     id: summons.relay,
                 },
-                tenure: Tenure {
-                    driver: self.new_session_id(),
-                    started,
-                    memory_bytes,
-                    stores,
-                },
+                meter: Arc::new(Meter::new(tenure, Clock::new(self))),
                 timetable,
                 log,
-            };
-            member.serve().await
+            })
         };
-        let answer = timeout_at(started + timetable.leaves, Box::pin(serve)).await;
-        let answer: Answer = answer.unwrap_or(Ok(None));
+        let serve = async {
+            let member = join.await?;
+            let answer = timeout_at(started + timetable.leaves, Box::pin(member.serve())).await;
+            let time = (time_left.saturating_sub(started.elapsed()) / 2).min(STANDBY_BEAT);
+            // Without it the bill stays an estimate, and says so.
+            let _ = timeout(time, Box::pin(member.meter.sign_off(&member.relay))).await;
+            answer.unwrap_or(Ok(None))
+        };
+        let answer: Answer = Box::pin(serve).await;
         serde_json::to_vec(&answer).expect("an answer serializes")
     }
 }
@@ -98,7 +109,10 @@ fn affordable_wait(brief: &Brief, bulletin: Option<&Bulletin>) -> Duration {
 impl Member<'_> {
     async fn serve(&self) -> Answer {
         let (found, brief) = tokio::try_join!(self.relay.find(), self.relay.brief())?;
+        let bulletin = found.as_ref().and_then(|it| it.bulletin.as_ref());
+        self.meter.note_job(bulletin.and_then(|it| it.job));
         let (Some(Found { bulletin, age, .. }), Some(brief)) = (found, brief) else {
+            self.meter.note_end();
             return Ok(None);
         };
         let mut seen = (bulletin, age);
@@ -125,8 +139,18 @@ impl Member<'_> {
         let on_duty = bulletin.as_ref().map(|it| it.driver);
         let watch = async {
             loop {
+                if let Some(bulletin) = &bulletin {
+                    self.meter.note_job(bulletin.job);
+                    self.meter.merge(&bulletin.drivers);
+                }
                 match &bulletin {
-                    Some(it) if it.end.is_some() => return Ok(None),
+                    Some(it) if it.end.is_some() => {
+                        self.meter.note_end();
+                        return Ok(None);
+                    }
+                    Some(it) if !it.is_vacant && age < SILENT && it.spares_standby => {
+                        return Ok(None);
+                    }
                     Some(it) if !it.is_vacant && age < SILENT => {}
                     _ => return Ok(Some((bulletin, age))),
                 }
@@ -137,6 +161,7 @@ impl Member<'_> {
                 else {
                     return Ok(None);
                 };
+                self.meter.note_look(looked.elapsed());
                 match look? {
                     // One that is damaged or lost is only silent.
                     (latest, true) => bulletin = latest.or(bulletin),
@@ -155,20 +180,26 @@ impl Member<'_> {
 
     /// Says that it stands by, until it retires or finds that another does.
     async fn sit(&self, on_duty: Option<u32>) -> Result<()> {
-        let Some(mut bench) = self.relay.bench(self.tenure.driver, on_duty).await? else {
+        let tenure = &self.meter.tenure;
+        let Some(mut bench) = self.relay.bench(tenure.driver, on_duty).await? else {
             return Ok(());
         };
         for beat in 0.. {
-            let time_left = self.timetable.retires.saturating_sub(self.tenure.age());
+            let time_left = self.timetable.retires.saturating_sub(tenure.age());
+            let mut line = self.meter.line(STANDBY_BEAT);
+            if time_left.is_zero() {
+                line.sequel = Sequel::Left;
+            }
             let record = Standby {
-                driver: self.tenure.driver,
+                driver: tenure.driver,
                 beat,
-                usage: self.tenure.usage(),
+                line,
                 has_left: time_left.is_zero(),
             };
             if !bench.hold(&record).await? || record.has_left {
                 break;
             }
+            self.meter.note_told(line);
             sleep(STANDBY_BEAT.min(time_left)).await;
         }
         Ok(())

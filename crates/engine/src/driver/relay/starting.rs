@@ -52,11 +52,25 @@ impl Client {
     /// standby. It fails where only this process could drive. [`wait`](Self::wait) gives the result.
     pub async fn detach(&self, spec: &JobSpec, options: SortOptions) -> Result<()> {
         let request = &SortRequest::new(spec, options)?;
-        let commission = self.interruptible(self.examine(request, Subject::Requested));
-        match Box::pin(commission).await? {
-            Some(commission) => self.start(commission, Until::Begun).await.map(drop),
-            None => Box::pin(self.sort_here(request)).await.map(drop),
+        if !self.leave_to_relay(request, Subject::Requested).await? {
+            Box::pin(self.sort_here(request)).await?;
         }
+        Ok(())
+    }
+
+    /// Has a relay begin to carry out `request`, unless its job has ended. Says whether one has.
+    pub(in crate::driver) async fn leave_to_relay(
+        &self,
+        request: &SortRequest,
+        subject: Subject<'_>,
+    ) -> Result<bool> {
+        let examined = Box::pin(self.interruptible(self.examine(request, subject))).await?;
+        let Some(mut commission) = examined else {
+            return Ok(false);
+        };
+        commission.brief.is_detached = true;
+        Box::pin(self.start(commission, Until::Begun)).await?;
+        Ok(true)
     }
 
     /// The command as a relay is to carry it out, unless this process is to drive.
@@ -108,7 +122,8 @@ impl Client {
     pub(in crate::driver) async fn cancel_unbegun(&self, output: &Location) -> Result<bool> {
         let cancel = async {
             let output = self.access(output, &[]).await?.output();
-            if !Relay::stop_all(&output.store, None).await? {
+            let (stopped, _) = Relay::stop_all(&output.store, |it| it.job().is_none()).await?;
+            if stopped.is_empty() {
                 return Ok(false);
             }
             // One may begin its job before it notices.
@@ -199,6 +214,7 @@ impl Client {
             options: request.options,
             settings: self.settings.clone(),
             spent,
+            is_detached: false,
             job: match subject {
                 Subject::Requested => None,
                 Subject::Stored(stored) => JobName::of(stored),

@@ -49,7 +49,17 @@ impl Client {
             }
             return match (told_end(relays, &stored), &stored.outcome) {
                 (Some(Ok(sorted)), _) if output.manifest_file().await?.is_some() => {
-                    Ok(Some(sorted))
+                    // Drivers and workers that were frozen may have added to it since.
+                    let job = stored.job()?;
+                    let mut sessions =
+                        Sessions::new(&output.of(&stored).store, stored.generation, job.id);
+                    let mut table = sessions.table(self.new_session_id(), Purpose::Look).await?;
+                    table.set_first_usage(job.first_usage);
+                    let bill = match table.bill() {
+                        bill if bill.dollars() > sorted.bill.dollars() => bill,
+                        _ => sorted.bill,
+                    };
+                    Ok(Some(Sorted { bill, ..sorted }))
                 }
                 (_, Some(_)) => Ok(None),
                 (Some(Err(error)), None) if error.kind() != ErrorKind::Interrupted => Err(error),

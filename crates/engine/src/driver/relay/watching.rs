@@ -131,7 +131,7 @@ impl<'a> Watcher<'a> {
         }
     }
 
-    /// Stops the relay and any other of its job, and gives the end of its command.
+    /// Stops the relay and any other of its job that was not detached, and gives the end of its command.
     pub async fn stop(&mut self) -> Result<Sorted> {
         if !matches!(timeout(SILENT, self.relay.stop()).await, Ok(Ok(()))) {
             let url = self.relay.store.url("");
@@ -140,11 +140,17 @@ impl<'a> Watcher<'a> {
             ));
             return Err(Error::interrupted());
         }
+        let mut goes_on = false;
         let stop = async {
             let bulletin = self.relay.bulletin().await?;
             self.show(bulletin).await?;
             if let Some(job) = self.job() {
-                Relay::stop_all(&self.relay.store, Some(job.id)).await?;
+                let is_its = |it: &Found| it.job() == Some(job.id);
+                let stays = |it: &Found| {
+                    !it.is_silent() && it.bulletin.as_ref().is_some_and(|it| it.is_detached)
+                };
+                let stop = Relay::stop_all(&self.relay.store, |it| is_its(it) && !stays(it));
+                goes_on = stop.await?.1.iter().any(is_its);
             }
             let mut looked = Instant::now();
             let is_at_work = |it: &Bulletin| it.end.is_none() && !it.is_vacant;
@@ -155,7 +161,13 @@ impl<'a> Watcher<'a> {
             Result::<_>::Ok(())
         };
         let _ = timeout(TIME_TO_STOP, stop).await;
-        self.end().unwrap_or(Err(Error::interrupted()))
+        let end = self.end().unwrap_or(Err(Error::interrupted()));
+        end.map_err(|error| match error.kind() {
+            ErrorKind::Interrupted if goes_on => {
+                error.with_remedy(Remedy::Wait(self.relay.store.url("")))
+            }
+            _ => error,
+        })
     }
 
     fn end(&self) -> Option<Result<Sorted>> {

@@ -25,8 +25,6 @@ pub(in crate::driver) struct Draft {
     pub session: Session,
     /// The entries of the rows that have been closed since the last draft.
     pub closed: Vec<AttemptEntry>,
-    /// The requests that its driver's relay has made, which are counted apart from the job's.
-    pub relay_requests: Requests,
     /// So many more reads, or listings, call for another save.
     pub slack: Requests,
     /// Told once it has been saved, and dropped if that has failed.
@@ -94,12 +92,10 @@ impl Saves {
         let mut next = queue.recv().await;
         while let Some(mut draft) = next {
             let saved = self.stores.committed();
-            let mut billed = saved;
-            billed += draft.relay_requests;
             self.unpaged.append(&mut draft.closed);
             let is_saved = tokio::select! {
                 biased;
-                is_saved = self.save(draft.session.clone(), billed) => is_saved,
+                is_saved = self.save(draft.session.clone(), saved) => is_saved,
                 () = given_up.notified() => false,
             };
             if let Some(pending) = draft.pending.take().filter(|_| is_saved) {

@@ -1,0 +1,214 @@
+//! What drivers in functions have used: one line for each invocation.
+//!
+//! A line is its driver's own count so far. Lines travel in the relay's records, in sessions and in the
+//! page that a driver stores as it leaves. The latest counts, so each is billed once however it came.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cost::Usage;
+use crate::relay::BEAT;
+
+/// How much later than it was due a driver's next line may be seen, if nothing is wrong.
+const SLACK: Duration = Duration::from_millis(1500);
+/// How long a driver takes to notice that its relay has ended, and to leave.
+const LEAVING: Duration = Duration::from_millis(250);
+
+/// The latest line of each driver.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster(BTreeMap<u32, DriverLine>);
+
+/// What one driver has used, apart from the requests that its session counts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DriverLine {
+    /// The figures.
+    pub usage: Usage,
+    /// The Unix time of the news that they rest on.
+    pub at: Duration,
+    /// What has followed.
+    pub sequel: Sequel,
+}
+
+/// What follows a [`DriverLine`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sequel {
+    /// Its driver meant to go on.
+    Runs {
+        /// The memory that it is billed for.
+        memory_bytes: u64,
+        /// The time until its next line.
+        pause: Duration,
+        /// The time until its limit.
+        time_left: Duration,
+    },
+    /// It is taken to have ended with those figures.
+    Presumed,
+    /// It has said that it leaves.
+    Left,
+}
+
+impl DriverLine {
+    /// Whether its driver meant to go on, and its next line is not overdue `now`.
+    pub fn is_fresh(&self, now: Duration) -> bool {
+        matches!(self.sequel, Sequel::Runs { pause, .. } if now <= self.at.saturating_add(pause).saturating_add(SLACK))
+    }
+
+    /// The figures once the driver has run on for `time`, or to its limit.
+    fn after(&self, time: Duration) -> Usage {
+        let mut usage = self.usage;
+        if let Sequel::Runs {
+            memory_bytes,
+            time_left,
+            ..
+        } = self.sequel
+        {
+            usage.add_time(memory_bytes, time.min(time_left).as_secs_f64());
+        }
+        usage
+    }
+
+    /// The likely figures `now`. A silent driver has most likely died before its next line was due.
+    fn likely(&self, now: Duration) -> Usage {
+        let time = match self.sequel {
+            _ if self.is_fresh(now) => now.saturating_sub(self.at),
+            Sequel::Runs { pause, .. } => pause / 2,
+            _ => Duration::ZERO,
+        };
+        let mut usage = self.after(time);
+        // It looks for the brief, and at the other driver's record.
+        usage.requests.get += (2.0 * time.div_duration_f64(BEAT)) as u64;
+        usage
+    }
+
+    fn presumed(usage: Usage, at: Duration) -> Self {
+        let sequel = Sequel::Presumed;
+        Self { usage, at, sequel }
+    }
+
+    fn supersedes(&self, known: &Self) -> bool {
+        let rank = |it: &Self| {
+            (
+                it.sequel == Sequel::Left,
+                it.at,
+                it.sequel == Sequel::Presumed,
+            )
+        };
+        rank(self) > rank(known)
+    }
+}
+
+impl Roster {
+    /// Whether it has no line.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The line of `driver`.
+    pub fn line(&self, driver: u32) -> Option<DriverLine> {
+        self.0.get(&driver).copied()
+    }
+
+    /// Takes in a `line` of `driver`.
+    pub fn hear(&mut self, driver: u32, line: DriverLine) {
+        if self
+            .line(driver)
+            .is_none_or(|known| !known.supersedes(&line))
+        {
+            self.0.insert(driver, line);
+        }
+    }
+
+    /// Takes in all the lines of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        (other.0.iter()).for_each(|(&driver, &line)| self.hear(driver, line));
+    }
+
+    /// Drops the lines that add nothing to those that are `stored`.
+    pub fn forget(&mut self, stored: &Self) {
+        (self.0).retain(|&driver, line| stored.line(driver).is_none_or(|it| line.supersedes(&it)));
+    }
+
+    /// Takes in that the drivers which are alive `now` are about to leave.
+    pub fn dismiss(&mut self, now: Duration) {
+        let end = now + LEAVING;
+        for line in self.0.values_mut().filter(|it| it.is_fresh(end)) {
+            *line = DriverLine::presumed(line.likely(end), end);
+        }
+    }
+
+    /// Takes in that no driver has reached the store from `start` until `now`. Those that fell silent
+    /// just then were cut off, and any whose time has run out since had no way to say so.
+    pub fn note_outage(&mut self, start: Duration, now: Duration) {
+        for line in self.0.values_mut() {
+            if let Sequel::Runs { time_left, .. } = line.sequel
+                && line.is_fresh(start)
+                && line.at.saturating_add(time_left) <= now
+            {
+                // Any later line of its own still counts for more.
+                *line = DriverLine::presumed(line.after(time_left), line.at);
+            }
+        }
+    }
+
+    /// What they have likely used by `now`.
+    pub fn likely(&self, now: Duration) -> Usage {
+        self.sum(|line| line.likely(now))
+    }
+
+    /// The same if every silent one is only frozen, which nothing tells from being dead.
+    pub fn most(&self, now: Duration) -> Usage {
+        self.sum(|line| line.after(now.saturating_sub(line.at)))
+    }
+
+    fn sum(&self, figures: impl Fn(&DriverLine) -> Usage) -> Usage {
+        let mut usage = Usage::default();
+        self.0.values().for_each(|line| usage += figures(line));
+        usage
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// A driver of 1 GiB that began at 0, may run for a minute, and last spoke at 10 s.
+    fn roster() -> Roster {
+        let sequel = Sequel::Runs {
+            memory_bytes: 1 << 30,
+            pause: 2 * SECOND,
+            time_left: 50 * SECOND,
+        };
+        Roster([(1, line(10, sequel))].into())
+    }
+
+    fn line(seconds: u32, sequel: Sequel) -> DriverLine {
+        let (mut usage, at) = (Usage::default(), seconds * SECOND);
+        usage.gb_seconds = seconds.into();
+        DriverLine { usage, at, sequel }
+    }
+
+    #[test]
+    fn a_silent_driver_is_billed_as_dead_and_counts_against_the_limit_as_frozen() {
+        for (now, likely, most) in [(12, 12.0, 12.0), (40, 11.0, 40.0), (900, 11.0, 60.0)] {
+            assert_eq!(roster().likely(now * SECOND).gb_seconds, likely);
+            assert_eq!(roster().most(now * SECOND).gb_seconds, most);
+        }
+    }
+
+    #[test]
+    fn one_that_an_outage_outlasts_is_billed_to_its_limit_unless_it_has_said_otherwise() {
+        for (start, end, billed) in [(11, 70, 60.0), (11, 50, 11.0), (20, 70, 11.0)] {
+            let mut lines = roster();
+            lines.note_outage(start * SECOND, end * SECOND);
+            lines.merge(&roster());
+            assert_eq!(lines.likely(100 * SECOND).gb_seconds, billed);
+            lines.hear(1, line(30, Sequel::Left));
+            assert_eq!(lines.most(100 * SECOND).gb_seconds, 30.0);
+        }
+    }
+}
