@@ -19,8 +19,6 @@ from .trial import Trial
 ON_DUTY, STANDBY = "bulletin", "standby"
 #: How long drivers may take to leave a job that has been stopped.
 STOP_SECONDS = 10.0
-#: The rule that is broken when drivers run for a time that no record shows.
-UNSEEN_DRIVERS = ("bill-is-true",)
 
 
 def relayed_job(trial: Trial, cloud: str = "", seconds: int = 30) -> Job:

@@ -33,7 +33,7 @@ pub struct Tenant {
     pub uploads: Mutex<Uploads>,
     /// The true bill, which includes what dead workers never reported.
     pub bill: Mutex<Usage>,
-    /// For each driver that was frozen: the GB-seconds of that, and when it could first have told of them.
+    /// The GB-seconds of freezes that only their own functions could tell of, and when those woke.
     pub freezes: Mutex<Vec<(f64, Duration)>>,
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
@@ -196,6 +196,17 @@ impl Tenant {
         let mut bill = self.bill.lock();
         bill.invocations += 1;
         bill.add_time(memory_bytes, length.as_secs_f64());
+    }
+
+    /// Notes a freeze of some `length` that begins now, in a function that has so much `time_left`.
+    pub fn note_freeze(&self, memory_bytes: u64, length: Duration, time_left: Duration) {
+        let wakes_at = match length < time_left {
+            true => self.world.elapsed() + length,
+            false => Duration::MAX,
+        };
+        let mut frozen = Usage::default();
+        frozen.add_time(memory_bytes, length.min(time_left).as_secs_f64());
+        self.freezes.lock().push((frozen.gb_seconds, wakes_at));
     }
 
     /// Waits until it has no driver in a function, and no event that could start one.

@@ -8,7 +8,6 @@ from ..processes import wait_until
 from ..relay import (
     ON_DUTY,
     STANDBY,
-    UNSEEN_DRIVERS,
     audit,
     await_workers,
     commits_unwatched,
@@ -28,7 +27,7 @@ BAD_EVENTS = "--double-event 50% --drop-event 30% --delay-event 40% --delay-even
 FAILING_WORKERS = "--kill 10% --slow 5%"
 
 
-@scenario(repeats=4, needs="driver-struck", known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=4, needs="driver-struck")
 def cloud_driver_is_killed(trial: Trial) -> None:
     job = relayed_job(trial, "--kill 10%" if trial.seed % 2 else "", seconds=15)
     job.succeeds(job.run("sort", "--detach"))
@@ -38,7 +37,7 @@ def cloud_driver_is_killed(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=6, needs="driver-struck", quick_turns=())
 def cloud_driver_is_killed_in_the_commit(trial: Trial) -> None:
     """A slow store gives each step some length. Nobody watches until all is over."""
     job = relayed_job(trial, "--latency 80ms", seconds=15)
@@ -50,7 +49,7 @@ def cloud_driver_is_killed_in_the_commit(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=6, needs="driver-struck", quick_turns=())
 def cloud_driver_is_frozen(trial: Trial) -> None:
     """It wakes about when its standby takes over, well after that, or after the commit."""
     job = relayed_job(trial, FAILING_WORKERS)
@@ -64,7 +63,7 @@ def cloud_driver_is_frozen(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=6, needs="driver-struck", quick_turns=())
 def cloud_drivers_are_all_lost(trial: Trial) -> None:
     """Then two laptops come at once."""
     job = relayed_job(trial, FAILING_WORKERS)
@@ -80,7 +79,7 @@ def cloud_drivers_are_all_lost(trial: Trial) -> None:
     audit(job)
 
 
-@scenario(repeats=4, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=4, quick_turns=())
 def cloud_drivers_hand_over(trial: Trial) -> None:
     """The laptop is killed once the workers have begun."""
     job = relayed_job(trial, f"{SHORT_LIVES} --kill 5% --double-event {trial.seed % 2 * 100}%", seconds=40)
@@ -109,7 +108,7 @@ FAULTS = (
 
 
 def _watched_under(name: str, options: str) -> None:
-    @scenario(repeats=4, name=f"cloud-drivers-under-{name}", quick_turns=(), known_issues=UNSEEN_DRIVERS)
+    @scenario(repeats=4, name=f"cloud-drivers-under-{name}", quick_turns=())
     def script(trial: Trial) -> None:
         job = relayed_job(trial, options)
         job.finish()
@@ -120,7 +119,7 @@ for _fault in FAULTS:
     _watched_under(*_fault)
 
 
-@scenario(repeats=4, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=4, quick_turns=())
 def cloud_drivers_in_an_outage(trial: Trial) -> None:
     """In half of the trials it outlasts their lives, and the `sort` that watches must start another."""
     job = relayed_job(trial, SHORT_LIVES if trial.seed % 2 else "")
@@ -134,12 +133,9 @@ def cloud_drivers_in_an_outage(trial: Trial) -> None:
     audit(job)
 
 
-@scenario(repeats=2, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=2, quick_turns=())
 def cloud_drivers_give_up(trial: Trial) -> None:
-    """Nobody watches, and no run can be stored, or nothing at all. Handovers must not renew the patience.
-
-    The resume can hang by a known issue, as with seed 7200: each driver begins anew to read back unchecked parts.
-    """
+    """Nobody watches, and no run can be stored, or nothing at all. Handovers must not renew the patience."""
     job = relayed_job(trial, SHORT_LIVES)
     job.succeeds(job.run("sort", "--detach --patience 15s"))
     trial.cloud.set_faults(("--internal-error 100% --fault-keys /runs-", "--outage")[trial.seed % 2])
@@ -148,7 +144,7 @@ def cloud_drivers_give_up(trial: Trial) -> None:
     finish_by(job, "resume")
 
 
-@scenario(repeats=4, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=4, quick_turns=())
 def cloud_drivers_keep_the_cost_limit(trial: Trial) -> None:
     """The links are far slower than the plan assumes, and nobody watches. Drivers hand over, or are killed."""
     job = relayed_job(trial, ("--timeout 30s", "--kill-first-drivers 1 --strike-drivers-after 8s")[trial.seed % 2], 120)
@@ -177,7 +173,7 @@ def cloud_drivers_share_a_full_quota(trial: Trial) -> None:
         finish_by(job, "wait")
 
 
-@scenario(repeats=4, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=4, quick_turns=())
 def cloud_drivers_keep_to_their_input(trial: Trial) -> None:
     """Before any handover, a file is added to the input, or all its files are replaced."""
     job = relayed_job(trial, "--timeout 24s")

@@ -6,7 +6,6 @@ import time
 from ..processes import wait_until
 from ..relay import (
     ON_DUTY,
-    UNSEEN_DRIVERS,
     audit,
     await_workers,
     commits_unwatched,
@@ -21,7 +20,7 @@ from ..trial import Trial, scenario
 from .cloud_drivers import BAD_EVENTS, FAILING_WORKERS, SHORT_LIVES
 
 
-@scenario(repeats=2, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=2, quick_turns=())
 def watcher_sleeps(trial: Trial) -> None:
     """It wakes after the commit, and long after its patience."""
     job = relayed_job(trial, f"{SHORT_LIVES} --kill 5%")
@@ -34,7 +33,7 @@ def watcher_sleeps(trial: Trial) -> None:
     audit(job)
 
 
-@scenario(repeats=6, quick_turns=(), known_issues=UNSEEN_DRIVERS)
+@scenario(repeats=6, quick_turns=())
 def watcher_is_interrupted(trial: Trial) -> None:
     """Ctrl-C comes as the first driver starts, among handovers and late events, or while the driver is frozen."""
     variant = trial.seed % 3

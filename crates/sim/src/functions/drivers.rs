@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use skysort_core::cost::Usage;
 use skysort_engine::{Client, Settings};
 use skysort_local_cloud::{Function, Strike};
 use tokio::task::{JoinHandle, spawn_local};
@@ -70,14 +69,8 @@ async fn invocation(
                 (Some(answer), _) => return Some(answer),
                 (None, Strike::Kill) => return None,
                 (None, Strike::Pause) => {
-                    let length = faults.pause_for.min(faults.timeout.saturating_sub(after));
-                    let wakes_at = match length < faults.pause_for {
-                        true => Duration::MAX,
-                        false => world.elapsed() + length,
-                    };
-                    let mut frozen = Usage::default();
-                    frozen.add_time(version.memory_bytes, length.as_secs_f64());
-                    tenant.freezes.lock().push((frozen.gb_seconds, wakes_at));
+                    let time_left = faults.timeout.saturating_sub(after);
+                    tenant.note_freeze(version.memory_bytes, faults.pause_for, time_left);
                     sleep(faults.pause_for).await;
                 }
             }

@@ -145,11 +145,18 @@ async fn live(call: &Call, kill_switch: CancellationToken) -> Option<Reply> {
         return reported(work.await);
     };
 
+    let deadline = world.elapsed() + faults.timeout;
     let early = within(world.up_to(usual_life(&host, &call.task)), &mut work).await;
     match mishap {
         Mishap::Kill => return killed(),
         Mishap::Vanish => return None,
-        Mishap::Pause => freeze(call, faults.pause_for).await,
+        Mishap::Pause => {
+            let time_left = deadline.saturating_sub(world.elapsed());
+            if faults.pause_for >= time_left {
+                (call.tenant).note_freeze(host.memory_bytes, faults.pause_for, time_left);
+            }
+            freeze(call, faults.pause_for).await
+        }
         Mishap::SecondDelivery => deliver_again(call),
     }
     reported(match early {

@@ -219,7 +219,7 @@ impl<'a> Play<'a> {
         } else {
             "reported as counted"
         };
-        // Nothing tells a driver that has not woken from one that was killed.
+        // Nothing tells a function that has not woken from one that was killed.
         let freezes = self.tenant.freezes.lock();
         let untold = freezes.iter().filter(|(_, wakes_at)| wakes_at > at);
         let untold_gb_seconds = untold.map(|(gb_seconds, _)| gb_seconds).sum();
