@@ -64,9 +64,16 @@ def sort(
     return Plan(figures) if dry_run else Sorted(output, figures, **options)
 
 
-def resume(output: Path, *, progress: OnProgress = print_progress, **options: object) -> Sorted:
-    """Goes on with the job in `output`, by what its records say."""
-    return Sorted(output, run_for_json("resume", [output], options, progress), **options)
+@overload
+def resume(output: Path, *, detach: Literal[False] = ..., progress: OnProgress = ..., **options: object) -> Sorted: ...
+@overload
+def resume(output: Path, *, detach: Literal[True], progress: OnProgress = ..., **options: object) -> None: ...
+def resume(
+    output: Path, *, detach: bool = False, progress: OnProgress = print_progress, **options: object
+) -> Sorted | None:
+    """Goes on with the job in `output`, by what its records say. `detach` is as in `sort`."""
+    figures = run_for_json("resume", [output], {**options, "detach": detach}, progress)
+    return None if detach else Sorted(output, figures, **options)
 
 
 def wait(output: Path, *, progress: OnProgress = print_progress, **options: object) -> Sorted:

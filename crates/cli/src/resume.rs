@@ -25,6 +25,9 @@ pub struct Resume {
     /// Stop the job before it costs more; counts its earlier runs [default: as in its last run]
     #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
     max_cost: Option<f64>,
+    /// Return once the job runs in the cloud; `skysort wait OUTPUT` follows it
+    #[arg(long)]
+    detach: bool,
     /// Print the outcome as one JSON object
     #[arg(long)]
     json: bool,
@@ -38,6 +41,12 @@ impl Resume {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
         let display = Display::new(Work::Sort, &self.output);
         let client = self.access.client(self.place, display.clone())?;
+        if self.detach {
+            let begun = client.resume_detached(&self.output, self.max_cost);
+            display.during(begun).await?;
+            sort::print_detached(&self.output, adviser, self.json);
+            return Ok(());
+        }
         let job = client.resume(&self.output, self.max_cost);
         sort::watch(job, &display, adviser, &self.output, self.json).await
     }

@@ -187,7 +187,7 @@ pub async fn watch(
     Ok(())
 }
 
-fn print_detached(output: &Location, adviser: &Adviser, json: bool) {
+pub fn print_detached(output: &Location, adviser: &Adviser, json: bool) {
     let output = output.to_string();
     if json {
         return figures::print_json(&serde_json::json!({ "output": output }));

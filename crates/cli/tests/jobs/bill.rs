@@ -274,9 +274,7 @@ fn verify_prices_the_result_and_the_input_each_by_its_own_class() {
     assert_fee("--input @in/", 0.04);
 }
 
-/// To store its own requests, it would have to make more.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_resume_that_the_limit_refuses_is_in_the_bill() {
     let world = World::cloud("");
     world.input(10_000);
@@ -292,10 +290,7 @@ fn a_resume_that_the_limit_refuses_is_in_the_bill() {
     let before = listings();
     let resume = format!("{sort} --max-cost 0.000001");
     world.run(&resume).fails(1, &["could pass its limit"]);
-    assert!(
-        listings() > before,
-        "known issue: its listings are in no bill"
-    );
+    assert!(listings() > before, "its listings are in no bill");
 }
 
 #[test]

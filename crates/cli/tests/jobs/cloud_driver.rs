@@ -186,6 +186,21 @@ fn wait_gives_the_result_of_a_detached_sort_and_ctrl_c_stops_only_the_waiting() 
 }
 
 #[test]
+fn a_resume_detaches_and_ctrl_c_on_a_sort_that_joins_it_leaves_it_running() {
+    let (world, sort, expected) = slow(16, "");
+    let first = start(&world, &sort);
+    first.signal(Signal::INT);
+    first.wait().fails(130, &["To resume"]);
+    world.run("resume @out/ --detach").ok();
+    let joined = world.start(&sort);
+    until(|| sessions(&world).len() == 3);
+    joined.signal(Signal::INT);
+    joined.wait().fails(130, &["has not stopped the job"]);
+    world.run("wait @out/").ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
 fn cancel_ends_a_detached_job_and_its_drivers() {
     let (world, sort, _) = slow(20, "");
     world.run(&format!("{sort} --detach")).ok();

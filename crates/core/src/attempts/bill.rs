@@ -208,7 +208,7 @@ impl AttemptTable {
         Bill {
             // A driver in a function cannot count its own last moments.
             is_estimate: !self.open.is_empty()
-                || !self.drivers.is_empty()
+                || drivers.usage.invocations > 0
                 || self.accounts.values().any(Account::is_guess)
                 || first.is_some(),
             ..saved.chain(first).chain(open).chain([drivers]).sum()

@@ -51,6 +51,12 @@ pub enum Sequel {
 }
 
 impl DriverLine {
+    /// The line of a command whose `usage` is in no session.
+    pub fn apart(usage: Usage) -> Self {
+        let (at, sequel) = (Duration::ZERO, Sequel::Left);
+        Self { usage, at, sequel }
+    }
+
     /// Whether its driver meant to go on, and its next line is not overdue `now`.
     pub fn is_fresh(&self, now: Duration) -> bool {
         matches!(self.sequel, Sequel::Runs { pause, .. } if now <= self.at.saturating_add(pause).saturating_add(SLACK))
@@ -101,11 +107,6 @@ impl DriverLine {
 }
 
 impl Roster {
-    /// Whether it has no line.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// The line of `driver`.
     pub fn line(&self, driver: u32) -> Option<DriverLine> {
         self.0.get(&driver).copied()

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use skysort_core::attempts::AttemptTable;
+use skysort_core::attempts::{AttemptTable, DriverLine};
 use skysort_core::cost::{Bill, Prices, Requests, Usage};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
@@ -72,6 +72,10 @@ pub(super) struct Recorder {
     forecast_dollars: f64,
     /// What must be added to the table's retrieval fee, which has all reads at the latest prices.
     repriced_dollars: f64,
+    /// The sessions of a job that it has looked at, and has not joined.
+    visited: Option<Sessions>,
+    /// Whether the cost limit has kept it from joining.
+    is_refused: bool,
     /// Only a sort keeps records.
     job: Option<Joined>,
 }
@@ -125,6 +129,8 @@ impl Ledger {
                 },
                 forecast_dollars: 0.0,
                 repriced_dollars: 0.0,
+                visited: None,
+                is_refused: false,
                 job: None,
             },
             check: None,
@@ -228,7 +234,10 @@ impl Ledger {
     ) -> Result<()> {
         let (spent, unseen) = (self.bill().dollars(), self.table.unseen_drivers_dollars());
         match limit.filter(|&limit| spent + unseen + self.closing_dollars(job) > limit) {
-            Some(limit) => Err(cost_limit((spent, unseen), limit, forecast_dollars).resumable()),
+            Some(limit) => {
+                self.recorder.is_refused = true;
+                Err(cost_limit((spent, unseen), limit, forecast_dollars).resumable())
+            }
             None => Ok(()),
         }
     }
@@ -249,6 +258,7 @@ impl Ledger {
         if let Some(shift) = &self.recorder.shift {
             shift.meter.forget(&sessions.drivers);
         }
+        self.recorder.visited = (!self.recorder.has_job()).then(|| sessions.clone());
         Ok(())
     }
 
@@ -292,12 +302,26 @@ impl Ledger {
                 .deliver(self.recorder.advance(&mut self.table))
                 .await;
         }
+        if let Some(shift) = &self.recorder.shift {
+            shift.meter.close();
+        }
+        if let Some(sessions) = self
+            .recorder
+            .visited
+            .take()
+            .filter(|_| self.recorder.is_refused)
+        {
+            let (writer, mut usage) = (self.table.session(), self.recorder.usage());
+            // This write is billed too.
+            usage.requests.put += 1;
+            let shift = self.recorder.shift.as_ref();
+            let mut lines = shift.map(|it| it.meter.roster()).unwrap_or_default();
+            lines.hear(writer, DriverLine::apart(usage));
+            let _ = timeout(CLOSING_PATIENCE, sessions.leave(writer, lines)).await;
+        }
         if self.recorder.has_job() {
             self.end_run();
             self.recorder.session.ended = true;
-            if let Some(shift) = &self.recorder.shift {
-                shift.meter.close();
-            }
             // A store that has stopped renewing the lease has had the user's patience already.
             let patience = match self.recorder.leads() {
                 true => 2 * CLOSING_PATIENCE,

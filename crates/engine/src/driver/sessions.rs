@@ -151,6 +151,14 @@ impl Sessions {
         Ok(())
     }
 
+    /// Stores the lines of `drivers`, for the `writer` that has no session to keep them in.
+    pub async fn leave(&self, writer: u32, drivers: Roster) -> Result<()> {
+        let (name, page) = (self.generation.page(writer, 1), Vec::new());
+        let payload = seal(&PageWithDrivers { page, drivers }).into();
+        self.store.put(&name, &payload, &Condition::Any).await?;
+        Ok(())
+    }
+
     /// A versioned bucket keeps every save of a session. This deletes all but the last, if the
     /// caller has the right to. They are small, so it is no failure if they stay.
     pub async fn prune(&self) {

@@ -135,12 +135,7 @@ fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
         Command::new(&job).sort(false).await.unwrap();
         dollars(&job).await
     });
-    for drivers in [
-        "",
-        "--kill-driver 30%",
-        "--pause-driver 30% --pause-for 1h",
-        "--double-event 100%",
-    ] {
+    for drivers in ["", "--kill-driver 30%", "--double-event 100%"] {
         run(async {
             let job = job(&format!("--timeout 30s --slow 100% {drivers}"));
             let mut command = Command::new(&job);
@@ -152,6 +147,22 @@ fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
             assert!(spent <= limit, "${spent} of ${limit} with {drivers}");
         });
     }
+}
+
+#[test]
+fn the_limit_on_cost_holds_although_drivers_are_frozen_for_good() {
+    run(async {
+        let job = job("--timeout 30s --slow 100% --pause-driver 50% --pause-for 1h");
+        let (mut command, limit) = (Command::new(&job), 0.04);
+        command.max_dollars = Some(limit);
+        let error = command.sort(false).await.unwrap_err();
+        assert!(
+            error.to_string().contains("was stopped at a cost"),
+            "{error}"
+        );
+        let spent = dollars(&job).await;
+        assert!(spent <= limit, "${spent}");
+    });
 }
 
 /// The reported GB-seconds over the true ones, for a job whose drivers are frozen for so long.

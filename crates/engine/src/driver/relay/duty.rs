@@ -83,10 +83,7 @@ impl<'a> Duty<'a> {
         let is_rescue = last.as_ref().is_some_and(|it| !it.is_vacant);
         match &last {
             Some(last) => relay.inherit(last, meter).await?,
-            None => {
-                let (usage, at, sequel) = (brief.spent, Duration::ZERO, Sequel::Left);
-                meter.hear(relay.id, DriverLine { usage, at, sequel });
-            }
+            None => meter.hear(relay.id, DriverLine::apart(brief.spent)),
         }
         let mut bulletin = last.unwrap_or_else(|| Bulletin {
             begun_at: now - tenure.age().as_secs_f64(),

@@ -4,16 +4,15 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::{DriverLine, Roster, Sequel};
-use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::PageWithDrivers;
 use skysort_core::relay::{BEAT, STANDBY_BEAT};
 use tokio::time::Instant;
 
 use super::records::{JobName, Relay};
 use crate::driver::clock::Clock;
+use crate::driver::sessions::Sessions;
 use crate::error::Result;
 use crate::fate;
-use crate::store::{Condition, Stores};
+use crate::store::Stores;
 
 /// One invocation of the driver's function.
 pub(super) struct Tenure {
@@ -157,10 +156,8 @@ impl Meter {
                 ..self.line(BEAT)
             },
         );
-        let (name, page) = (generation.page(self.tenure.driver, 1), Vec::new());
-        let payload = seal(&PageWithDrivers { page, drivers }).into();
-        relay.store.put(&name, &payload, &Condition::Any).await?;
-        Ok(())
+        let sessions = Sessions::new(&relay.store, generation, id);
+        Ok(sessions.leave(self.tenure.driver, drivers).await?)
     }
 
     /// Takes in that the relay has ended, which spares [`sign_off`](Self::sign_off) its looks.
