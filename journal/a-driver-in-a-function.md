@@ -47,10 +47,28 @@ Measured with `benches/cloud_driver.py` on 24 real workers, near 1d6ec167: three
 | cloud, killed at 12 s, in mid-pass | | 46.4 to 47.7 s, $0.022 to $0.023 |
 | cloud, with a time limit of 30 s, which also shortens the workers' spans | | 53.9 to 55.6 s, $0.027 |
 
+## The drivers' bill
+
+At first the session of the driver on duty billed its standbys, and passed on what it had billed. A frozen driver's time was in no session: 15 of 40 `relayed-billed` histories were 5 to 47% low (simulated).
+Now each driver has one line, its own count so far, and the latest line counts wherever it was found. A driver stores its last line as it leaves.
+
+| case | billed | why |
+| --- | --- | --- |
+| frozen or cut off, and comes back | exactly | its own line |
+| silent for good | to half a beat after its last line; against `--max-cost`, to its time limit | It looks the same dead or frozen. |
+| falls silent just as another loses the store, and its time limit passes first | to its time limit | One outage is likelier than two faults at once. |
+
+Two ways to tell death from a freeze were reasoned, not built. Lambda's destination for failed events gives a driver's end, but not that of the first, which is no event. CloudWatch is [late](the-bill.md#options).
+Workers have the same gap once the driver that awaited their replies has left. So the histories' judge no longer demands the time of a freeze that lasts to the time limit, or of a driver's that outlasts the command.
+
+A watched relay that only follows another keeps no standby, since its laptop would start a driver.
+
 ## What failed, and wrong guesses
 
 - **The same code is not the same driver if it forgets.** A driver lives no longer than a worker, so none ever saw three workers run out of time at one file. That showed when the whole suite of jobs
-  was run once with cloud drivers. Timeouts are now counted from the table of attempts. Inspections of parts with no receipt are still forgotten at a handover, so a commit that needs more than a shift for them ends as an outage.
+  was run once with cloud drivers. Timeouts are now counted from the table of attempts.
+- **Each driver had the same parts read back again.** Every receipt for a part that two sessions had begun was in doubt, so a job could stay at 100% for ever. Sessions have no order, but a session's first ticket is past all that it knew of.
+  A receipt now counts if its attempt is known to follow every start of that part.
 - **`--max-cost` did not hold:** 102% in simulation, and 119% of a limit of $0.006 on a stalled store. Allowances assume a driver that costs nothing while it waits. The limit now keeps back 20 s of the relay, and counts a silent worker at its allowance.
 - **The latest standby to arrive displaced the one before.** That needed no read, but the loser ran for 2 s and nobody billed it: with every event doubled and a limit of 12 s, the bill had 81% of the true GB-seconds. Now the newcomer leaves.
 - **Two reserved slots were too few** (reasoned). A job that fills a small quota would keep the next job's driver out of the queue. One more is kept free.

@@ -1,4 +1,4 @@
-# Resumes that `--max-cost` refuses are in no bill (open)
+# Resumes that `--max-cost` refuses were in no bill
 
 **Found by** an independent tester (a model).
 
@@ -6,7 +6,7 @@
 
 **Cause.** A resume lists and samples the input, and reads the job's sessions, before it knows that the limit is reached. It then stores no session.
 
-**Why it is left (reasoned, nothing was built).** Only requests can tell a resume what the job has cost, so enough retries pass any limit. Storing their cost would add a write to each, and a session
-for every later one to read. A look at the bill before the listing would make each retry cheaper, but not free.
+**Fix.** It stores one page with what it has used, and what its cloud drivers have. With those, one refusal had put a small job's bill 9% low (measured).
+Only requests can tell a resume what the job has cost, so enough retries still pass any limit.
 
-**Test.** `a_resume_that_the_limit_refuses_is_in_the_bill` in `crates/cli/tests/jobs/bill.rs` is expected to fail.
+**Test.** `a_resume_that_the_limit_refuses_is_in_the_bill` in `crates/cli/tests/jobs/bill.rs`.

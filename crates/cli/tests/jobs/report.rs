@@ -112,8 +112,19 @@ fn seconds(invocation: &Value) -> f64 {
     number(&invocation["end"]) - number(&invocation["start"])
 }
 
+fn is_worker(invocation: &Value) -> bool {
+    invocation["function"] != "skysort-driver"
+}
+
 fn served_to_workers(world: &World) -> f64 {
-    let served = |it: &&Value| !it["worker"].is_null() && it["status"] != 503 && it["status"] != 0;
+    let mut workers = world.invocations();
+    workers.retain(is_worker);
+    let is_theirs = |it: &Value| {
+        workers
+            .iter()
+            .any(|worker| worker["worker"] == it["worker"])
+    };
+    let served = |it: &&Value| is_theirs(it) && it["status"] != 503 && it["status"] != 0;
     world.requests().iter().filter(served).count() as f64
 }
 
@@ -131,8 +142,9 @@ fn workers_kills_and_requests_are_those_in_the_logs() {
     world.input(RECORDS);
     world.run(SORT).ok();
     let page = Page::of(&world);
-    let log = invocations(&world, page.figure(" invocation"));
+    let mut log = invocations(&world, page.figure(" invocation"));
     assert_eq!(page.figure(" invocation"), log.len() as f64);
+    log.retain(is_worker);
     // The count is exact, but for spare workers that die once the result is whole. No command
     // waits for those.
     let is_part = |it: &&Value| {
