@@ -100,7 +100,7 @@ pub struct Settings {
     pub function: Option<String>,
     /// Whether to use processes on this machine even for data in S3.
     pub local: bool,
-    /// Where a sort's driver is to run: by default here, and with `None` in the cloud. It runs here
+    /// Where a sort's driver is to run: by default in the cloud. It runs here
     /// wherever it cannot run there, and a notice says why if the cloud was asked for.
     pub driver: Option<Driver>,
     /// The most workers to run at once.
@@ -129,7 +129,7 @@ impl Default for Settings {
             outwaits_quota: true,
             function: None,
             local: false,
-            driver: Some(Driver::Laptop),
+            driver: None,
             workers: None,
             memory_bytes: None,
             link_bytes_per_s: None,

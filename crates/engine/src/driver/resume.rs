@@ -97,7 +97,8 @@ impl Client {
         };
         let request = SortRequest::new(&job.spec(last, &output.url()), options)?;
         let client = last.map_or_else(|| self.clone(), |last| self.following(last));
-        Ok((client, request, access, stored))
+        let stores = Some(access.stores.clone());
+        Ok((Self { stores, ..client }, request, access, stored))
     }
 
     /// Drives the `stored` job, for a command that has had `access` since it `started`.
