@@ -14,6 +14,7 @@ use super::fault::{Stop, count_lines};
 use super::folders::top;
 use super::keys::RowMaker;
 use super::scanner::{Bad, Record, Scanner};
+use super::shortcut::Shortcut;
 use super::source::{self, BOM, StoredText};
 use super::window::Window;
 use super::{json, lines};
@@ -42,6 +43,7 @@ pub struct Decoder {
     maker: RowMaker,
     /// What learns the columns, if the result is Parquet.
     profiler: Option<Profiler>,
+    shortcut: Option<Shortcut>,
     /// On the lines that the last read left out, other than those that the table names.
     notes: Vec<String>,
 }
@@ -54,6 +56,7 @@ impl Decoder {
             window: Window::default(),
             maker: RowMaker::new(table),
             profiler: (table.output == Format::Parquet).then(|| Profiler::new(table)),
+            shortcut: Shortcut::new(table),
             notes: Vec::new(),
         }
     }
@@ -113,6 +116,7 @@ impl Decoder {
             window,
             maker,
             profiler,
+            shortcut,
             notes,
             ..
         } = self;
@@ -166,6 +170,16 @@ impl Decoder {
                 && lines::end_with_returns(window.text())
             {
                 return Err(Stop::lone_return(0));
+            }
+            if let Some((shortcut, profiler)) = shortcut.as_ref().zip(profiler.as_mut()) {
+                let place =
+                    |at| [path, name].map(|file| format!("{file}, {}", window.place(offset, at)));
+                start = shortcut.run(
+                    (window.text(), start),
+                    (maker, profiler, counter),
+                    place,
+                    &mut take,
+                )?;
             }
             let visit = |record: Record<'_>| {
                 let mut row = maker.row(&record, counter)?;

@@ -2,17 +2,19 @@
 
 use std::borrow::Cow;
 
-use skysort_core::records::Row;
+use skysort_core::records::{Row, Token};
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Quote, Table, key};
 
 use super::csv::header::repeats_header;
 use super::csv::{Field, escapes, quoting};
 use super::fault::{Stop, excerpt};
+use super::json::grammar::skip_value;
 use super::json::unescape;
 use super::scanner::Record;
 use super::source::BOM;
 use crate::census::Counter;
 use crate::listing::job_of;
+use crate::typed::{Class, Time, integer, kind};
 use crate::types::value::boolean_as_text;
 use crate::types::{Type, Types, given, value};
 
@@ -216,6 +218,59 @@ impl RowMaker {
             key: &self.key,
             payload,
         })
+    }
+
+    /// The key of a small `record` of JSON, unless a value is not of its type. Those that it has are given as
+    /// their tokens and where they start. They are then added to `counter`.
+    #[inline(always)]
+    pub fn key_of_tokens<'a>(
+        &mut self,
+        record: &[u8],
+        values: impl Iterator<Item = Option<(Token<'a>, usize)>> + Clone,
+        counter: &mut Counter,
+    ) -> Option<&[u8]> {
+        let (table, out) = (&self.table, &mut self.key);
+        let value_at = |start, key: &Key| {
+            let written = &record[start..skip_value(record, start).ok()?];
+            Some(Value::new(written, table, key.key_type))
+        };
+        let mut has_text = false;
+        out.clear();
+        for ((key, &rule), value) in table.keys.iter().zip(&self.rules).zip(values.clone()) {
+            let Some((token, start)) = value else {
+                key::null(out);
+                continue;
+            };
+            match (token.kind, key.key_type, rule) {
+                (kind::TIME, KeyType::Timestamp, Rule::None) => {
+                    let (units, places) = Time::of(token).units();
+                    key::decimal(units.into(), places as i8 - 9, key.descending, out);
+                }
+                (
+                    kind::INTEGER,
+                    KeyType::Number,
+                    Rule::None | Rule::NoStrings | Rule::GuessedDouble,
+                ) if integer(token).unsigned_abs() < Class::LONG_INTEGERS[1] => {
+                    key::integer(integer(token).into(), key.descending, out);
+                }
+                _ => value_at(start, key)?.encode(key, rule, out).then_some(())?,
+            }
+            has_text |= key.key_type == KeyType::Text;
+        }
+        for (index, (key, value)) in table
+            .keys
+            .iter()
+            .take_while(|_| has_text)
+            .zip(values)
+            .enumerate()
+        {
+            if let Some(Value::Untyped(text) | Value::String(text)) =
+                value.and_then(|it| value_at(it.1, key))
+            {
+                counter.add(index, &text);
+            }
+        }
+        Some(out)
     }
 
     /// Why the value that is `written` cannot be the key with this `index`.

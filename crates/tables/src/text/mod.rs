@@ -25,6 +25,7 @@ pub(crate) mod lines;
 mod names;
 mod resume;
 mod scanner;
+mod shortcut;
 mod source;
 mod stored;
 mod window;

@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use foldhash::HashMap;
 use skysort_core::records::Token;
 use skysort_core::table::Table;
+use wide::u8x32;
 
 use super::{Reader, Typer, kind};
-use crate::text::json;
+use crate::text::json::{self, grammar::padded};
 
 /// The columns below this are those of pinned leads.
 const MOST_LEADS: u16 = Token::COLUMNS / 2;
@@ -45,6 +46,13 @@ pub(super) fn spelt_column(lead: &[u8]) -> u16 {
     MOST_LEADS + hash % SPELT_COLUMNS * 2
 }
 
+fn lowercase(name: &[u8]) -> String {
+    // Only the last letter of a word becomes `ς`.
+    String::from_utf8_lossy(name)
+        .to_lowercase()
+        .replace('ς', "σ")
+}
+
 fn container_after(lead: usize) -> Container {
     2 * lead as Container + 2
 }
@@ -58,22 +66,26 @@ pub struct Leads {
 
 pub(super) struct Lead {
     pub text: Vec<u8>,
-    /// Its first bytes, and which of their bits count.
-    start: (u128, u128),
-    /// That of an object that follows it.
-    pub inner: Container,
-    /// Whether it closes its own.
-    pub is_end: bool,
+    /// Its first bytes, and a bit for each of those that count.
+    start: (u8x32, u32),
+    /// That of an object that follows it. Nothing follows one that closes its own.
+    pub inner: Option<Container>,
+    /// The first lead in its container whose name is the same but for case. One without a name has [`u16::MAX`].
+    pub name: u16,
 }
 
 impl Lead {
     /// Whether it is the lead that `text` starts with, if that is in its container and it can be there.
     #[inline(always)]
     pub fn starts(&self, text: &[u8]) -> bool {
-        let (first, rest) = text.split_first_chunk().expect("the text is padded");
-        let is_same = u128::from_le_bytes(*first) & self.start.1 == self.start.0
-            && (self.text.len() <= first.len() || rest.starts_with(&self.text[first.len()..]));
-        is_same && (self.is_end || !matches!(text[self.text.len()], 0..=b' ' | b']'))
+        let Some(&first) = text.first_chunk() else {
+            return false;
+        };
+        let is_same = !u8x32::from_array(first).simd_eq(self.start.0).to_bitmask() & self.start.1
+            == 0
+            && (self.text.len() < first.len() || text.starts_with(&self.text));
+        let is_value = |byte| !matches!(byte, &(0..=b' ' | b']'));
+        is_same && (self.inner.is_none() || text.get(self.text.len()).is_some_and(is_value))
     }
 }
 
@@ -81,19 +93,24 @@ impl Leads {
     pub fn new(table: &Table) -> Self {
         let pinned = &table.guesses.leads;
         let mut numbers = vec![HashMap::default(); container_after(pinned.len()).into()];
-        let mut firsts = HashMap::default();
+        let (mut firsts, mut alike) = (HashMap::default(), HashMap::default());
         let mut all = Vec::new();
         for (number, (outer, text)) in pinned.iter().enumerate() {
             let text = text.as_bytes();
             numbers[usize::from(*outer)].insert(text.to_vec(), number as u16);
-            let start = text.iter().take(size_of::<u128>());
+            let (start, name) = (&text[..text.len().min(size_of::<u8x32>())], name(text));
+            let lowered = name.as_deref().map(lowercase);
+            let inner = container_after(*firsts.entry((outer, name)).or_insert(number));
             all.push(Lead {
                 text: text.to_vec(),
-                start: start.rfold((0, 0), |(bytes, mask), &byte| {
-                    (bytes << 8 | u128::from(byte), mask << 8 | 0xff)
+                start: (
+                    u8x32::from_array(padded(start)),
+                    !u32::MAX.unbounded_shl(start.len() as u32),
+                ),
+                inner: (!matches!(text.last(), Some(b'}' | b']'))).then_some(inner),
+                name: lowered.map_or(u16::MAX, |it| {
+                    *alike.entry((outer, it)).or_insert(number as u16)
                 }),
-                inner: container_after(*firsts.entry((outer, name(text))).or_insert(number)),
-                is_end: matches!(text.last(), Some(b'}' | b']')),
             });
         }
         Self { all, numbers }
@@ -102,6 +119,18 @@ impl Leads {
     /// How many there are. The column of one of them stands for one path in a record.
     pub fn count(&self) -> usize {
         self.all.len()
+    }
+
+    /// The [number](Lead::name) of the record's own member `wanted`, if that is pinned, and in no other case.
+    pub fn name(&self, wanted: &str) -> Option<u16> {
+        let own = self.numbers[0]
+            .values()
+            .map(|&number| &self.all[usize::from(number)]);
+        let is_exact = |lead: &Lead| name(&lead.text).as_deref() == Some(wanted.as_bytes());
+        let number = own.clone().find(|lead| is_exact(lead))?.name;
+        own.filter(|lead| lead.name == number)
+            .all(is_exact)
+            .then_some(number)
     }
 
     pub(super) fn text(&self, column: u16) -> Option<&[u8]> {

@@ -4,7 +4,9 @@
 //! binary, and a member's name becomes the number of its [lead](leads). Nothing is lost: a [`Reader`]
 //! gives back the text of any value, byte for byte, for a column that other rows make text.
 
+mod class;
 mod leads;
+mod parser;
 #[cfg(test)]
 pub(crate) mod tests;
 mod typer;
@@ -14,7 +16,9 @@ use std::borrow::Cow;
 
 use skysort_core::records::{TYPED, Token};
 
+pub(crate) use self::class::{Class, Held, Holding};
 pub(crate) use self::leads::{Leads, Learner};
+pub(crate) use self::parser::Parsed;
 pub(crate) use self::typer::Typer;
 pub(crate) use self::value::{Fraction, Time, integer};
 
@@ -73,6 +77,22 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn new(payload: &'a [u8]) -> Option<Self> {
         payload.strip_prefix(&[TYPED]).map(Self)
+    }
+
+    /// Has `take` go through the next tokens, until it declines one.
+    #[inline(always)]
+    pub fn take_while(&mut self, mut take: impl FnMut(Token<'a>) -> Option<()>) {
+        let (mut rest, mut next) = (self.0, self.0);
+        while Token::take(&mut next)
+            .and_then(
+                #[inline(always)]
+                |token| take(token),
+            )
+            .is_some()
+        {
+            rest = next;
+        }
+        self.0 = rest;
     }
 
     /// The next item. A row leaves out the brace that ends it.

@@ -3,31 +3,32 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use skysort_core::records::{APPENDED_BYTES, TYPED, Token};
+use skysort_core::records::{Pen, TYPED, Token};
 use skysort_core::table::{Format, Table};
 
-use super::leads::{Container, Leads, spelt_column};
-use super::{MAX_DEPTH, Reader, kind, value};
+use super::leads::Leads;
+use super::parser::Parser;
+use super::{Class, Held, Parsed, Reader, kind, value};
 use crate::text::csv::Syntax;
-use crate::text::json::grammar::{skip_name, skip_space, skip_value};
 use crate::text::lines;
 
 /// A typed row can be several times as large as its text. Beyond this size the text travels instead,
 /// so that no limit on the size of a row depends on the form that it has.
 const MOST_CARRIED_BYTES: usize = 32 << 10;
 
-const WELL_FORMED: &str = "the scanner has checked the record";
+/// No byte of a record becomes more than this in its tokens.
+const MOST_GROWTH: usize = 8;
 
 /// Makes the typed rows of one table.
 pub struct Typer {
     form: Form,
     leads: Leads,
-    /// The lead that last came first in each container, and then the one that last followed each lead.
-    /// These only save looking one up.
-    expected: Vec<u16>,
+    parser: Parser,
     /// The record in hand, and then zeros, so that any of it can be read a block at a time.
     text: Vec<u8>,
+    /// Its typed row, which has so many bytes, and then room.
     row: Vec<u8>,
+    row_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -47,10 +48,11 @@ impl Typer {
                 (_, Some(syntax)) => Form::Separated(syntax),
                 _ => Form::Lines(table.folders.len()),
             },
-            expected: vec![u16::MAX; 3 * leads.count() + 2],
+            parser: Parser::new(&leads),
             leads,
             text: Vec::new(),
-            row: Vec::new(),
+            row: vec![TYPED; MOST_CARRIED_BYTES],
+            row_bytes: 1,
         }
     }
 
@@ -64,16 +66,41 @@ impl Typer {
         if let Some(reader) = Reader::new(payload) {
             return (reader, &self.leads);
         }
-        self.make_row(payload);
-        (Reader(&self.row[1..]), &self.leads)
+        self.take(payload, &Held::default());
+        self.last()
+    }
+
+    /// The tokens of the last record.
+    #[inline]
+    pub fn last(&self) -> (Reader<'_>, &Leads) {
+        (Reader(&self.row[1..self.row_bytes]), &self.leads)
+    }
+
+    /// Parses the record of JSON that `text` starts with, unless it is malformed, large, or near the end.
+    #[inline]
+    pub fn take_first(&mut self, text: &[u8], held: &Held) -> Option<Parsed> {
+        let text = &text[..text.len().min(MOST_CARRIED_BYTES)];
+        let (parsed, room) = self
+            .parser
+            .parse(text, &self.leads, held, &mut self.row[1..])?;
+        self.row_bytes = self.row.len() - room;
+        (parsed.bytes + Pen::SLACK_BYTES <= text.len()).then_some(parsed)
+    }
+
+    /// The token of the last record's own member of this [`name`](Leads::name), and where its value starts.
+    #[inline(always)]
+    pub fn member(&self, name: u16) -> Option<(Token<'_>, usize)> {
+        let member = self.parser.member(name)?;
+        let token = Token::take(&mut &self.row[self.row.len() - member.room as usize..]);
+        Some((token.expect("it has been written"), member.start as usize))
     }
 
     /// The payload of a row for `record`, which was the last to be [parsed](Self::parse).
     #[inline]
     pub fn payload<'a>(&'a self, record: &'a [u8]) -> &'a [u8] {
-        let is_small = self.row.len().max(record.len()) <= MOST_CARRIED_BYTES;
+        let is_small = self.row_bytes.max(record.len()) <= MOST_CARRIED_BYTES;
         match self.form {
-            Form::Json | Form::Separated(_) if is_small => &self.row,
+            Form::Json | Form::Separated(_) if is_small => &self.row[..self.row_bytes],
             _ => record,
         }
     }
@@ -96,157 +123,79 @@ impl Typer {
         text.into()
     }
 
-    fn make_row(&mut self, record: &[u8]) {
-        let Self { text, row, .. } = self;
-        for buffer in [&mut *text, row] {
-            buffer.clear();
-            buffer.shrink_to(4 * MOST_CARRIED_BYTES);
-            buffer.reserve_exact(record.len() + 4 * APPENDED_BYTES);
+    /// Parses a well-formed `record`, and says whether all its values are `held`.
+    pub fn take(&mut self, record: &[u8], held: &Held) -> bool {
+        let padded_bytes = record.len() + Pen::SLACK_BYTES;
+        self.text.clear();
+        self.text.shrink_to(4 * MOST_CARRIED_BYTES);
+        self.text.reserve_exact(padded_bytes);
+        self.text.extend_from_slice(record);
+        self.text.extend_from_slice(&[0; Pen::SLACK_BYTES]);
+        let mut bytes = MOST_CARRIED_BYTES.max(padded_bytes + padded_bytes / 16);
+        loop {
+            if self.row.len() != bytes {
+                self.row = Vec::new();
+                self.row = vec![TYPED; bytes];
+            }
+            if let Some((is_held, room)) = self.try_take(record, held) {
+                self.row_bytes = bytes - room;
+                return is_held;
+            }
+            assert!(
+                bytes < MOST_GROWTH * padded_bytes,
+                "the scanner has checked the record"
+            );
+            bytes += bytes / 2;
         }
-        text.extend_from_slice(record);
-        text.extend_from_slice(&[0; APPENDED_BYTES]);
-        row.push(TYPED);
+    }
+
+    /// The same, if there is room, and how much of that is left.
+    fn try_take(&mut self, record: &[u8], held: &Held) -> Option<(bool, usize)> {
+        let (text, mut pen, mut is_held) = (&self.text[..], Pen(&mut self.row[1..]), true);
         match self.form {
             Form::Json => {
-                let mut parser = Parser {
-                    leads: &self.leads,
-                    expected: &mut self.expected,
-                    has_escapes: memchr::memchr(b'\\', record).is_some(),
-                    text,
-                    row,
-                };
-                parser.contents(1, 0, 0);
+                let (parsed, room) = self.parser.parse(text, &self.leads, held, pen.0)?;
+                return Some((parsed.is_held, room));
             }
             Form::Separated(syntax) => {
                 let (mut start, mut column) = (0, 0);
                 while let Some(rest) = record.get(start..) {
                     let end = start + syntax.field_bytes(rest);
-                    put_field(syntax, column, text, start..end, row);
+                    is_held &= held.has(
+                        column,
+                        put_field(syntax, column, text, start..end, &mut pen)?,
+                    );
                     (start, column) = (end + 1, (column + 1) % Token::COLUMNS);
                 }
             }
             Form::Lines(folders) => {
+                is_held = false;
                 for field in lines::fields(record, folders) {
-                    value::put(0, kind::WRITTEN, field, 0..field.len(), row);
+                    value::put(0, kind::WRITTEN, field, 0..field.len(), &mut pen)?;
                 }
             }
         }
+        Some((is_held, pen.0.len()))
     }
 }
 
 #[inline(always)]
-fn put_field(syntax: Syntax, column: u16, text: &[u8], range: Range<usize>, row: &mut Vec<u8>) {
+fn put_field(
+    syntax: Syntax,
+    column: u16,
+    text: &[u8],
+    range: Range<usize>,
+    pen: &mut Pen<'_>,
+) -> Option<Class> {
     match &text[range.clone()] {
         [b'"', inner @ .., b'"'] if syntax.has_quotes() => {
             match memchr::memchr2(b'"', b'\\', inner) {
-                None => value::put_quoted(column, text, range.start + 1..range.end - 1, row),
-                Some(_) => value::put(column, kind::WRITTEN, text, range, row),
+                None => value::put_quoted(column, text, range.start + 1..range.end - 1, pen),
+                Some(_) => {
+                    value::put(column, kind::WRITTEN, text, range, pen).map(|()| Class::TEXT)
+                }
             }
         }
-        _ => value::put_bare(column, text, range, row),
-    }
-}
-
-/// The way through one JSON record.
-struct Parser<'a> {
-    leads: &'a Leads,
-    expected: &'a mut [u16],
-    has_escapes: bool,
-    text: &'a [u8],
-    row: &'a mut Vec<u8>,
-}
-
-/// The objects inside a value whose lead is not pinned. Its arrays have the next number.
-const UNPINNED: Container = Container::MAX - 1;
-
-impl Parser<'_> {
-    /// Appends the tokens of the contents of an object or an array of `container`. They start `at`,
-    /// inside `depth` values. Returns where it ends.
-    fn contents(&mut self, mut at: usize, container: Container, depth: usize) -> usize {
-        let (text, leads) = (self.text, &self.leads.all[..]);
-        let mut after = usize::from(container);
-        loop {
-            let mut column = self.expected.get(after).copied().unwrap_or(u16::MAX);
-            let (start, is_end, inner) = match leads.get(usize::from(column)) {
-                Some(lead) if lead.starts(&text[at..]) => {
-                    (at + lead.text.len(), lead.is_end, lead.inner)
-                }
-                _ => {
-                    let (start, is_end) = skip_lead(text, at, container % 2 == 1);
-                    column = self.look_up(container, at..start, after);
-                    let lead = leads.get(usize::from(column));
-                    (start, is_end, lead.map_or(UNPINNED, |lead| lead.inner))
-                }
-            };
-            if is_end {
-                let is_implied = depth == 0 && start == at + 1;
-                if !is_implied {
-                    self.mark(column, kind::END);
-                }
-                return start;
-            }
-            after = 2 * leads.len() + 2 + usize::from(column);
-            at = match text[start] {
-                bracket @ (b'{' | b'[') if depth < MAX_DEPTH => {
-                    let is_array = bracket == b'[';
-                    self.mark(column, kind::OBJECT + u8::from(is_array));
-                    self.contents(start + 1, inner + Container::from(is_array), depth + 1)
-                }
-                b'"' => self.string(column, start),
-                first @ (b'n' | b't' | b'f') => {
-                    let end = start + if first == b'f' { "false" } else { "true" }.len();
-                    value::put(column, kind::WRITTEN, text, start..end, self.row);
-                    end
-                }
-                _ => {
-                    let end = skip_value(text, start).expect(WELL_FORMED);
-                    value::put_bare(column, text, start..end, self.row);
-                    end
-                }
-            };
-        }
-    }
-
-    #[inline(always)]
-    fn string(&mut self, column: u16, start: usize) -> usize {
-        let end = skip_value(self.text, start).expect(WELL_FORMED);
-        match self.has_escapes && self.text[start..end].contains(&b'\\') {
-            true => value::put(column, kind::WRITTEN, self.text, start..end, self.row),
-            false => value::put_quoted(column, self.text, start + 1..end - 1, self.row),
-        }
-        end
-    }
-
-    /// Appends a token that has no bytes.
-    #[inline(always)]
-    fn mark(&mut self, column: u16, kind: u8) {
-        value::put(column, kind, &[], 0..0, self.row);
-    }
-
-    /// The column of the value whose lead is in `range`, which was not the one expected `after` the last.
-    #[inline(never)]
-    fn look_up(&mut self, container: Container, range: Range<usize>, after: usize) -> u16 {
-        let lead = &self.text[range.clone()];
-        let Some(number) = self.leads.number(container, lead) else {
-            let column = spelt_column(lead);
-            value::put(column, kind::LEAD, self.text, range, self.row);
-            return column + 1;
-        };
-        if let Some(expected) = self.expected.get_mut(after) {
-            *expected = number;
-        }
-        number
-    }
-}
-
-/// Where the lead that starts `at` ends, and whether it closes its object or array.
-#[inline(never)]
-fn skip_lead(text: &[u8], at: usize, is_in_array: bool) -> (usize, bool) {
-    let at = skip_space(text, at);
-    let next = at + usize::from(text[at] == b',');
-    match text[at] {
-        b'}' | b']' => (at + 1, true),
-        _ if is_in_array => (skip_space(text, next), false),
-        _ => (skip_name(text, next).expect(WELL_FORMED).1, false),
+        _ => value::put_bare(column, text, range, pen),
     }
 }

@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use skysort_core::records::Token;
+use skysort_core::records::{Pen, Token};
 use skysort_core::table::key::{self, Timestamp};
 
-use super::kind;
+use super::{Class, kind};
 
 const POWERS: [u64; 10] = {
     let (mut powers, mut exponent) = ([1; 10], 1);
@@ -22,8 +22,6 @@ const POWERS: [u64; 10] = {
 const MOST_PLACES: usize = 9;
 /// The most digits that a [`Fraction`] has before its point.
 const MOST_WHOLE_DIGITS: usize = 11;
-/// The size of `2026-01-05T09:30:00`.
-const SECONDS_BYTES: usize = 19;
 
 /// A number like `-12.50`, whose digits a double holds exactly.
 #[derive(Clone, Copy)]
@@ -89,6 +87,12 @@ impl Time {
         self.units * POWERS[MOST_PLACES - self.places()] as i64
     }
 
+    /// It is so many of the last of so many places of a second.
+    #[inline(always)]
+    pub fn units(self) -> (i64, usize) {
+        (self.units, self.places())
+    }
+
     /// Its microseconds, unless it is written with finer digits.
     #[inline(always)]
     pub fn micros(self) -> Option<i64> {
@@ -116,75 +120,120 @@ fn number(token: Token<'_>) -> u64 {
     }
 }
 
-/// Appends the token of `kind` for the bytes in `range` of `text`.
+/// Puts the token of `kind` for the bytes in `range` of `text`.
 #[inline(always)]
-pub(super) fn put(column: u16, kind: u8, text: &[u8], range: Range<usize>, out: &mut Vec<u8>) {
-    Token {
-        column,
-        kind,
-        size: range.end - range.start,
-        onward: &text[range.start..],
-    }
-    .write(out);
+pub(super) fn put(
+    column: u16,
+    kind: u8,
+    text: &[u8],
+    range: Range<usize>,
+    pen: &mut Pen<'_>,
+) -> Option<()> {
+    let size = range.end - range.start;
+    put_header(column, kind, size, pen)?;
+    pen.bytes(text.get(range.start..)?, size)
 }
 
-/// Appends the token for the value in `range` of `text`, which has no quotes. Eight bytes that are
-/// not digits must end the text.
+/// Puts a token that has no bytes.
 #[inline(always)]
-pub(super) fn put_bare(column: u16, text: &[u8], range: Range<usize>, out: &mut Vec<u8>) {
-    if let Some((kind, bits)) = parse_number(text, range.clone()) {
-        let size = (bits | 1).ilog2() as usize / 8 + 1;
-        put(
-            column,
-            kind,
-            &(bits << (64 - 8 * size)).to_be_bytes(),
-            0..size,
-            out,
-        );
-    } else if !try_time(column, &text[range.clone()], 0, out) {
-        put(column, kind::WRITTEN, text, range, out);
+pub(super) fn mark(column: u16, kind: u8, pen: &mut Pen<'_>) -> Option<()> {
+    put_header(column, kind, 0, pen)
+}
+
+#[inline(always)]
+fn put_header(column: u16, kind: u8, size: usize, pen: &mut Pen<'_>) -> Option<()> {
+    let (header, header_bytes) = Token::header(column, kind, size);
+    pen.block(&header, header_bytes)
+}
+
+/// Puts the token for the field in `range` of `text`, which has no quotes. Eight bytes that are not digits
+/// must end the text.
+#[inline(always)]
+pub(super) fn put_bare(
+    column: u16,
+    text: &[u8],
+    range: Range<usize>,
+    pen: &mut Pen<'_>,
+) -> Option<Class> {
+    if let Some(number) = Number::parse(text, range.start).filter(|it| it.end == range.end) {
+        return number.put(column, pen);
+    }
+    if let Some(time) = WrittenTime::parse(text, range.clone(), 0) {
+        return time.put(column, pen);
+    }
+    put(column, kind::WRITTEN, text, range.clone(), pen)?;
+    Some(Class::of_written(&text[range], false))
+}
+
+/// Puts the token for the value in `range` of `text`, which is between quotes and has no escapes.
+#[inline(always)]
+pub(super) fn put_quoted(
+    column: u16,
+    text: &[u8],
+    range: Range<usize>,
+    pen: &mut Pen<'_>,
+) -> Option<Class> {
+    match WrittenTime::parse(text, range.clone(), Time::IS_QUOTED) {
+        Some(time) => time.put(column, pen),
+        None => put(column, kind::QUOTED, text, range, pen).map(|()| Class::TEXT),
     }
 }
 
-/// Appends the token for the value in `range` of `text`, which is between quotes and has no escapes.
-#[inline(always)]
-pub(super) fn put_quoted(column: u16, text: &[u8], range: Range<usize>, out: &mut Vec<u8>) {
-    if !try_time(column, &text[range.clone()], Time::IS_QUOTED, out) {
-        put(column, kind::QUOTED, text, range, out);
+/// A number whose bits give back its text.
+pub(super) struct Number {
+    kind: u8,
+    class: Class,
+    bits: u64,
+    /// Where that ends. Something may follow that makes it another number, or none.
+    pub end: usize,
+}
+
+impl Number {
+    /// The one that starts `at` some place in `text`.
+    #[inline(always)]
+    pub fn parse(text: &[u8], at: usize) -> Option<Self> {
+        let is_negative = *text.get(at)? == b'-';
+        let start = at + usize::from(is_negative);
+        let (whole, point) = add_digits(0, text, start)?;
+        let (whole_digits, is_padded) = (point - start, text[start] == b'0' && point > start + 1);
+        if !(1..=i64::MAX.ilog10() as usize + 1).contains(&whole_digits) || is_padded {
+            return None;
+        }
+        if text.get(point) != Some(&b'.') {
+            return Some(Self {
+                kind: kind::INTEGER,
+                class: Class::of_integer(is_negative, whole),
+                bits: whole.checked_mul(2)?.checked_sub(is_negative.into())?,
+                end: point,
+            });
+        }
+        let (digits, end) = add_digits(whole, text, point + 1)?;
+        let places = end - point - 1;
+        let is_short = end - at <= f64::DIGITS as usize && whole_digits <= MOST_WHOLE_DIGITS;
+        (is_short && (1..=MOST_PLACES).contains(&places)).then_some(Self {
+            kind: kind::FRACTION,
+            class: Class::of_fraction(places),
+            bits: digits << 5 | (places as u64) << 1 | u64::from(is_negative),
+            end,
+        })
+    }
+
+    #[inline(always)]
+    pub fn put(&self, column: u16, pen: &mut Pen<'_>) -> Option<Class> {
+        let size = (self.bits | 1).ilog2() as usize / 8 + 1;
+        put_header(column, self.kind, size, pen)?;
+        pen.block(&(self.bits << (64 - 8 * size)).to_be_bytes(), size)?;
+        Some(self.class)
     }
 }
 
-/// The kind and the bits of the number in `range` of `text`, if they give it back.
+/// `sum` followed by the digits that start `at`, and where those end. It takes eight at a time, and gives
+/// nothing if `text` runs out.
 #[inline(always)]
-fn parse_number(text: &[u8], range: Range<usize>) -> Option<(u8, u64)> {
-    let is_negative = text[range.start] == b'-';
-    let start = range.start + usize::from(is_negative);
-    let (whole, point) = add_digits(0, text, start);
-    let (whole_digits, is_padded) = (point - start, text[start] == b'0' && point > start + 1);
-    if !(1..=i64::MAX.ilog10() as usize + 1).contains(&whole_digits) || is_padded {
-        return None;
-    }
-    if point == range.end {
-        let bits = whole.checked_mul(2)?.checked_sub(is_negative.into())?;
-        return Some((kind::INTEGER, bits));
-    }
-    let is_short = range.len() <= f64::DIGITS as usize && whole_digits <= MOST_WHOLE_DIGITS;
-    if text[point] != b'.' || !is_short {
-        return None;
-    }
-    let (digits, end) = add_digits(whole, text, point + 1);
-    let places = end - point - 1;
-    let bits = digits << 5 | (places as u64) << 1 | u64::from(is_negative);
-    (end == range.end && (1..=MOST_PLACES).contains(&places)).then_some((kind::FRACTION, bits))
-}
-
-/// `sum` followed by the digits that start `at`, and where those end. It takes eight at a time.
-#[inline(always)]
-fn add_digits(mut sum: u64, text: &[u8], mut at: usize) -> (u64, usize) {
+fn add_digits(mut sum: u64, text: &[u8], mut at: usize) -> Option<(u64, usize)> {
     const ONES: u64 = u64::MAX / 0xff;
     loop {
-        let word = text[at..].first_chunk().expect("the text is padded");
-        let bytes = u64::from_le_bytes(*word) ^ (ONES * u64::from(b'0'));
+        let bytes = u64::from_le_bytes(*text.get(at..)?.first_chunk()?) ^ (ONES * u64::from(b'0'));
         // Adding 118 sets the top bit of a byte from 10 up, unless that is set already.
         let others = (bytes | bytes.wrapping_add(ONES * 118)) & (ONES * 0x80);
         let count = others.trailing_zeros() / 8;
@@ -195,45 +244,73 @@ fn add_digits(mut sum: u64, text: &[u8], mut at: usize) -> (u64, usize) {
         sum = sum.wrapping_mul(POWERS[count as usize]).wrapping_add(all);
         at += count as usize;
         if count < 8 {
-            return (sum, at);
+            return Some((sum, at));
         }
     }
 }
 
-/// Appends the token for the `written` value if that is a [`Time`], whose style includes `quoted`.
-#[inline(always)]
-fn try_time(column: u16, written: &[u8], quoted: u8, out: &mut Vec<u8>) -> bool {
-    let has_marks = |start: &[u8; SECONDS_BYTES]| {
-        [start[4], start[7], start[13], start[16]] == *b"--::" && matches!(start[10], b'T' | b' ')
-    };
-    written.first_chunk().is_some_and(has_marks) && put_time(column, written, quoted, out).is_some()
+/// A [`Time`], with all that gives back its text.
+struct WrittenTime<'a> {
+    time: Time,
+    offset: i32,
+    zone: &'a [u8],
 }
 
-fn put_time(column: u16, written: &[u8], quoted: u8, out: &mut Vec<u8>) -> Option<()> {
-    let (fraction, zone) = match &written[SECONDS_BYTES..] {
-        [b'.', rest @ ..] => key::split_digits(rest),
-        rest => (&[][..], rest),
-    };
-    let is_usual = matches!(zone, b"" | b"Z" | b" UTC" | [b'+' | b'-', ..]) && zone.len() <= 6;
-    let time = Timestamp::parse(written).filter(|_| is_usual)?;
-    let unit = POWERS[MOST_PLACES.checked_sub(fraction.len())?];
-    let units = i64::try_from(time.nanoseconds).ok()? / unit as i64;
-    let offset = time.offset_seconds.unwrap_or(0);
-    let style = fraction.len() as u8
-        | quoted
-        | (u8::from(written[10] == b' ') * Time::HAS_SPACE)
-        | (u8::from(time.offset_seconds.is_some()) * Time::HAS_ZONE)
-        | (u8::from(offset != 0) * Time::HAS_OFFSET);
-    let offset_bytes = usize::from(offset != 0) * size_of::<i32>();
-    let size = 1 + offset_bytes + zone.len() + size_of::<i64>();
-    let ([low, high, size, ..], _) = Token::header(column, kind::TIME, size);
-    out.extend_from_slice(&[low, high, size, style]);
-    if offset != 0 {
-        out.extend_from_slice(&offset.to_le_bytes());
+impl<'a> WrittenTime<'a> {
+    /// The one in `range` of `text`. Its style includes `quoted`.
+    #[inline(always)]
+    fn parse(text: &'a [u8], range: Range<usize>, quoted: u8) -> Option<Self> {
+        /// Nanoseconds hold any time within so many seconds of 1970.
+        const MOST_SECONDS: u64 = i64::MAX as u64 / POWERS[MOST_PLACES] - 1;
+        let written = text.get(range.clone())?;
+        let (clock, rest) = written.split_first_chunk::<19>()?;
+        let has_marks = [clock[4], clock[7], clock[13], clock[16]] == *b"--::";
+        (has_marks && matches!(clock[10], b'T' | b' ')).then_some(())?;
+        let shown_seconds = (Timestamp::parse(clock)?.nanoseconds / 1_000_000_000) as i64;
+        let point = range.start + clock.len();
+        let (fraction, end) = match rest {
+            [b'.', b'0'..=b'9', ..] => add_digits(0, text, point + 1)?,
+            _ => (0, point),
+        };
+        let (places, zone) = ((end - point).saturating_sub(1), text.get(end..range.end)?);
+        let offset = match zone {
+            b"" | b"Z" | b" UTC" => 0,
+            [b'+' | b'-', ..] if zone.len() <= 6 => Timestamp::parse(written)?.offset_seconds?,
+            _ => return None,
+        };
+        let seconds = Some(shown_seconds - i64::from(offset))
+            .filter(|it| it.unsigned_abs() <= MOST_SECONDS)?;
+        let time = Time {
+            units: seconds * *POWERS.get(places)? as i64 + fraction as i64,
+            style: places as u8
+                | quoted
+                | (u8::from(clock[10] == b' ') * Time::HAS_SPACE)
+                | (u8::from(!zone.is_empty()) * Time::HAS_ZONE)
+                | (u8::from(offset != 0) * Time::HAS_OFFSET),
+        };
+        Some(Self { time, offset, zone })
     }
-    zone.iter().for_each(|&byte| out.push(byte));
-    out.extend_from_slice(&units.to_be_bytes());
-    Some(())
+
+    #[inline(always)]
+    fn put(self, column: u16, pen: &mut Pen<'_>) -> Option<Class> {
+        let Self { time, offset, zone } = self;
+        let offset_bytes = usize::from(offset != 0) * size_of::<i32>();
+        put_header(
+            column,
+            kind::TIME,
+            1 + offset_bytes + zone.len() + size_of::<i64>(),
+            pen,
+        )?;
+        pen.byte(time.style)?;
+        pen.block(&offset.to_le_bytes(), offset_bytes)?;
+        match *zone {
+            [] => {}
+            [letter] => pen.byte(letter)?,
+            _ => pen.bytes(zone, zone.len())?,
+        }
+        pen.block(&time.units.to_be_bytes(), size_of::<i64>())?;
+        Some(Class::of_time(time.micros().is_none(), time.has_zone()))
+    }
 }
 
 /// Appends the text that the `token` of a single value was made from.

@@ -13,6 +13,7 @@ mod numbers;
 mod printing;
 mod random;
 mod round_trip;
+mod shortcuts;
 mod support;
 mod types;
 mod unions;

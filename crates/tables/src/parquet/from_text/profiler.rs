@@ -17,7 +17,7 @@ use crate::text::csv::Field;
 use crate::text::fault::excerpt;
 use crate::text::json;
 use crate::transform::SET_ASIDE;
-use crate::typed::{Item, Leads, Reader, Typer, kind};
+use crate::typed::{Class, Holding, Item, Leads, Parsed, Reader, Typer, kind};
 use crate::types::{Type, Types, given, value};
 
 /// The fields that are tracked at once. Many may yet turn out to be the keys of a map.
@@ -64,7 +64,7 @@ impl Profiler {
         let typer = Typer::new(table);
         Self {
             table: table.clone(),
-            settled: Settled::new(table.format == Format::Jsonl),
+            settled: Settled::new(table),
             fields: match table.format {
                 Format::Jsonl => Fields::default(),
                 _ => least_fields(table),
@@ -95,7 +95,31 @@ impl Profiler {
 
     /// Takes a well-formed `record` into account, or says why Parquet cannot hold it.
     pub fn add(&mut self, record: &[u8]) -> Result<(), String> {
-        let (mut reader, leads) = self.typer.parse(record);
+        match self.typer.take(record, &self.settled.held) {
+            true => Ok(()),
+            false => self.add_last(),
+        }
+    }
+
+    /// See [`Typer::take_first`]. Unless its values are held, the record is not yet taken into account.
+    #[inline]
+    pub(crate) fn parse_first(&mut self, text: &[u8]) -> Option<Parsed> {
+        self.typer.take_first(text, &self.settled.held)
+    }
+
+    /// As [`observe`](Self::observe), for the record that was parsed last.
+    pub(crate) fn observe_last(&mut self, place: impl FnOnce() -> String) -> Result<(), String> {
+        self.add_last().map(|()| self.causes.locate(place))
+    }
+
+    /// What has the tokens of the last record.
+    #[inline]
+    pub(crate) fn typer(&self) -> &Typer {
+        &self.typer
+    }
+
+    fn add_last(&mut self) -> Result<(), String> {
+        let (mut reader, leads) = self.typer.last();
         let mut walk = Walk {
             table: &self.table,
             leads,
@@ -414,14 +438,22 @@ impl<'a> Walk<'a> {
     ) {
         if item.is_nested() {
             self.nested(shape, item.token.kind, reader, path);
+            self.settle(item.token.column, Holding::nested(item.token.kind));
         } else if !self.settled.holds(shape, item.token, false) {
             self.single(shape, item, *reader);
         }
     }
 
+    /// Notes that `column` has taken a null, an object or an array, so that no other will change it.
+    fn settle(&self, column: u16, holding: Holding) {
+        if self.misfit.is_ok() {
+            self.settled.held.add(column, holding);
+        }
+    }
+
     fn single(&mut self, shape: &mut Shape, item: Item<'a>, mut reader: Reader<'a>) {
         match reader.written(item, self.leads, self.room) {
-            [b'n', ..] => {}
+            [b'n', ..] => self.settle(item.token.column, Class::NULL.into()),
             string @ [b'"', ..] => shape.narrow(|it| it.fitting_string(&json::unescape(string))),
             // It lies too deep to have been looked into.
             [b'{' | b'[', ..] => *shape = Shape::JSON,

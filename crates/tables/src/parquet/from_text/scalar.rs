@@ -3,7 +3,7 @@
 use parquet::basic::{LogicalType, TimeUnit, Type as Physical};
 use parquet::errors::Result;
 use parquet::schema::types::Type as Field;
-use skysort_core::records::{Token, append};
+use skysort_core::records::{Pen, Token, append};
 use skysort_core::table::ColumnType;
 use skysort_core::table::key::Timestamp;
 
@@ -76,12 +76,34 @@ impl Scalar {
     /// Otherwise it appends nothing, and the token's text must be [`put`](Self::put).
     #[inline(always)]
     pub fn put_token(self, token: Token<'_>, leaf: Leaf, out: &mut Vec<u8>) -> Option<()> {
+        if self.has_bytes_of(token) {
+            leaf.put_size(token.size, out);
+            append(out, token.onward, token.size);
+            return Some(());
+        }
+        self.bits_of(token).map(|bits| leaf.put_number(bits, out))
+    }
+
+    /// The same, with a `pen` that has room.
+    #[inline(always)]
+    pub fn write_token(self, token: Token<'_>, leaf: Leaf, pen: &mut Pen<'_>) -> Option<()> {
+        match self.has_bytes_of(token) {
+            true => leaf.write_bytes(token.onward, token.size, pen),
+            false => leaf.write_number(self.bits_of(token)?, pen),
+        }
+    }
+
+    #[inline(always)]
+    fn has_bytes_of(self, token: Token<'_>) -> bool {
+        token.kind == kind::QUOTED && self.stored_as == Text
+    }
+
+    #[inline(always)]
+    fn bits_of(self, token: Token<'_>) -> Option<u64> {
         let time = |is_utc| Some(Time::of(token)).filter(|time| time.has_zone() == is_utc);
-        let bits = match (token.kind, self.stored_as) {
-            (kind::QUOTED, Text) => {
-                leaf.put_size(token.size, out);
-                append(out, token.onward, token.size);
-                return Some(());
+        Some(match (token.kind, self.stored_as) {
+            (kind::WRITTEN, Boolean) if matches!(token.bytes(), b"true" | b"false") => {
+                (token.size == 4).into()
             }
             (kind::TIME, LocalMicros) => time(false)?.micros()? as u64,
             (kind::TIME, UtcMicros) => time(true)?.micros()? as u64,
@@ -93,9 +115,7 @@ impl Scalar {
             (kind::INTEGER, Double) => f64::from(i32::try_from(integer(token)).ok()?).to_bits(),
             (kind::FRACTION, Double) => Fraction::of(token).double().to_bits(),
             _ => return None,
-        };
-        leaf.put_number(bits, out);
-        Some(())
+        })
     }
 
     /// Appends the entry of `leaf` for the `written` value, unless that does not fit.

@@ -1,83 +1,83 @@
 //! Telling at a glance that a value changes nothing about its column, as nearly all do.
 
 use skysort_core::records::Token;
-use skysort_core::table::ColumnType;
+use skysort_core::table::{ColumnType, Format, Table};
 
 use super::shape::Shape;
-use crate::typed::{Fraction, Time, integer, kind};
+use crate::typed::{Class, Held};
 use crate::types::{Types, VERSION_PLACES};
 
-/// Integers from these on have too many digits for the finest decimals, and may be too long for a key
-/// of doubles.
-const LONG_INTEGERS: [u64; 2] = [10u64.pow(11), 10u64.pow(14)];
-
-/// For each class of token, the types that all its values fit. They are those of its most awkward value.
 pub(super) struct Settled {
     is_json: bool,
-    /// By sign, and by how many of [`LONG_INTEGERS`] they reach.
-    integers: [[Types; 3]; 2],
-    fractions: Types,
-    booleans: Types,
-    /// By whether they have digits beyond microseconds, and a zone.
-    times: [[Types; 2]; 2],
+    /// For each class, the types that all its values fit. They are those of its most awkward value.
+    fitting: [Types; Class::COUNT],
+    /// What has been found to change nothing.
+    pub held: Held,
 }
 
 impl Settled {
-    pub fn new(is_json: bool) -> Self {
+    pub fn new(table: &Table) -> Self {
+        let is_json = table.format == Format::Jsonl;
         let bare = |text: &str| match is_json {
             true => Types::OF_COLUMN.fitting_literal(text.as_bytes()),
             false => Types::OF_COLUMN.fitting(text.as_bytes()),
         };
-        let integers = [1, LONG_INTEGERS[0], i64::MAX as u64];
-        let time = |places, zone| {
-            Types::OF_COLUMN.fitting_string(format!("2000-01-01 00:00:00{places}{zone}").as_bytes())
-        };
+        let mut fitting = [Types::TEXT; _];
+        for (sign, is_negative) in [("", false), ("-", true)] {
+            for magnitude in [1, Class::LONG_INTEGERS[0], i64::MAX as u64] {
+                fitting[Class::of_integer(is_negative, magnitude).index()] =
+                    bare(&format!("{sign}{magnitude}"));
+            }
+        }
+        for (places, zone) in [("", ""), ("", "Z"), (".000000001", ""), (".000000001", "Z")] {
+            let time = format!("2000-01-01 00:00:00{places}{zone}");
+            fitting[Class::of_time(!places.is_empty(), !zone.is_empty()).index()] =
+                Types::OF_COLUMN.fitting_string(time.as_bytes());
+        }
+        // A field with few places may be a version.
+        for places in [VERSION_PLACES + 1, VERSION_PLACES + usize::from(!is_json)] {
+            fitting[Class::of_fraction(places).index()] = bare("0.000000001");
+        }
+        fitting[Class::BOOLEAN.index()] = bare("true");
+        let fields = table.dialect.as_ref().map(|dialect| dialect.names.len());
+        let fields = fields.filter(|&count| count <= Token::COLUMNS.into());
         Self {
             is_json,
-            integers: ["", "-"].map(|sign| integers.map(|it| bare(&format!("{sign}{it}")))),
-            fractions: bare("0.000000001"),
-            booleans: bare("true"),
-            times: ["", ".000000001"].map(|places| ["", "Z"].map(|zone| time(places, zone))),
+            fitting,
+            held: Held::new(if is_json {
+                table.guesses.leads.len()
+            } else {
+                fields.unwrap_or(0)
+            }),
         }
     }
 
-    /// Whether `shape` is sure to hold the value of `token` as it is. A column that `is_key` may be
-    /// text whatever its values are.
+    /// Whether `shape` is sure to hold the value of `token` as it is, and so any of its class. A column that
+    /// `is_key` may be text whatever its values are.
     #[inline(always)]
     pub fn holds(&self, shape: &Shape, token: Token<'_>, is_key: bool) -> bool {
-        let types = match *shape {
-            Shape::Given(ColumnType::Decimal { .. }, _) => return false,
-            Shape::Scalar(types) | Shape::Fractions(types, _) | Shape::Given(_, types) => types,
-            _ => return false,
+        let class = Class::of(token, self.is_json);
+        // Under a given type, a time that has no zone may be in UTC.
+        let zoned = if matches!(shape, Shape::Given(..)) {
+            class.with_zone()
+        } else {
+            class
         };
-        let fits = match token.kind {
-            kind::INTEGER => {
-                let value = integer(token);
-                let [long, longer] =
-                    LONG_INTEGERS.map(|it| usize::from(value.unsigned_abs() >= it));
-                self.integers[usize::from(value < 0)][long + longer]
+        let fits = self.fitting[class.index()]
+            | self.fitting[zoned.index()]
+            | if is_key { Types::TEXT } else { Types::NONE };
+        let holds = match (class, shape) {
+            (Class::NULL, _) if !self.is_json => true,
+            (Class::OTHER, _) | (_, Shape::Given(ColumnType::Decimal { .. }, _)) => false,
+            (_, &(Shape::Scalar(types) | Shape::Fractions(types, _) | Shape::Given(_, types))) => {
+                class == Class::NULL || types & fits == types
             }
-            kind::FRACTION if self.is_json || Fraction::of(token).places > VERSION_PLACES => {
-                self.fractions
-            }
-            kind::TIME => {
-                let time = Time::of(token);
-                let [local, utc] = self.times[usize::from(time.micros().is_none())];
-                match shape {
-                    _ if time.has_zone() => utc,
-                    Shape::Given(..) => local | utc,
-                    _ => local,
-                }
-            }
-            kind::WRITTEN if self.is_json => match token.bytes() {
-                [b't' | b'f', ..] => self.booleans,
-                [b'n', ..] => return true,
-                _ => return false,
-            },
-            kind::OBJECT | kind::ARRAY => return false,
-            _ => Types::TEXT,
+            _ => false,
         };
-        types & (fits | if is_key { Types::TEXT } else { Types::NONE }) == types
+        if holds {
+            self.held.add(token.column, class);
+        }
+        holds
     }
 }
 
@@ -92,7 +92,7 @@ mod tests {
     #[test]
     fn a_token_has_the_effect_and_the_datum_that_its_text_has() {
         let (rng, mut typer) = (&mut StdRng::seed_from_u64(0), csv_typer());
-        let (settled, mut held) = (Settled::new(false), 0);
+        let (settled, mut held) = (Settled::new(&Table::new(Format::Csv)), 0);
         for _ in 0..50_000 {
             let (first, next, mut shape) = (value(rng), value(rng), Shape::Null);
             shape.add_field(first.as_bytes());

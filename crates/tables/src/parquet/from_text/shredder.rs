@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use skysort_core::records::Row;
+use skysort_core::records::{Pen, Row, Token};
 use skysort_core::table::{Format, Quote, Table};
 
 use super::scalar::Scalar;
 use super::shape::{Fields, Shape, position};
-use crate::parquet::datum::{ID_BYTES, Leaf};
+use crate::parquet::datum::{ID_BYTES, Leaf, append};
 use crate::parquet::schema::Schema;
 use crate::text::csv::Field;
 use crate::text::json;
@@ -23,6 +23,8 @@ pub(in crate::parquet) struct Shredder {
     indexes: Vec<Option<u32>>,
     /// For the text of a value.
     room: Vec<u8>,
+    /// For the datums of members that come in turn.
+    block: Vec<u8>,
 }
 
 enum Records {
@@ -44,6 +46,7 @@ struct Datums<'a> {
     leads: &'a Leads,
     indexes: &'a mut [Option<u32>],
     room: &'a mut Vec<u8>,
+    block: &'a mut [u8],
 }
 
 /// A column of CSV, TSV or lines.
@@ -65,6 +68,8 @@ struct Node {
     /// How many objects it has had, and the last of its parent's in which it was a member.
     objects: u64,
     seen_in: u64,
+    /// The column of its last token that had a pinned lead.
+    column: u16,
 }
 
 enum Kind {
@@ -99,6 +104,7 @@ impl Shredder {
             records,
             indexes: vec![None; typer.leads().count()],
             room: Vec::new(),
+            block: vec![0; KEPT_DATUM_BYTES],
             typer,
         }
     }
@@ -125,6 +131,7 @@ impl Shredder {
                     leads,
                     indexes: &mut self.indexes,
                     room: &mut self.room,
+                    block: &mut self.block,
                 };
                 let outcome = root.shred_nested(kind::OBJECT, &mut reader, 0, &mut datums);
                 datums.complete(root.leaves.end);
@@ -166,6 +173,44 @@ impl Datums<'_> {
         (*leaf, datum, self.room)
     }
 
+    /// Takes the first of `members`, of this `object` outside lists, for as long as they come in turn and need
+    /// no parsing. Returns how many that was.
+    #[inline(always)]
+    fn take_in_turn(
+        &mut self,
+        members: &mut [(String, Node)],
+        object: u64,
+        reader: &mut Reader<'_>,
+    ) -> usize {
+        if members
+            .first()
+            .is_none_or(|(_, it)| it.leaves.start != self.complete)
+        {
+            return 0;
+        }
+        let (mut members, mut count, mut room) = (members.iter_mut(), 0, self.block.len());
+        let mut pen = Pen(self.block);
+        reader.take_while(
+            #[inline(always)]
+            |token| {
+                let (_, member) = members.next()?;
+                let Kind::Scalar(scalar) = member.kind else {
+                    return None;
+                };
+                (token.column == member.column && member.seen_in != object).then_some(())?;
+                match is_null(token) {
+                    true => pen.byte(member.levels.defined - 1)?,
+                    false => scalar.write_token(token, member.levels, &mut pen)?,
+                }
+                (member.seen_in, count, room) = (object, count + 1, pen.0.len());
+                Some(())
+            },
+        );
+        append(self.row, self.block, self.block.len() - room);
+        self.complete += count;
+        count
+    }
+
     /// Moves the datums of the leaves before `end`, which have all their entries, to the row.
     #[inline]
     fn complete(&mut self, end: usize) {
@@ -179,6 +224,11 @@ impl Datums<'_> {
         }
         self.complete = end;
     }
+}
+
+#[inline(always)]
+fn is_null(token: Token<'_>) -> bool {
+    token.kind == kind::WRITTEN && token.onward[0] == b'n'
 }
 
 impl Node {
@@ -211,6 +261,7 @@ impl Node {
             is_key: false,
             objects: 0,
             seen_in: 0,
+            column: Token::COLUMNS,
         }
     }
 
@@ -239,6 +290,7 @@ impl Node {
             is_key: false,
             objects: 0,
             seen_in: 0,
+            column: Token::COLUMNS,
         }
     }
 
@@ -252,7 +304,7 @@ impl Node {
         repetition: u8,
         datums: &mut Datums<'_>,
     ) -> Option<()> {
-        if item.token.kind == kind::WRITTEN && item.token.onward[0] == b'n' {
+        if is_null(item.token) {
             self.put_nulls(self.levels.defined - 1, repetition, datums);
             return Some(());
         }
@@ -311,7 +363,12 @@ impl Node {
             (Kind::Struct(members), kind::OBJECT) => {
                 self.objects += 1;
                 let (mut next, mut count) = (0, 0);
-                while let Some(item) = reader.value() {
+                loop {
+                    if self.levels.depth == 0 {
+                        let taken = datums.take_in_turn(&mut members[next..], self.objects, reader);
+                        (next, count) = (next + taken, count + taken);
+                    }
+                    let Some(item) = reader.value() else { break };
                     let index = match datums.indexes.get_mut(usize::from(item.token.column)) {
                         Some(Some(index)) => *index as usize,
                         unknown => {
@@ -326,6 +383,9 @@ impl Node {
                     };
                     (next, count) = (index + 1, count + 1);
                     let (_, member) = &mut members[index];
+                    if usize::from(item.token.column) < datums.indexes.len() {
+                        member.column = item.token.column;
+                    }
                     let last = std::mem::replace(&mut member.seen_in, self.objects);
                     (last != self.objects).then_some(())?;
                     member.shred(item, reader, repetition, datums)?;

@@ -133,6 +133,9 @@ pub fn skip_byte(text: &[u8], at: usize, byte: u8) -> Skipped {
 
 #[inline(always)]
 fn skip_word(text: &[u8], at: usize, word: &[u8]) -> Skipped {
+    if text.get(at..).is_some_and(|rest| rest.starts_with(word)) {
+        return Ok(at + word.len());
+    }
     (word.iter()).try_fold(at, |at, &byte| skip_byte(text, at, byte))
 }
 
@@ -161,16 +164,22 @@ fn skip_digits(text: &[u8], at: usize) -> Skipped {
 #[inline(always)]
 fn skip_string(text: &[u8], mut at: usize) -> Skipped {
     loop {
-        at = find(text, at, |bytes| {
-            let is = |byte| bytes.simd_eq(u8x16::splat(byte));
-            is(b'"') | is(b'\\') | at_most(bytes, 0x1f)
-        });
+        at = skip_plain(text, at);
         match text.get(at) {
             Some(b'"') => return Ok(at + 1),
             Some(b'\\') => at = skip_escape(text, at + 1)?,
             _ => return Err(at),
         }
     }
+}
+
+/// Skips the bytes of a string that stand for themselves.
+#[inline(always)]
+pub fn skip_plain(text: &[u8], at: usize) -> usize {
+    find(text, at, |bytes| {
+        let is = |byte| bytes.simd_eq(u8x16::splat(byte));
+        is(b'"') | is(b'\\') | at_most(bytes, 0x1f)
+    })
 }
 
 /// Skips an escape, after its backslash.

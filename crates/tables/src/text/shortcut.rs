@@ -1,0 +1,82 @@
+//! The short way from JSON to typed rows. Typing a record checks it and finds its keys, so one that needs no
+//! editing need not be scanned first.
+//!
+//! It stops at the first record that is in any way unusual, and the scanner takes over for the rest of that
+//! window. Both make the same rows.
+
+use std::io;
+
+use skysort_core::records::Row;
+use skysort_core::table::{Edits, Format, Table};
+
+use super::fault::Stop;
+use super::json::{self, grammar::skip_space};
+use super::keys::RowMaker;
+use super::scanner::find_not_utf8;
+use crate::census::Counter;
+use crate::parquet::Profiler;
+use crate::typed::Leads;
+
+pub struct Shortcut {
+    /// The [number](Leads::name) of each key's name.
+    keys: Vec<u16>,
+}
+
+impl Shortcut {
+    /// Nothing unless the records of `table` stay as they are, and its sample had each key as a member of theirs.
+    pub fn new(table: &Table) -> Option<Self> {
+        let edits = Edits {
+            sets_aside: table.edits.sets_aside && !table.types.is_empty(),
+            allows_cut_files: false,
+            ..*table.edits.clone()
+        };
+        let is_plain =
+            edits.is_empty() && table.folders.is_empty() && table.guesses.unseen.is_empty();
+        (is_plain && (table.format, table.output) == (Format::Jsonl, Format::Parquet))
+            .then_some(())?;
+        let leads = Leads::new(table);
+        let keys = table.keys.iter().map(|key| match table.path(&key.name) {
+            [name] => leads.name(name),
+            _ => None,
+        });
+        Some(Self {
+            keys: keys.collect::<Option<_>>()?,
+        })
+    }
+
+    /// Gives `take` the rows of the usual records of `text` from `start` on, and returns where the rest starts.
+    /// `place` gives the words for a place in `text`, in a census and in a profile.
+    pub fn run(
+        &self,
+        (text, mut start): (&[u8], usize),
+        (maker, profiler, counter): (&mut RowMaker, &mut Profiler, &mut Counter),
+        place: impl Fn(usize) -> [String; 2],
+        mut take: impl FnMut(Row<'_>) -> io::Result<()>,
+    ) -> Result<usize, Stop> {
+        let end = find_not_utf8(&text[start..], false).map_or(text.len(), |at| start + at);
+        loop {
+            let at = skip_space(text, start);
+            let Some(parsed) = profiler.parse_first(&text[at..end]) else {
+                return Ok(start);
+            };
+            let (record, typer) = (&text[at..at + parsed.bytes], profiler.typer());
+            if !parsed.has_usual_names || parsed.may_have_escapes && json::has_half_pair(record) {
+                return Ok(start);
+            }
+            let values = self.keys.iter().map(|&name| typer.member(name));
+            let Some(key) = maker.key_of_tokens(record, values, counter) else {
+                return Ok(start);
+            };
+            counter.locate(|| place(at)[0].clone());
+            if !parsed.is_held {
+                (profiler.observe_last(|| place(at)[1].clone()))
+                    .map_err(|what| Stop::fault(at, what))?;
+            }
+            take(Row {
+                key,
+                payload: profiler.typer().payload(record),
+            })?;
+            start = at + record.len();
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Classes of values: those of one class are alike to the types of any column.
+
+use std::cell::Cell;
+
+use skysort_core::records::Token;
+
+use super::{Fraction, Time, integer, kind};
+use crate::types::VERSION_PLACES;
+
+/// One of [`COUNT`](Self::COUNT).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Class(u8);
+
+impl Class {
+    pub const COUNT: usize = 16;
+    /// Integers from these on have too many digits for the finest decimals, and may be too long for a key
+    /// of doubles.
+    pub const LONG_INTEGERS: [u64; 2] = [10u64.pow(11), 10u64.pow(14)];
+
+    pub const BOOLEAN: Self = Self(12);
+    /// Or an empty field.
+    pub const NULL: Self = Self(13);
+    pub const TEXT: Self = Self(14);
+    /// A value that has to be looked at.
+    pub const OTHER: Self = Self(15);
+
+    #[inline(always)]
+    pub fn of_integer(is_negative: bool, magnitude: u64) -> Self {
+        let [long, longer] = Self::LONG_INTEGERS.map(|it| u8::from(magnitude >= it));
+        Self(3 * u8::from(is_negative) + long + longer)
+    }
+
+    /// That of a time, which `is_fine` if it has digits beyond microseconds.
+    #[inline(always)]
+    pub fn of_time(is_fine: bool, has_zone: bool) -> Self {
+        Self(6 + 2 * u8::from(is_fine) + u8::from(has_zone))
+    }
+
+    #[inline(always)]
+    pub fn of_fraction(places: usize) -> Self {
+        Self(10 + u8::from(places > VERSION_PLACES))
+    }
+
+    #[inline(always)]
+    pub fn of(token: Token<'_>, is_json: bool) -> Self {
+        match token.kind {
+            kind::INTEGER => Self::of_integer(integer(token) < 0, integer(token).unsigned_abs()),
+            kind::FRACTION => Self::of_fraction(Fraction::of(token).places),
+            kind::TIME => Self::of_time(
+                Time::of(token).micros().is_none(),
+                Time::of(token).has_zone(),
+            ),
+            kind::QUOTED => Self::TEXT,
+            kind::WRITTEN => Self::of_written(token.bytes(), is_json),
+            _ => Self::OTHER,
+        }
+    }
+
+    /// That of a value which stays as it is `written`.
+    #[inline(always)]
+    pub(super) fn of_written(written: &[u8], is_json: bool) -> Self {
+        match (written, is_json) {
+            ([], _) | ([b'n', ..], true) => Self::NULL,
+            ([b'"', ..], _) | (_, false) => Self::TEXT,
+            ([b't' | b'f', ..], true) => Self::BOOLEAN,
+            _ => Self::OTHER,
+        }
+    }
+
+    /// The same, unless it is of times that have no zone.
+    pub fn with_zone(self) -> Self {
+        let is_fine = [false, true]
+            .into_iter()
+            .find(|&it| self == Self::of_time(it, false));
+        is_fine.map_or(self, |it| Self::of_time(it, true))
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// What each column of tokens is known to hold with no change of its type. A column only ever widens, so a
+/// record that has nothing else need not be looked at.
+#[derive(Default)]
+pub struct Held(Vec<Cell<u32>>);
+
+/// A [`Class`], or objects, or arrays.
+#[derive(Clone, Copy)]
+pub struct Holding(u32);
+
+impl From<Class> for Holding {
+    #[inline(always)]
+    fn from(class: Class) -> Self {
+        Self(1 << class.0)
+    }
+}
+
+impl Holding {
+    /// What a token of this `kind` begins, whatever is inside.
+    #[inline(always)]
+    pub fn nested(kind: u8) -> Self {
+        Self(1 << (Class::COUNT as u8 + kind - kind::OBJECT))
+    }
+}
+
+impl Held {
+    /// For the first so many `columns`, each of which stands for one path in a record.
+    pub fn new(columns: usize) -> Self {
+        Self(vec![Cell::new(0); columns])
+    }
+
+    #[inline(always)]
+    pub fn add(&self, column: u16, holding: impl Into<Holding>) {
+        if let Some(held) = self.0.get(usize::from(column)) {
+            held.set(held.get() | holding.into().0);
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn has(&self, column: u16, holding: impl Into<Holding>) -> bool {
+        (self.0.get(usize::from(column))).is_some_and(|held| held.get() & holding.into().0 != 0)
+    }
+}
