@@ -36,6 +36,12 @@ const DIGEST_READERS: u64 = 4;
 /// keys take a third longer. Simulated.
 const SIPS_PER_STREAM: u64 = 3;
 
+/// Handing a block to the thread that merges takes as long as reading so many more bytes. That matters for rows,
+/// whose workers are short of processor time. Assumed.
+const HANDOVER_BYTES: u64 = 4 << 10;
+/// A block of this size still fits the second-level cache beside its compressed form.
+const MOST_HANDED_BYTES: u64 = 256 << 10;
+
 /// The plan in which one worker sorts everything, if there is one.
 pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64) -> Option<Plan> {
     let is_one_file = problem
@@ -338,6 +344,7 @@ fn merges(
             budget: Budget::new(layout, memory_bytes.min(writer_memory)),
             fan_in,
             source_bytes,
+            share_bytes: problem.bytes / u64::from(choice.workers),
             // One worker reads the indexes of all a group's runs, or writes one source's digest.
             indexed_bytes: if number == 0 {
                 group_bytes
@@ -403,6 +410,8 @@ struct BlockNeeds<'a> {
     budget: Budget,
     fan_in: u32,
     source_bytes: u64,
+    /// What each worker merges.
+    share_bytes: u64,
     /// The size of the records whose index one worker must hold.
     indexed_bytes: u64,
     /// How many times less a byte of index delays the merge than if one worker read it all.
@@ -435,6 +444,11 @@ impl BlockNeeds<'_> {
             .min(budget.usable_bytes() / 10 / fan_in)
             .min(self.cell_bytes / fan_in);
         let wanted = (best.min(most) as f64 * self.factor) as u64;
+        let handed = match layout.is_fixed() {
+            true => 0,
+            false => (HANDOVER_BYTES.saturating_mul(self.share_bytes / fan_in)).isqrt(),
+        };
+        let wanted = wanted.max(handed.min(MOST_HANDED_BYTES));
         let bytes = layout.fit(wanted.min(most)).max(least);
         let fits = bytes <= budget.largest_block_bytes()
             && Index::size_hint(&layout, indexed_bytes, bytes) <= budget.index_bytes();
