@@ -51,6 +51,9 @@ pub struct MergePass {
     pub blocks: Blocks,
     /// The size that its cells are cut to.
     pub cell_bytes: u64,
+    /// How many cells the workers share evenly, if the size of the records is only an estimate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub even_cells: Option<u64>,
     /// How far a cell has the time to go on, to keep a group together, if no size of file was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reach_bytes: Option<u64>,

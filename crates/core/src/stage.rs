@@ -292,7 +292,12 @@ impl StagePlanner<'_> {
         // A cell that keeps a group together can take as much again.
         let shares = if ties.keep_together { 2 } else { 1 };
         let room = budget.merge_cell_bytes(sources.count(), block_bytes) / shares;
-        let cell_bytes = expected.cell_bytes.min(room).max(block_bytes);
+        // One cell more than there are workers would take as long as twice as many.
+        let even_bytes = (expected
+            .even_cells
+            .map(|cells| bytes.div_ceil(cells.max(1))))
+        .filter(|it| it.abs_diff(expected.cell_bytes) <= expected.cell_bytes / 3);
+        let cell_bytes = (even_bytes.unwrap_or(expected.cell_bytes).min(room)).max(block_bytes);
         // Cuts fall between blocks, so cells smaller than a block could come out empty.
         let cells = bytes.div_ceil(cell_bytes).min(bytes / block_bytes).max(1) as u32;
         let mut reach = Reach::default();
@@ -464,6 +469,7 @@ mod tests {
             cell_bytes: 20_000_000,
             reach_bytes: None,
             dropping_bytes: None,
+            even_cells: None,
             memory_bytes: None,
             shards: 1,
         };
@@ -519,6 +525,16 @@ mod tests {
         assert!(last.is_last());
         assert_eq!(last.groups[0].sources, Sources::Groups(vec![0, 1, 2]));
         assert_eq!(last.groups[0].totals.records, 24 * SPLIT_BYTES / 100);
+    }
+
+    #[test]
+    fn rows_that_are_near_their_estimate_make_as_many_files_as_were_planned() {
+        let cells = [20, 32, 40, 48, 80].map(|planned| {
+            let mut plan = plan(&[8]);
+            plan.merges[0].even_cells = Some(planned);
+            planner(&plan).after_batch(0, &vec![split(0, 3); 8]).groups[0].cells
+        });
+        assert_eq!(cells, [40, 32, 40, 48, 40]);
     }
 
     #[test]

@@ -383,6 +383,8 @@ fn merges(
                 codec: choice.codec,
             },
             cell_bytes: cell_bytes.min(room).max(block_bytes),
+            even_cells: (is_last && file_bytes.is_none() && !layout.is_fixed())
+                .then(|| problem.bytes.div_ceil(cell_bytes.max(1))),
             // Each is a tenth of a worker's time, since no slow worker can divide such a file.
             reach_bytes: (keeps_together && file_bytes.is_none()).then_some(timely_bytes / 4),
             // Even the longest file leaves it that much.

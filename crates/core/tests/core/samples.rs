@@ -57,6 +57,7 @@ pub fn job() -> Job {
         cell_bytes: 400,
         reach_bytes: None,
         dropping_bytes: None,
+        even_cells: None,
     };
     Job {
         scratch: Default::default(),
