@@ -263,10 +263,8 @@ impl<'a> WrittenTime<'a> {
         /// Nanoseconds hold any time within so many seconds of 1970.
         const MOST_SECONDS: u64 = i64::MAX as u64 / POWERS[MOST_PLACES] - 1;
         let written = text.get(range.clone())?;
-        let (clock, rest) = written.split_first_chunk::<19>()?;
-        let has_marks = [clock[4], clock[7], clock[13], clock[16]] == *b"--::";
-        (has_marks && matches!(clock[10], b'T' | b' ')).then_some(())?;
-        let shown_seconds = (Timestamp::parse(clock)?.nanoseconds / 1_000_000_000) as i64;
+        let (clock, rest) = written.split_first_chunk()?;
+        let shown_seconds = Timestamp::usual_seconds(clock)?;
         let point = range.start + clock.len();
         let (fraction, end) = match rest {
             [b'.', b'0'..=b'9', ..] => add_digits(0, text, point + 1)?,
@@ -275,7 +273,7 @@ impl<'a> WrittenTime<'a> {
         let (places, zone) = ((end - point).saturating_sub(1), text.get(end..range.end)?);
         let offset = match zone {
             b"" | b"Z" | b" UTC" => 0,
-            [b'+' | b'-', ..] if zone.len() <= 6 => Timestamp::parse(written)?.offset_seconds?,
+            [b'+' | b'-', ..] if zone.len() <= 6 => Timestamp::offset_of(zone)?,
             _ => return None,
         };
         let seconds = Some(shown_seconds - i64::from(offset))

@@ -58,25 +58,74 @@ impl Timestamp {
     #[inline(always)]
     pub fn parse(written: &[u8]) -> Option<Self> {
         let mut reader = Reader(written.trim_ascii());
-        let days = reader.date()?;
-        let has_time = reader.take(b"Tt ").is_some();
-        let (seconds, fraction) = if has_time { reader.time()? } else { (0, 0) };
+        let usual = (reader.0.split_first_chunk())
+            .and_then(|(it, rest)| Some((Self::usual_seconds(it)?, rest)));
+        let (seconds, fraction, has_time) = match usual {
+            Some((seconds, rest)) => {
+                reader.0 = rest;
+                (seconds, reader.fraction()?, true)
+            }
+            None => {
+                let days = reader.date()?;
+                let has_time = reader.take(b"Tt ").is_some();
+                let (seconds, fraction) = if has_time { reader.time()? } else { (0, 0) };
+                (days * SECONDS_PER_DAY + seconds, fraction, has_time)
+            }
+        };
         let offset_seconds = match reader.0 {
             [] => None,
-            zone if has_time => Some(
-                reader
-                    .offset()
-                    .or_else(|| named_offset(zone, days * SECONDS_PER_DAY + seconds))?,
-            ),
+            zone if has_time => Some(reader.offset().or_else(|| named_offset(zone, seconds))?),
             _ => return None,
         };
-        let seconds = days * SECONDS_PER_DAY + seconds - i64::from(offset_seconds.unwrap_or(0));
+        let seconds = seconds - i64::from(offset_seconds.unwrap_or(0));
         Some(Self {
             nanoseconds: i128::from(seconds) * NANOS_PER_SECOND + i128::from(fraction),
             has_time,
             offset_seconds,
         })
     }
+
+    /// The seconds since 1970 began, if they are `written` like `2026-01-05T09:30:00`, or with a space.
+    #[inline(always)]
+    pub fn usual_seconds(written: &[u8; 19]) -> Option<i64> {
+        if written[13] != b':' || !matches!(written[10], b'T' | b' ') {
+            return None;
+        }
+        let [year, month, day] = three_pairs(*written[2..].first_chunk()?, b'-')?;
+        let [hour, minute, second] = three_pairs(*written.last_chunk()?, b':')?;
+        let days = days(Reader(written).pair(100)? * 100 + year, month, day)?;
+        (hour < 24 && minute < 60 && second < 60)
+            .then_some(((days * 24 + hour) * 60 + minute) * 60 + second)
+    }
+
+    /// The seconds ahead of UTC of an offset that is `written` like `+01:00`.
+    #[inline]
+    pub fn offset_of(written: &[u8]) -> Option<i32> {
+        Reader(written).offset()
+    }
+}
+
+/// The three numbers that are `written` in two digits each, with a `mark` between them.
+#[inline(always)]
+fn three_pairs(written: [u8; 8], mark: u8) -> Option<[i64; 3]> {
+    let digits = u64::from_le_bytes(written)
+        ^ u64::from_le_bytes([b'0', b'0', mark, b'0', b'0', mark, b'0', b'0']);
+    // Adding these sets the top bit of a digit from 10 up, and of a mark that differs.
+    let raised = digits.wrapping_add(u64::from_le_bytes([118, 118, 127, 118, 118, 127, 118, 118]));
+    let pairs = digits
+        .wrapping_mul(10)
+        .wrapping_add(digits >> 8)
+        .to_le_bytes();
+    ((digits | raised) & u64::from_le_bytes([0x80; 8]) == 0)
+        .then_some([0, 3, 6].map(|at| pairs[at].into()))
+}
+
+/// The days from the start of 1970 to this date, if there is one.
+#[inline(always)]
+fn days(year: i64, month: i64, day: i64) -> Option<i64> {
+    ((1..=12).contains(&month) && day > 0).then_some(())?;
+    let days = first_day(year, month) + day - 1;
+    (day <= 28 || days < first_day(year, month + 1)).then_some(days)
 }
 
 /// The seconds ahead of UTC of a `zone` such as ` Europe/Oslo` or `+01:00[Europe/Oslo]`, when its clocks show
@@ -142,11 +191,9 @@ impl Reader<'_> {
     fn date(&mut self) -> Option<i64> {
         let year = self.pair(100)? * 100 + self.pair(100)?;
         let separator = self.take(b"-/")?;
-        let month = self.field(13).filter(|&month| month > 0)?;
+        let month = self.field(13)?;
         self.take(&[separator])?;
-        let day = self.field(32).filter(|&day| day > 0)?;
-        let days = first_day(year, month) + day - 1;
-        (day <= 28 || days < first_day(year, month + 1)).then_some(days)
+        days(year, month, self.field(32)?)
     }
 
     /// The seconds since midnight, and the nanoseconds after them.
@@ -158,16 +205,21 @@ impl Reader<'_> {
         if self.take(b":").is_none() {
             return Some((minutes * 60, 0));
         }
-        let seconds = minutes * 60 + self.pair(60)?;
+        Some((minutes * 60 + self.pair(60)?, self.fraction()?))
+    }
+
+    /// The nanoseconds that follow whole seconds.
+    #[inline(always)]
+    fn fraction(&mut self) -> Option<u32> {
         if self.take(b".,").is_none() {
-            return Some((seconds, 0));
+            return Some(0);
         }
         let digits;
         (digits, self.0) = split_digits(self.0);
         let (kept, finer) = digits.split_at(digits.len().min(9));
         let fraction = (kept.iter()).fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'));
         let is_exact = !kept.is_empty() && finer.iter().all(|&digit| digit == b'0');
-        is_exact.then(|| (seconds, fraction * NANOS_PER_PLACE[kept.len() - 1]))
+        is_exact.then(|| fraction * NANOS_PER_PLACE[kept.len() - 1])
     }
 
     /// The seconds ahead of UTC, which must be all that is left.
