@@ -9,6 +9,7 @@ import argparse
 import json
 import random
 import shutil
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -17,8 +18,15 @@ from peers import data
 from rig.product import Json, Skysort
 
 WORKERS = 4
-CLOUD = f"--tls --link 75MiB --memory 2GiB --concurrency {WORKERS}"
+CLOUD = f"--tls --link 75MiB --concurrency {WORKERS}"
 PASSES = ("sort", "middle", "last")
+
+# The clicks of `skysort gen`, which the simulator sorts. The planner's costs are fitted to them.
+GENERATED = "generated-gzip-to-parquet"
+TYPES = {"user_id": "BIGINT", "ts": "TIMESTAMPTZ", "duration_ms": "BIGINT"}
+TYPES |= dict.fromkeys(["event_id", "event", "url", "referrer", "query"], "VARCHAR")
+SHAPES = data.SHAPES | {"generated": data.Shape({name: (it, "") for name, it in TYPES.items()}, ("user_id", "ts"), 112)}
+JSON_ROW_BYTES = 202
 
 
 def pass_of(invocation: Json) -> str | None:
@@ -30,16 +38,16 @@ def pass_of(invocation: Json) -> str | None:
     return None
 
 
-def run(binary: Path, source: Path, case: str, passes: int, expected: object) -> Json:
+def run(binary: Path, source: Path, case: str, passes: int, memory: str, expected: object) -> Json:
     name, form = case.split("-", 1)
-    shape, (source_extension, extension) = data.SHAPES[name], data.FORMATS[form]
+    shape, (source_extension, extension) = SHAPES[name], data.FORMATS[form]
     options = " ".join(data.skysort_options(shape, source_extension, extension))
     with (
         tempfile.TemporaryDirectory(dir=source.parent) as scratch,
-        Skysort(binary, Path(scratch)).cloud(f"{CLOUD} --request-log {scratch}/requests.log") as client,
+        Skysort(binary, Path(scratch)).cloud(f"{CLOUD} --memory {memory} --request-log {scratch}/requests") as client,
     ):
         s3 = client.s3()
-        for file in source.iterdir():
+        for file in source.glob(f"*.{source_extension}"):
             s3.put_object(Bucket="bench", Key=f"in/{file.name}", Body=file.read_bytes())
         start = time.time()
         client.run(f"sort s3://bench/in/ s3://bench/out/ {options} --workers {WORKERS} --passes {passes}")
@@ -49,7 +57,7 @@ def run(binary: Path, source: Path, case: str, passes: int, expected: object) ->
                 shutil.copyfileobj(s3.get_object(Bucket="bench", Key=f"out/{part['path']}")["Body"], copy)
         invocations = client.invocations(start)
         Path(scratch, "invocations.jsonl").unlink()
-        requests = map(json.loads, Path(scratch, "requests.log").read_text().splitlines())
+        requests = map(json.loads, Path(scratch, "requests").read_text().splitlines())
         if data.survey(Path(scratch), extension, shape) != (expected, 0):
             raise SystemExit(f"{binary} gave a wrong answer")
     return {
@@ -65,10 +73,11 @@ def run(binary: Path, source: Path, case: str, passes: int, expected: object) ->
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="+", choices=data.CASES, metavar="CASE", help="one of %(choices)s")
+    parser.add_argument("cases", nargs="+", choices=[*data.CASES, GENERATED], metavar="CASE", help="one of %(choices)s")
     parser.add_argument("--binary", type=Path, nargs="+", default=[Path("target/release/skysort")])
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
     parser.add_argument("--gigabytes", type=float, default=1, help="the input's size as CSV [default: %(default)s]")
+    parser.add_argument("--memory", default="2GiB", help="of each worker [default: %(default)s]")
     parser.add_argument("--passes", type=int, default=3, help="[default: %(default)s]")
     parser.add_argument("--repeats", type=int, default=3, help="[default: %(default)s]")
     parser.add_argument("--seed", type=int, help="for the data [default: a new one for each case]")
@@ -76,15 +85,20 @@ def main() -> None:
 
     for case in args.cases:
         name, form = case.split("-", 1)
-        shape, extension = data.SHAPES[name], data.FORMATS[form][0]
+        shape, extension = SHAPES[name], data.FORMATS[form][0]
         seed = random.randrange(10**6) if args.seed is None else args.seed
         runs: dict[Path, list[Json]] = {binary: [] for binary in args.binary}
         with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
             source = Path(scratch, "in")
-            data.write_files(source, extension, shape, args.gigabytes, seed, WORKERS)
+            if case == GENERATED:
+                size = round(args.gigabytes * 1e9 / shape.csv_row_bytes * JSON_ROW_BYTES)
+                options = f"--size {size} --format jsonl --compress gzip --keys clickstream --seed {seed}"
+                subprocess.run([args.binary[0], "gen", source, *options.split()], check=True, capture_output=True)
+            else:
+                data.write_files(source, extension, shape, args.gigabytes, seed, WORKERS)
             expected, _ = data.survey(source, extension, shape)
             for binary in args.binary * args.repeats:
-                runs[binary].append(run(binary.resolve(), source, case, args.passes, expected))
+                runs[binary].append(run(binary.resolve(), source, case, args.passes, args.memory, expected))
         for binary, found in runs.items():
             figures = {figure: [one[figure] for one in found] for figure in found[0]}
             print(case, binary, json.dumps({"seed": seed} | figures), flush=True)
