@@ -316,7 +316,10 @@ impl<'a> Walk<'a> {
         let written = Field::new(written, self.table.quote()).text;
         let was = shape.breadth();
         match shape {
-            _ if written.is_empty() => return Ok(()),
+            _ if written.is_empty() => {
+                self.settled.held.add(item.token.column, Class::NULL);
+                return Ok(());
+            }
             Shape::Given(given, types) => {
                 return observe_given(self.table, name, *given, types, &written);
             }

@@ -67,10 +67,9 @@ impl Settled {
             | self.fitting[zoned.index()]
             | if is_key { Types::TEXT } else { Types::NONE };
         let holds = match (class, shape) {
-            (Class::NULL, _) if !self.is_json => true,
             (Class::OTHER, _) | (_, Shape::Given(ColumnType::Decimal { .. }, _)) => false,
             (_, &(Shape::Scalar(types) | Shape::Fractions(types, _) | Shape::Given(_, types))) => {
-                class == Class::NULL || types & fits == types
+                class == Class::NULL && self.is_json || types & fits == types
             }
             _ => false,
         };

@@ -182,10 +182,9 @@ impl Datums<'_> {
         object: u64,
         reader: &mut Reader<'_>,
     ) -> usize {
-        if members
-            .first()
-            .is_none_or(|(_, it)| it.leaves.start != self.complete)
-        {
+        let is_due =
+            |it: &Node| matches!(it.kind, Kind::Scalar(_)) && it.leaves.start == self.complete;
+        if !members.first().is_some_and(|(_, it)| is_due(it)) {
             return 0;
         }
         let (mut members, mut count, mut room) = (members.iter_mut(), 0, self.block.len());
