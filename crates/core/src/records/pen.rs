@@ -39,18 +39,29 @@ impl Pen<'_> {
     #[inline(always)]
     pub fn bytes(&mut self, source: &[u8], size: usize) -> Option<()> {
         const HALF: usize = Pen::SLACK_BYTES / 2;
-        match source.first_chunk::<{ Pen::SLACK_BYTES }>() {
-            Some(block) if size <= HALF => self.block(block.first_chunk::<HALF>()?, size),
-            Some(block) if size <= block.len() => self.block(block, size),
-            _ => {
-                (self.0.get_mut(..size)?).copy_from_slice(source.get(..size)?);
-                self.skip(size)
+        match (
+            source.first_chunk::<{ 2 * HALF }>(),
+            self.0.first_chunk_mut::<{ 2 * HALF }>(),
+        ) {
+            (Some(block), Some(room)) if size <= block.len() => {
+                room[..HALF].copy_from_slice(&block[..HALF]);
+                if size > HALF {
+                    room[HALF..].copy_from_slice(&block[HALF..]);
+                }
             }
+            _ => copy(source.get(..size)?, self.0.get_mut(..size)?),
         }
+        self.skip(size)
     }
 
     #[inline(always)]
     fn skip(&mut self, size: usize) -> Option<()> {
         (size <= self.0.len()).then(|| self.0 = &mut std::mem::take(&mut self.0)[size..])
     }
+}
+
+/// If this were inlined, LLVM would turn the copy of a block beside it into the same call to `memcpy`.
+#[inline(never)]
+fn copy(from: &[u8], to: &mut [u8]) {
+    to.copy_from_slice(from);
 }

@@ -89,7 +89,13 @@ pub fn append(out: &mut Vec<u8>, source: &[u8], size: usize) {
         Some(block) if size <= APPENDED_BYTES => out.extend_from_slice(block),
         // The size of a word is known when this is compiled.
         _ if source.len() == size_of::<u64>() => out.extend_from_slice(&source[..8]),
-        _ => out.extend_from_slice(&source[..size]),
+        _ => extend(out, &source[..size]),
     }
     out.truncate(end);
+}
+
+/// If this were inlined, LLVM would turn the copy of a block beside it into the same call to `memcpy`.
+#[inline(never)]
+fn extend(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.extend_from_slice(bytes);
 }
