@@ -112,6 +112,42 @@ fn with_large_dictionaries() {
     assert_fits(&stored(columns.collect(), 1 << 20, true));
 }
 
+/// The pages are small at first, so some rows have been given when the decoder finds that it has no room.
+#[test]
+fn with_more_pages_and_dictionaries_than_fit_together() {
+    const ROWS: usize = 50_000;
+    let rng = &mut StdRng::seed_from_u64(0);
+    let mut columns = Vec::new();
+    for distinct in [5, 9000, u64::MAX].repeat(12) {
+        let text = |row| {
+            (row > 21_000 && row % 9 > 0).then(|| format!("{:060}", rng.random_range(0..distinct)))
+        };
+        columns.push(Arc::new(StringArray::from_iter((0..ROWS).map(text))) as ArrayRef);
+    }
+    let lists = (0..ROWS as i64)
+        .map(|row| Some((0..row % 7).map(move |it| (it != 3).then_some(row << it))));
+    columns.push(Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(
+        lists,
+    )));
+    for has_dictionary in [false, true] {
+        let bytes = stored(columns.clone(), 1 << 20, has_dictionary);
+        let (outcome, peak) = decoding_peak(&bytes);
+        outcome.unwrap();
+        assert!(peak <= MEMORY_BYTES, "{peak}");
+        let table = table_of(&request("c0"), std::slice::from_ref(&bytes)).unwrap();
+        let [tight, roomy] = [MEMORY_BYTES, 1 << 30].map(|memory_bytes| {
+            let job = Job {
+                memory_bytes,
+                ..JOB
+            };
+            job.decode(&table, &(Arc::new(named(0, &bytes)) as _), &bytes)
+                .unwrap()
+                .0
+        });
+        assert!(tight == roomy && tight.len() == ROWS);
+    }
+}
+
 #[test]
 fn with_small_rows_and_then_rows_of_a_mebibyte() {
     let rng = &mut StdRng::seed_from_u64(0);

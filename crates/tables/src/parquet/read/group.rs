@@ -3,13 +3,14 @@
 use skysort_core::records::{Pen, Row};
 use skysort_core::table::Table;
 
-use super::column::{Batch, Column, too_large};
+use super::column::{Column, too_large};
+use super::entries::{Batch, Entries, Paged};
 use super::footer::{Chunk, RowGroup};
 use super::layout::Layout;
-use super::page::{Allowance, Pages};
+use super::page::{Allowance, ChunkSource, PAGES, Pages};
+use super::slabs::Slabs;
 use super::source::GroupBytes;
 use super::values::{Pieces, Span};
-use super::window::Window;
 use crate::Rows;
 use crate::census::Counter;
 use crate::parquet::convert::AMONG_TEXT;
@@ -25,6 +26,13 @@ const COLUMN_BYTES: u64 = 48 << 10;
 /// A second reading asks for at most this much of a column at once, which S3 sends in about twice
 /// the time that it takes to answer.
 const MAX_REQUEST_BYTES: u64 = 4 << 20;
+
+/// [`Slabs`] ask for about one usual page at once.
+const SLAB_REQUEST_BYTES: u64 = 1 << 20;
+/// With less for each column, a usual page would be expanded over eight times, and a larger worker costs less.
+const MIN_SLAB_BYTES: u64 = 128 << 10;
+/// More would gain little, and leave less for the largest page.
+const MAX_SLAB_BYTES: u64 = 16 << 20;
 
 /// No column has more datums ready, but a row may need none of them.
 const MAX_BATCH_ROWS: u64 = 8 << 10;
@@ -81,7 +89,6 @@ impl GroupReader<'_> {
         outlet: &mut Outlet<'_, '_>,
     ) -> Result<()> {
         let (schema, needed) = (&self.layout.own, self.layout.needed());
-        let leaves = schema.descriptor.columns();
         let width = needed.iter().filter(|&&is_needed| is_needed).count() as u64;
         let source_bytes = match source {
             GroupBytes::Held { .. } => group.range.end - group.range.start,
@@ -89,31 +96,63 @@ impl GroupReader<'_> {
                 .map(|chunk| GroupBytes::window_bytes(self.request_bytes(group, chunk)))
                 .sum(),
         };
-        let allowance = Allowance::new(
-            self.memory_bytes
-                .saturating_sub(source_bytes + COLUMN_BYTES * width),
-        );
-        let mut columns = Vec::new();
-        for ((chunk, column), leaf) in group.chunks.iter().zip(leaves).zip(schema.leaves()) {
-            if !needed[columns.len()] {
-                columns.push(None);
-                continue;
+        let limit = self
+            .memory_bytes
+            .saturating_sub(source_bytes + COLUMN_BYTES * width);
+        let mut given = 0;
+        let mut read = |slab_bytes: Option<u64>| {
+            let allowance = Allowance::new(limit);
+            let mut columns = Vec::new();
+            for ((chunk, column), leaf) in group
+                .chunks
+                .iter()
+                .zip(schema.descriptor.columns())
+                .zip(schema.leaves())
+            {
+                let source = ChunkSource {
+                    column: column.clone(),
+                    chunk,
+                    bytes: source.clone(),
+                    request_bytes: slab_bytes.map_or(self.request_bytes(group, chunk), |_| {
+                        (self.memory_bytes / 16).clamp(1, SLAB_REQUEST_BYTES)
+                    }),
+                };
+                let entries: Option<Box<dyn Entries>> = match slab_bytes {
+                    _ if !needed[columns.len()] => None,
+                    Some(bytes) => Some(Box::new(Slabs::new(source, &allowance, bytes as usize))),
+                    None => Some(Box::new(Paged::new(
+                        leaf,
+                        Pages::new(source, chunk.range.start, &allowance)?,
+                    ))),
+                };
+                columns.push(entries.map(|entries| Column::new(leaf, entries)));
             }
-            let window = Window::new(
-                source.clone(),
-                chunk.range.clone(),
-                self.request_bytes(group, chunk),
-            );
-            columns.push(Some(Column::new(
-                leaf,
-                Pages::new(column.clone(), chunk, window, &allowance)?,
-            )));
+            self.read_columns(group, &mut columns, count, &mut given, outlet)
+        };
+        let slab_bytes = limit / 4 * 3 / width.max(1);
+        match read(None) {
+            Err(Fault::Memory(PAGES, _)) if slab_bytes >= MIN_SLAB_BYTES => {
+                read(Some(slab_bytes.min(MAX_SLAB_BYTES)))
+            }
+            outcome => outcome,
         }
+    }
 
+    /// Gives `outlet` the first `count` rows of the `columns` of `group`, apart from those that it has been
+    /// `given` already.
+    fn read_columns(
+        &self,
+        group: &RowGroup,
+        columns: &mut [Option<Column<'_>>],
+        count: u64,
+        given: &mut u64,
+        outlet: &mut Outlet<'_, '_>,
+    ) -> Result<()> {
+        let leaves = self.layout.own.descriptor.columns();
         let (mut done, mut keys) = (0, Pieces::default());
         loop {
             let row = group.first_row + done + 1;
-            let mut ready = (count - done).min(MAX_BATCH_ROWS);
+            let mut ready = (if done < *given { *given } else { count } - done).min(MAX_BATCH_ROWS);
             for (column, leaf) in columns.iter_mut().zip(leaves) {
                 let Some(column) = column else { continue };
                 let place = || format!("column `{}`, near row {row}", leaf.path().string());
@@ -129,7 +168,15 @@ impl GroupReader<'_> {
             if ready == 0 {
                 return Ok(());
             }
-            self.assemble(&mut columns, ready as usize, row, &mut keys, outlet)?;
+            if done < *given {
+                columns
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|column| _ = column.take(ready as usize));
+            } else {
+                self.assemble(columns, ready as usize, row, &mut keys, outlet)?;
+                *given += ready;
+            }
             done += ready;
         }
     }

@@ -2,6 +2,7 @@
 
 mod column;
 mod delta;
+mod entries;
 mod footer;
 mod group;
 mod infer;
@@ -9,6 +10,7 @@ mod inflate;
 mod layout;
 mod needed;
 mod page;
+mod slabs;
 mod source;
 mod thrift;
 mod values;

@@ -1,6 +1,7 @@
 //! Reading a column chunk's pages one at a time, within the decoder's memory.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use skysort_core::records::Pen;
 
 use super::footer::Chunk;
 use super::inflate::{self, inflate};
+use super::source::GroupBytes;
 use super::values::{BATCH_ENTRIES, Pieces, Spelt, Values};
 use super::window::Window;
 use crate::parquet::datum::{Leaf, MAX_LEVEL, take_varint};
@@ -29,6 +31,9 @@ const NULLS: [u8; MAX_LEVEL as usize + Pen::SLACK_BYTES] = {
     nulls
 };
 
+/// What is too large, if an [`Allowance`] runs out.
+pub(super) const PAGES: &str = "its pages are";
+
 /// The memory that the pages of a row group's columns share.
 pub(super) struct Allowance {
     limit: u64,
@@ -43,15 +48,15 @@ impl Allowance {
         }
     }
 
-    fn take(&self, bytes: u64) -> Result<()> {
-        self.used.set(self.used.get() + bytes);
-        if self.used.get() > self.limit {
-            return Err(Fault::Memory("its pages are", bytes));
+    pub fn take(&self, bytes: u64) -> Result<()> {
+        if self.used.get() + bytes > self.limit {
+            return Err(Fault::Memory(PAGES, bytes));
         }
+        self.used.set(self.used.get() + bytes);
         Ok(())
     }
 
-    fn give_back(&self, bytes: u64) {
+    pub fn give_back(&self, bytes: u64) {
         self.used.set(self.used.get() - bytes);
     }
 }
@@ -65,9 +70,22 @@ pub(super) struct DataPage {
     pub values: Values,
 }
 
+/// A column chunk, and how to get its bytes.
+#[derive(Clone)]
+pub(super) struct ChunkSource<'a> {
+    pub column: ColumnDescPtr,
+    pub chunk: &'a Chunk,
+    pub bytes: GroupBytes,
+    pub request_bytes: u64,
+}
+
 /// The pages of one column chunk.
 pub(super) struct Pages<'a> {
-    column: ColumnDescPtr,
+    source: ChunkSource<'a>,
+    /// Whether it began after the chunk's first page, and has not yet looked for a dictionary there.
+    has_skipped: bool,
+    /// Where the last page lies in the file.
+    pub last: Range<u64>,
     window: Window,
     reader: SerializedPageReader<Window>,
     /// The pages' codec, if the reader leaves them compressed.
@@ -75,26 +93,32 @@ pub(super) struct Pages<'a> {
     allowance: &'a Allowance,
     /// What the last page of data took of the allowance.
     page_bytes: u64,
+    dictionary_bytes: u64,
     /// Its entries are followed by [`NULLS`].
     pub dictionary: Pieces,
 }
 
 impl<'a> Pages<'a> {
-    pub fn new(
-        column: ColumnDescPtr,
-        chunk: &Chunk,
-        window: Window,
-        allowance: &'a Allowance,
-    ) -> Result<Self> {
+    /// Those that start at `offset` in the file.
+    pub fn new(source: ChunkSource<'a>, offset: u64, allowance: &'a Allowance) -> Result<Self> {
+        let ChunkSource { column, chunk, .. } = &source;
+        let window = Window::new(
+            source.bytes.clone(),
+            offset..chunk.range.end,
+            source.request_bytes,
+        );
         let codec = Some(chunk.codec).filter(|&codec| inflate::is_ours(codec));
         let metadata = ColumnChunkMetaData::builder(column.clone())
             .set_compression_codec(codec.map_or(chunk.codec, |_| CompressionCodec::UNCOMPRESSED))
-            .set_data_page_offset(chunk.range.start as i64)
-            .set_total_compressed_size((chunk.range.end - chunk.range.start) as i64)
+            .set_data_page_offset(offset as i64)
+            .set_total_compressed_size((chunk.range.end - offset) as i64)
             .build()?;
         Ok(Self {
             reader: SerializedPageReader::new(Arc::new(window.clone()), &metadata, 0, None)?,
-            column,
+            has_skipped: offset > chunk.range.start,
+            last: offset..offset,
+            source,
+            dictionary_bytes: 0,
             window,
             codec,
             allowance,
@@ -121,6 +145,7 @@ impl<'a> Pages<'a> {
                 inflate(codec, page, plain_bytes)?;
             }
             self.allowance.give_back(stored_bytes);
+            self.last = self.last.end..self.window.position();
             match page {
                 Some(Page::DictionaryPage {
                     buf, num_values, ..
@@ -153,8 +178,9 @@ impl<'a> Pages<'a> {
 
     /// Takes `bytes` of the allowance until the next page.
     fn hold(&mut self, bytes: u64) -> Result<()> {
-        self.page_bytes += bytes;
-        self.allowance.take(bytes)
+        self.allowance
+            .take(bytes)
+            .map(|()| self.page_bytes += bytes)
     }
 
     fn load_dictionary(&mut self, bytes: Bytes, count: u32) -> Result<()> {
@@ -163,12 +189,14 @@ impl<'a> Pages<'a> {
         }
         // An entry is at most a byte longer than a plain value, and has a bound of four.
         let room = bytes.len() + count as usize;
-        self.allowance.take(room as u64 + 4 * u64::from(count))?;
-        let (leaf, dictionary) = (Leaf::of(&self.column), &mut self.dictionary);
+        let held_bytes = room as u64 + 4 * u64::from(count);
+        self.allowance.take(held_bytes)?;
+        self.dictionary_bytes += held_bytes;
+        let (leaf, dictionary) = (Leaf::of(&self.source.column), &mut self.dictionary);
         dictionary.bytes.clear();
         dictionary.bytes.reserve_exact(room + NULLS.len());
         dictionary.bounds.reserve_exact(count as usize);
-        let mut values = Spelt::new(&self.column, Encoding::PLAIN, bytes, || Ok(count))?;
+        let mut values = Spelt::new(&self.source.column, Encoding::PLAIN, bytes, || Ok(count))?;
         let levels = [leaf.defined.into(); BATCH_ENTRIES];
         while let left @ 1.. = count as usize - dictionary.count() {
             values.fill(leaf, &levels[..left.min(BATCH_ENTRIES)], dictionary)?;
@@ -178,7 +206,7 @@ impl<'a> Pages<'a> {
     }
 
     fn open(&mut self, page: &Page) -> Result<DataPage> {
-        let (leaf, mut bytes) = (Leaf::of(&self.column), page.buffer().clone());
+        let (leaf, mut bytes) = (Leaf::of(&self.source.column), page.buffer().clone());
         let [repetitions, definitions] = match *page {
             Page::DataPage {
                 rep_level_encoding,
@@ -199,6 +227,20 @@ impl<'a> Pages<'a> {
             Page::DictionaryPage { .. } => unreachable!("the caller loads dictionaries"),
         };
         let (left, encoding) = (page.num_values(), page.encoding());
+        if matches!(
+            encoding,
+            Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY
+        ) && std::mem::take(&mut self.has_skipped)
+        {
+            let mut first = Self::new(
+                self.source.clone(),
+                self.source.chunk.range.start,
+                self.allowance,
+            )?;
+            first.next()?;
+            std::mem::swap(&mut self.dictionary, &mut first.dictionary);
+            std::mem::swap(&mut self.dictionary_bytes, &mut first.dictionary_bytes);
+        }
         if let Encoding::DELTA_BYTE_ARRAY | Encoding::DELTA_LENGTH_BYTE_ARRAY = encoding {
             // The library decodes the sizes of all the prefixes and suffixes at once.
             self.hold(8 * u64::from(left))?;
@@ -211,10 +253,17 @@ impl<'a> Pages<'a> {
         };
         Ok(DataPage {
             left,
-            values: Values::new(&self.column, encoding, bytes, count_values)?,
+            values: Values::new(&self.source.column, encoding, bytes, count_values)?,
             repetitions,
             definitions,
         })
+    }
+}
+
+impl Drop for Pages<'_> {
+    fn drop(&mut self) {
+        self.allowance
+            .give_back(self.page_bytes + self.dictionary_bytes);
     }
 }
 

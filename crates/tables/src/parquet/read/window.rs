@@ -44,6 +44,11 @@ impl Window {
         self.state().peek(size)
     }
 
+    /// Where the next byte is in the file.
+    pub fn position(&self) -> u64 {
+        self.state().rest.start
+    }
+
     fn advance(&self, size: usize) -> io::Result<Bytes> {
         let mut state = self.state();
         let bytes = state.peek(size)?;
