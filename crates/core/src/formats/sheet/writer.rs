@@ -6,13 +6,11 @@ use wide::u8x16;
 use super::{
     JUMP, KEPT_VALUES, KEYS, MAX_BYTES, MAX_COLUMNS, Memory, NEW_RECIPE, ROW_BYTES, Recipe,
 };
-use crate::records::{Row, TYPED, Token, common_prefix};
+use crate::records::{Pen, Row, TYPED, Token, common_prefix};
 
 const HASH_BITS: u32 = 10;
 /// A column is no longer searched for repeats after so many new values in a row.
 const PATIENCE: u32 = 64;
-/// Literals are copied in a block of this size, and the excess is overwritten by the next.
-const BLOCK_BYTES: usize = 32;
 /// The most that a value or a jump takes of the steps.
 const MAX_STEP_BYTES: usize = 5;
 
@@ -66,7 +64,7 @@ impl Writer {
             ends,
             ..
         } = self;
-        literals.resize(literals.len().max(row_bytes + BLOCK_BYTES), 0);
+        literals.resize(literals.len().max(row_bytes + Pen::SLACK_BYTES), 0);
         let mut head = Vec::from((columns.len() as u16).to_le_bytes());
         sheet.clear();
         sheet.resize(head.len() + columns.len() * super::ENTRY_BYTES, 0);
@@ -148,7 +146,7 @@ fn go(columns: &mut [Column], from: usize, to: u16) -> usize {
 /// Puts the `steps` and the `literals` that make these `values` of `rows`, and returns their sizes.
 #[inline(never)]
 fn code(values: &[Value], rows: &[u8], steps: &mut [u8], literals: &mut [u8]) -> (usize, usize) {
-    let (mut step_bytes, mut literal_bytes) = (0, 0);
+    let (mut step_bytes, room, mut pen) = (0, literals.len(), Pen(literals));
     let mut put_step = |bytes: &[u8]| {
         steps[step_bytes..step_bytes + bytes.len()].copy_from_slice(bytes);
         step_bytes += bytes.len();
@@ -187,16 +185,10 @@ fn code(values: &[Value], rows: &[u8], steps: &mut [u8], literals: &mut [u8]) ->
             let [a, b, c, d] = recipe.0.to_le_bytes();
             put_step(&[NEW_RECIPE, a, b, c, d]);
         }
-        let (new, room) = (size - shared, &mut literals[literal_bytes..]);
-        match onward[shared..].first_chunk::<BLOCK_BYTES>() {
-            Some(block) if new <= BLOCK_BYTES => {
-                *room.first_chunk_mut().expect("it is padded") = *block
-            }
-            _ => room[..new].copy_from_slice(&onward[shared..size]),
-        }
-        literal_bytes += new;
+        pen.bytes(&onward[shared..], size - shared)
+            .expect("it is padded");
     }
-    (step_bytes, literal_bytes)
+    (step_bytes, room - pen.0.len())
 }
 
 /// How many of their first `most` bytes `a` and `b` start with in common.
