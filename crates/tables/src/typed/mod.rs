@@ -83,12 +83,8 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     pub fn take_while(&mut self, mut take: impl FnMut(Token<'a>) -> Option<()>) {
         let (mut rest, mut next) = (self.0, self.0);
-        while Token::take(&mut next)
-            .and_then(
-                #[inline(always)]
-                |token| take(token),
-            )
-            .is_some()
+        while let Some(token) = Token::take(&mut next)
+            && take(token).is_some()
         {
             rest = next;
         }
