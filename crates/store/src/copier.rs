@@ -1,11 +1,12 @@
 //! The copies by which a job's workers have the store read the parts that it holds.
 //!
-//! Each worker has an upload of its own. They all have one name, in one bucket, so that a single
-//! listing finds those that killed workers have left open.
+//! Each worker has an upload of its own. They all have one name, so that a listing of each bucket
+//! finds those that killed workers have left open. They are spread over the scratch buckets, since
+//! all spans end together, with more copies than one bucket takes.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use skysort_core::cuts::rank;
 use skysort_core::input::CrcKind;
@@ -26,6 +27,8 @@ const ABORTS_AT_ONCE: usize = 32;
 /// [`close`](Self::close) it.
 pub struct Copier {
     store: Store,
+    /// Chooses the bucket.
+    worker: u32,
     id: OnceCell<String>,
     /// Whether the store has shown that no copy will give a checksum.
     is_useless: AtomicBool,
@@ -35,10 +38,11 @@ pub struct Copier {
 
 impl Copier {
     /// For the objects of `store`, which must be a job's OUTPUT [with its scratch
-    /// buckets](Store::with_scratch).
-    pub fn new(store: &Store) -> Self {
+    /// buckets](Store::with_scratch). Few others should have the same number for their `worker`.
+    pub fn new(store: &Store, worker: u32) -> Self {
         Self {
             store: store.clone(),
+            worker,
             id: OnceCell::new(),
             is_useless: AtomicBool::new(false),
             refused_writes: AtomicU64::new(0),
@@ -64,7 +68,7 @@ impl Copier {
         if is_throttled || self.is_useless.load(Relaxed) {
             return None;
         }
-        let (stripe, upload) = self.store.home_of_copies()?;
+        let (stripe, upload) = self.home()?;
         let source = &self.store.url(name).parse().ok()?;
         let copy = async |piece: u32| {
             let (start, end) = (rank(bytes, pieces, piece), rank(bytes, pieces, piece + 1));
@@ -106,62 +110,68 @@ impl Copier {
         (policy.counted(Op::Put, stripe.backend.open_upload(name))).await
     }
 
+    /// The bucket and the name of the upload, unless the job is local.
+    fn home(&self) -> Option<(&Stripe, String)> {
+        let name = self.store.name_of_copies()?;
+        let own_name = format!("{name}{}", self.worker);
+        let stripe = self.store.stripes.stripe(&own_name, 0);
+        Some((stripe, name))
+    }
+
     /// Deletes the upload with all its copies.
     pub async fn close(self) -> Result<()> {
-        match self.id.get() {
-            Some(id) => self.store.aside().abort_copies(id).await,
+        match self.home().zip(self.id.get()) {
+            Some(((stripe, name), id)) => self.store.aside().abort_copies(stripe, &name, id).await,
             None => Ok(()),
         }
     }
 }
 
 impl Store {
-    /// The bucket and the name of the job's uploads, unless it is local.
-    fn home_of_copies(&self) -> Option<(&Stripe, String)> {
-        let work = self.stripes.work.as_ref()?;
-        Some((&self.stripes.under(work)[0], format!("{work}{NAME}")))
+    fn name_of_copies(&self) -> Option<String> {
+        Some(format!("{}{NAME}", self.stripes.work.as_ref()?))
     }
 
-    async fn abort_copies(&self, id: &str) -> Result<()> {
-        let Some((stripe, name)) = self.home_of_copies() else {
-            return Ok(());
-        };
-        let abort = || stripe.unless_deleted(stripe.backend.abort_upload(&name, id));
-        let (backoff, op) = (self.deletion_backoff(&name), Op::Delete { keys: 1 });
-        (self
-            .policy()
-            .run_with(backoff, op, || stripe.url(&name), abort))
-        .await
+    async fn abort_copies(&self, stripe: &Stripe, name: &str, id: &str) -> Result<()> {
+        let abort = || stripe.unless_deleted(stripe.backend.abort_upload(name, id));
+        let (backoff, op) = (self.deletion_backoff(name), Op::Delete { keys: 1 });
+        (self.policy())
+            .run_with(backoff, op, || stripe.url(name), abort)
+            .await
+    }
+
+    /// Aborts every upload that is open under `name`.
+    async fn abort_uploads(&self, stripe: &Stripe, name: &str) -> Result<()> {
+        loop {
+            // This one permission may be lacking for good, which says nothing of the bucket.
+            let list = || {
+                let listed = stripe.unless_deleted(stripe.backend.uploads(name));
+                let answer = listed.map(|listed| match listed {
+                    Err(Fault::Denied(cause) | Fault::Refused(cause)) => Ok(Err(cause)),
+                    listed => listed.map(Ok),
+                });
+                answer.boxed()
+            };
+            let (backoff, url) = (self.deletion_backoff(name), || stripe.url(name));
+            let listed = self.policy().run_with(backoff, Op::List, url, list).await?;
+            let (ids, has_more) = listed.map_err(|cause| StoreError::Refused(url(), cause))?;
+            let aborts = Vec::from_iter(ids.iter().map(|id| self.abort_copies(stripe, name, id)));
+            let aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
+            aborts.try_collect::<()>().await?;
+            if !has_more {
+                return Ok(());
+            }
+        }
     }
 
     /// Aborts the job's open uploads. If that is refused, the user is told.
     pub(super) async fn abort_all_copies(&self) -> Result<()> {
-        let Some((stripe, name)) = self.home_of_copies() else {
+        let Some(name) = self.name_of_copies() else {
             return Ok(());
         };
-        let abort_all = async {
-            loop {
-                // This one permission may be lacking for good, which says nothing of the bucket.
-                let list = || {
-                    let listed = stripe.unless_deleted(stripe.backend.uploads(&name));
-                    let answer = listed.map(|listed| match listed {
-                        Err(Fault::Denied(cause) | Fault::Refused(cause)) => Ok(Err(cause)),
-                        listed => listed.map(Ok),
-                    });
-                    answer.boxed()
-                };
-                let (backoff, url) = (self.deletion_backoff(&name), || stripe.url(&name));
-                let listed = self.policy().run_with(backoff, Op::List, url, list).await?;
-                let (ids, has_more) = listed.map_err(|cause| StoreError::Refused(url(), cause))?;
-                let aborts = Vec::from_iter(ids.iter().map(|id| self.abort_copies(id)));
-                let aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
-                aborts.try_collect::<()>().await?;
-                if !has_more {
-                    return Ok(());
-                }
-            }
-        };
-        match abort_all.await {
+        let stripes = self.stripes.first_homes(&name).iter();
+        let aborts = Vec::from_iter(stripes.map(|stripe| self.abort_uploads(stripe, &name)));
+        match join_all(aborts).await.into_iter().collect() {
             Err(StoreError::Refused(url, cause)) => {
                 self.notify(format!(
                     "a worker that was killed may have left an upload open at {url}, which is \

@@ -122,13 +122,26 @@ impl Stripes {
             .is_some_and(|work| name.starts_with(work))
     }
 
-    /// The home of `name` that has this `number`.
-    pub fn home<'a>(&'a self, name: &'a str, number: usize) -> Home<'a> {
-        let stripe = match self.under(name) {
+    /// Those that may be the first home of a name that starts with `prefix`.
+    pub fn first_homes(&self, prefix: &str) -> &[Stripe] {
+        match self.under(prefix) {
+            [lone, own] if !own.is_scratch => slice::from_ref(lone),
+            stripes => stripes,
+        }
+    }
+
+    /// The one with the home of `name` that has this `number`.
+    pub fn stripe(&self, name: &str, number: usize) -> &Stripe {
+        match self.under(name) {
             [only] => only,
             [lone, own] if !own.is_scratch => [lone, own][number.min(1)],
             stripes => &stripes[position(name, number, stripes.len())],
-        };
+        }
+    }
+
+    /// That home.
+    pub fn home<'a>(&'a self, name: &'a str, number: usize) -> Home<'a> {
+        let stripe = self.stripe(name, number);
         let name = match number {
             0 => name.into(),
             _ => format!("{name}{HOME_MARK}{number}").into(),

@@ -62,7 +62,7 @@ impl Invocation {
     /// Checks each part that `store` adds, and reports its cell as done.
     pub(super) async fn with_checks(&self, store: impl AsyncFnOnce(Checks)) {
         let (parts, mut queue) = mpsc::channel(1);
-        let copier = Copier::new(&self.output);
+        let copier = Copier::new(&self.output, self.task.cells.start);
         let check = |(number, (part, awaited)): (usize, (Unchecked, CancellationToken))| {
             let copier = &copier;
             async move {
