@@ -267,7 +267,44 @@ fn level(
         work += (work + work_under_way).mul_f64(margin(is_paced, shortest, tuning));
         work += speeds.lag_time(step, work / free_slots.max(1)) * free_slots;
     }
-    water_fill(&free_at, work, opening.max(sending), least).max(now + reading)
+    let opening = opening.max(sending);
+    let level = water_fill(&free_at, work, opening, least);
+    let level = match step.kind {
+        Kind::Merge if std::env::var_os("X_WHOLE").is_some() => in_whole_cells(level, &free_at, work, opening, speeds.cell_time(step)),
+        _ => level,
+    };
+    level.max(now + reading)
+}
+
+/// The horizon near `level` at which spans would do all the `work` once they are rounded to cells that
+/// each take `cell`. Rounded down, they would leave the odd cells to the slots that start last.
+fn in_whole_cells(
+    level: Duration,
+    free_at: &[Duration],
+    work: Duration,
+    opening: Duration,
+    cell: Duration,
+) -> Duration {
+    let lengths = starts(free_at, opening).map_while(|start| level.checked_sub(start));
+    let cells = lengths.map(|length| length.div_duration_f64(cell));
+    let cells = Vec::from_iter(cells.take_while(|&cells| cells >= 0.5));
+    let odd = work.div_duration_f64(cell) - cells.iter().map(|it| it.floor()).sum::<f64>();
+    let mut fractions = Vec::from_iter(cells.iter().map(|it| it.fract()));
+    fractions.sort_by(|a, b| b.total_cmp(a));
+    // The spans with a larger fraction than this one each take one of the odd cells.
+    match fractions.get(odd as usize).filter(|it| it.is_finite()) {
+        Some(&fraction) => (level + cell / 2).saturating_sub(cell.mul_f64(fraction)),
+        None => level,
+    }
+}
+
+/// When slots that are free at the ascending times `free_at` start, at least an `opening` apart.
+fn starts(free_at: &[Duration], opening: Duration) -> impl Iterator<Item = Duration> {
+    free_at.iter().scan(Duration::ZERO, move |next_turn, &free| {
+        let start = free.max(*next_turn);
+        *next_turn = start + opening;
+        Some(start)
+    })
 }
 
 /// The share of a merge's remaining work that is allowed for on top. Spans that are cut too short
@@ -294,15 +331,12 @@ fn water_fill(
     opening: Duration,
     least: Duration,
 ) -> Duration {
-    let mut next_turn = Duration::ZERO;
     let mut sum = work;
     let mut level = Duration::MAX;
-    for (&free, count) in free_at.iter().zip(1..) {
-        let start = free.max(next_turn);
+    for (start, count) in starts(free_at, opening).zip(1..) {
         if start + least >= level {
             break;
         }
-        next_turn = start + opening;
         sum += start;
         level = sum / count;
     }

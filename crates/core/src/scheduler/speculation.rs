@@ -92,7 +92,13 @@ impl Speculation {
         step: &Step,
         speeds: &Speeds,
     ) -> bool {
-        let end = attempt.estimated_end(step, speeds);
+        let mut end = attempt.estimated_end(step, speeds);
+        // A merger whose uploads are slow has soon read all of a short span, so each of its records
+        // would put that end off.
+        let (cells, report) = (attempt.span.count(), &attempt.report);
+        if std::env::var_os("X_HALF").is_some() && step.kind == Kind::Merge && cells > 1 && 2 * report.done.len() as u32 <= cells {
+            end = end.min(attempt.started + report.held_up + speeds.span_time(step, cells));
+        }
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = self.tuning.least_overdue + speeds.span_time(step, 1) / 2 + unseen / 8;
