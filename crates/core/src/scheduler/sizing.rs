@@ -270,7 +270,7 @@ fn level(
     let opening = opening.max(sending);
     let level = water_fill(&free_at, work, opening, least);
     let level = match step.kind {
-        Kind::Merge if std::env::var_os("X_WHOLE").is_some() => in_whole_cells(level, &free_at, work, opening, speeds.cell_time(step)),
+        Kind::Merge => in_whole_cells(level, &free_at, work, opening, speeds.cell_time(step)),
         _ => level,
     };
     level.max(now + reading)
@@ -300,11 +300,13 @@ fn in_whole_cells(
 
 /// When slots that are free at the ascending times `free_at` start, at least an `opening` apart.
 fn starts(free_at: &[Duration], opening: Duration) -> impl Iterator<Item = Duration> {
-    free_at.iter().scan(Duration::ZERO, move |next_turn, &free| {
-        let start = free.max(*next_turn);
-        *next_turn = start + opening;
-        Some(start)
-    })
+    free_at
+        .iter()
+        .scan(Duration::ZERO, move |next_turn, &free| {
+            let start = free.max(*next_turn);
+            *next_turn = start + opening;
+            Some(start)
+        })
 }
 
 /// The share of a merge's remaining work that is allowed for on top. Spans that are cut too short
@@ -395,6 +397,16 @@ mod tests {
     fn slots_that_are_free_later_get_less_or_nothing() {
         assert_eq!(level(&[0, 0, 10], 50, 0), 20.0);
         assert_eq!(level(&[0, 0, 30], 50, 0), 25.0);
+    }
+
+    #[test]
+    fn the_odd_cells_go_to_the_slots_that_start_first() {
+        let (opening, cell) = (Duration::from_millis(10), Duration::from_secs(2));
+        let (free_at, work) = ([Duration::ZERO; 100], Duration::from_secs(2019));
+        let level = water_fill(&free_at, work, opening, cell / 2);
+        let level = in_whole_cells(level, &free_at, work, opening, cell);
+        let cells = |slot| (level - opening * slot).div_duration_f64(cell).round();
+        assert_eq!([0, 8, 10, 99].map(cells), [11.0, 11.0, 10.0, 10.0]);
     }
 
     #[test]

@@ -96,7 +96,7 @@ impl Speculation {
         // A merger whose uploads are slow has soon read all of a short span, so each of its records
         // would put that end off.
         let (cells, report) = (attempt.span.count(), &attempt.report);
-        if std::env::var_os("X_HALF").is_some() && step.kind == Kind::Merge && cells > 1 && 2 * report.done.len() as u32 <= cells {
+        if step.kind == Kind::Merge && cells > 1 && 2 * report.done.len() as u32 <= cells {
             end = end.min(attempt.started + report.held_up + speeds.span_time(step, cells));
         }
         let unseen = end.saturating_sub(attempt.advanced);
@@ -201,22 +201,40 @@ mod tests {
             is_refusing: true,
             free_slots,
         };
-        let mut speeds = Speeds::new(&platform(), TUNING);
         let attempt = Attempt {
             report,
             tries: slow_tries + 3,
             slow_tries,
             ..attempt(0..10)
         };
+        Speculation::new(&platform(), 32, TUNING).is_slow(&attempt, &merge(10), &peers(), fleet)
+    }
+
+    fn peers() -> Speeds {
+        let (mut speeds, span) = (Speeds::new(&platform(), TUNING), attempt(0..10).span);
         for ticket in 0..3 {
-            speeds.on_report(
-                Ticket::from(ticket),
-                &merge(10),
-                &attempt.span,
-                &working(2.0, 2.0),
-            );
+            speeds.on_report(Ticket::from(ticket), &merge(10), &span, &working(2.0, 2.0));
         }
-        Speculation::new(&platform(), 32, TUNING).is_slow(&attempt, &merge(10), &speeds, fleet)
+        speeds
+    }
+
+    #[test]
+    fn progress_excuses_a_late_merger_only_once_over_half_its_cells_are_stored() {
+        let now = Duration::from_secs(8);
+        let is_overdue = |done| {
+            let attempt = Attempt {
+                report: Report {
+                    done,
+                    ..working(4.0, 8.0)
+                },
+                advanced: now,
+                ..attempt(0..4)
+            };
+            let speculation = Speculation::new(&platform(), 32, TUNING);
+            speculation.is_overdue(now, &attempt, &merge(10), &peers())
+        };
+        assert!(is_overdue(vec![0, 1]));
+        assert!(!is_overdue(vec![0, 1, 2]));
     }
 
     #[test]
