@@ -161,6 +161,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 ## The commit, and clearing up
 
 - [`cancel` deleted every version of a result whose manifest could have been undeleted](cancel-overlooks-a-deleted-manifest.md)
+- [`cancel` trusted the order in which cells end](cancel-trusts-the-order-of-cells.md)
 - [The half-written parts of a killed local job of 0.3.0 stayed](half-written-parts-of-early-versions.md)
 - [A cancel whose record the store lost deleted a committed result](lost-cancel-deletes-a-result.md)
 - [An OUTPUT in a scratch bucket was accepted, and `undeploy` deleted the result](output-in-a-scratch-bucket.md)

@@ -11,6 +11,7 @@ use skysort_core::lifecycle::Parts;
 use skysort_core::names::{Generation, JobId, Series};
 use skysort_core::report::Report;
 use skysort_core::step::Step;
+use skysort_core::tuning::{CHECKS_AT_ONCE, UPLOADS_AT_ONCE};
 
 use super::{Output, StoredJob};
 use crate::commit::{read_briefly, read_if_sound, receipts};
@@ -18,6 +19,9 @@ use crate::driver::sessions::{Purpose, RECORDS_AT_ONCE, Sessions};
 use crate::driver::stages::Stages;
 use crate::error::Result;
 use crate::store::{Object, StoreError};
+
+/// How many cells a worker can have between making them and reporting them as done.
+const MOST_CELLS_IN_HAND: u32 = (UPLOADS_AT_ONCE + 1 + CHECKS_AT_ONCE) as u32;
 
 impl Output {
     /// What the names of the parts of `stored` start with, which is `job`. If its record is damaged, only they can tell.
@@ -142,10 +146,12 @@ impl Output {
             if files.any(|file| is_lost(&file.name)) {
                 return Ok(true);
             }
-            // Uploads can end out of order, which only a record tells.
+            // Cells end out of order, and only a record tells which have. Without one, it may be any
+            // that the worker had in hand.
+            let reached = (entry.done + MOST_CELLS_IN_HAND).min(entry.cells);
             match (record.as_ref()).filter(|it| it.done.len() >= entry.done as usize) {
                 Some(record) => made.extend(&record.done),
-                None => made.extend(entry.first_cell..entry.first_cell + entry.done),
+                None => made.extend(entry.first_cell..entry.first_cell + reached),
             }
         }
         Ok(sessions.are_stored() && !gaps.is_subset(&made))
