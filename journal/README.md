@@ -30,6 +30,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [Deciding a job one stage at a time](stage-records.md)
 - [Overlapping the passes](overlapping-passes.md)
 - [The empty minute between two merges](between-the-merges.md)
+- [The last seconds of the last pass](the-last-seconds.md)
 - [Control laws for the exchange](control-laws.md)
 - [Compressing intermediates](compression.md)
 - [Two codecs, and test data that does not flatter them](codecs.md)

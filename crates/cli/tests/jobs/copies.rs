@@ -144,7 +144,7 @@ fn a_part_that_is_kept_damaged_is_found_however_the_store_copies() {
     for (options, faults) in [
         ("", ""),
         ("--copy-rate 30kB", ""),
-        ("--scratch-buckets 2", "--dead-buckets 1"),
+        ("--scratch-buckets 1", "--dead-buckets 1"),
     ] {
         let world = World::cloud(options);
         let expected = world.input(RECORDS);

@@ -97,7 +97,8 @@ impl Speculation {
         // would put that end off.
         let (cells, report) = (attempt.span.count(), &attempt.report);
         if step.kind == Kind::Merge && cells > 1 && 2 * report.done.len() as u32 <= cells {
-            end = end.min(attempt.started + report.held_up + speeds.span_time(step, cells));
+            let began = attempt.started + attempt.wait + report.held_up;
+            end = end.min(began + speeds.span_time(step, cells));
         }
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
