@@ -56,6 +56,24 @@ def test_a_table_is_planned_sorted_and_read(cloud, capsys):
     assert pickle.loads(pickle.dumps(result)).files() == skysort.Result(out).files()
 
 
+def test_a_partitioned_dataset_has_the_columns_of_its_folders(tmp_path):
+    table = pa.table(
+        {
+            "ts": [datetime.datetime(2026, 12, day, 9) for day in (21, 22, 23)],
+            "zip": ["10", "a/b", None],
+            "shop": pa.array([7, 7, 8], pa.int16()),
+        }
+    )
+    pq.write_table(table, tmp_path / "in.parquet")
+    result = skysort.sort(
+        tmp_path / "in.parquet", tmp_path / "zip=1" / "out", by="ts", partition_by=["dt=day(ts)", "zip", "shop"]
+    )
+    assert result.dataset().to_table(columns=table.column_names) == table
+    day = datetime.date(2026, 12, 22)
+    assert result.dataset().to_table()["dt"][1].as_py() == day
+    assert [Path(it).parts[-4:-1] for it in result.files(day)] == [("dt=2026-12-22", "zip=a%2Fb", "shop=7")]
+
+
 @with_lake()
 def test_a_result_is_reached_as_its_sort_was(cloud, monkeypatch):
     endpoint = os.environ["AWS_ENDPOINT_URL"]

@@ -212,6 +212,11 @@ class Job:
         """Parquet is written as JSON in a spelling of the product's own, so there only success is asked for."""
         return cat.exit == 0 and cat.stdout == self.expected.get("cat", cat.stdout)
 
+    @property
+    def parts_prefix(self) -> str:
+        """What the paths of the result's files start with."""
+        return "hour=" if "--partition-by" in self.data.options else "part-"
+
     def keys(self, pattern: str) -> list[str]:
         """The keys now under OUTPUT that match."""
         return sorted(key for key in self.store.versions(self.output) if re.search(pattern, key[len(self.output) :]))
@@ -282,7 +287,8 @@ class Job:
 def leftovers(record: Record, snapshot: Snapshot) -> list[str]:
     """Keys under OUTPUT that are neither the result, a record of the job, nor someone else's."""
     index = ["_manifest.json.index"] if len(snapshot.files) > MOST_UNINDEXED_FILES else []
-    kept = {record.output + path for path in (*snapshot.files, "_manifest.json", *index)} | set(snapshot.protected)
+    marks = ["_manifest.json", "_SUCCESS"] if snapshot.manifest else []
+    kept = {record.output + path for path in (*snapshot.files, *marks, *index)} | set(snapshot.protected)
     under_output = (key for key in snapshot.objects if key.startswith(record.output))
     records = re.compile(re.escape(record.output) + r"_job/(?!\.probe)")
     return [key for key in under_output if key not in kept and not records.match(key)]

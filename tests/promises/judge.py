@@ -74,6 +74,12 @@ def _job_of_part(name: str) -> str:
     return name.rpartition("part-")[2].split("-")[0]
 
 
+def _of_unfinished_cells(stored: set[str]) -> set[str]:
+    """A cell that has files in the folders of partitions is finished only once their list is `stored` too."""
+    in_folders = filter(None, (re.fullmatch(r"(.*/)[^/]+=[^/]*/part-(\w+)-(\d{8})\b.*", key) for key in stored))
+    return {it[0] for it in in_folders if it.expand(r"\1_work/\2/blanks/\3") not in stored}
+
+
 def _peek_bytes(record: Record) -> int:
     return TABLE_PEEK_BYTES if record.is_table else DRIVER_PEEK_BYTES
 
@@ -90,6 +96,11 @@ def success_means_manifest(record: Record, history: History) -> Iterator[str]:
     for command in record.successes:
         if history.complete and written and history.before(command.end, written):
             yield "a sort exited 0 before the manifest was written"
+    if any(it.moment == "success" and record.output + "_SUCCESS" not in it.objects for it in record.snapshots):
+        yield "a sort exited 0 and there is no _SUCCESS"
+    declared = history.earliest_write(f"^{re.escape(record.output)}_SUCCESS$")
+    if history.complete and declared and history.before(declared, written or math.inf):
+        yield "_SUCCESS was written before the manifest"
 
 
 @rule
@@ -123,13 +134,24 @@ def manifest_is_true(record: Record, history: History) -> Iterator[str]:
         if manifest["bytes"] != sum(file["bytes"] for file in manifest["files"]):
             yield "its bytes are not the total of its files'"
         paths = [file["path"] for file in manifest["files"]]
-        if paths != sorted(set(paths)) or len({posixpath.dirname(path) for path in paths}) > 1:
+        is_partitioned = "partitions" in manifest.get("table", {})
+        if paths != sorted(set(paths)) or (len({posixpath.dirname(path) for path in paths}) > 1 and not is_partitioned):
             yield "its files do not share a folder, or their names do not sort in their order"
         for file in manifest["files"]:
             if actual := snapshot.files.get(file["path"]):
                 yield from (f"{file['path']}: {difference}" for difference in _differences(file, actual, FILE_FIELDS))
                 if manifest["format"] > 1 and not file["records"]:
                     yield f"{file['path']} is empty"
+
+
+@rule
+def files_lie_in_their_partitions(record: Record, history: History) -> Iterator[str]:
+    for snapshot in record.snapshots:
+        for listed in snapshot.manifest["files"] if snapshot.manifest else ():
+            path, actual = listed["path"], snapshot.files.get(listed["path"], {})
+            if actual.get("folders") not in (None, [posixpath.dirname(path)]):
+                yield f"{path} has rows of {actual['folders']}"
+            yield from (f"{path}: {difference}" for difference in _differences(listed, actual, ("partition",)))
 
 
 @rule
@@ -318,6 +340,7 @@ def resume_redoes_nothing(record: Record, history: History) -> Iterator[str]:
         if history.has_driver(command.start):
             continue
         finished = {cell.key for cell in cells if history.before(cell.request["at"], command.start)}
+        finished -= _of_unfinished_cells(finished)
         # A dead driver's last invocations can start just after its successor does.
         invokes = (entry["began"] for entry in command.traffic if entry["op"] == "invoke")
         took_over = min(invokes, default=command.end if command.traffic else command.start)

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable
 
 from .gate import Exchange, Matcher, Trap
-from .history import LEASE, SESSION, TICKET
+from .history import LEASE, PART, SESSION, TICKET
 from .job import Job, Run
 from .processes import wait_until
 from .record import Command
@@ -110,7 +110,7 @@ def spoil(trial: Trial, job: Job, keys: list[str]) -> None:
 
 def lose_a_part(trial: Trial, job: Job) -> None:
     """Lets a job be given up although it had stored all its parts. It lists no scratch bucket, as one may be dead."""
-    alter(trial, job, min(trial.cloud.bucket.versions(f"{job.output}part-")), None)
+    alter(trial, job, min(filter(PART.search, trial.cloud.bucket.versions(job.output + job.parts_prefix))), None)
 
 
 def cancel_in_time(trial: Trial, job: Job) -> Command:

@@ -18,9 +18,10 @@ from .record import Json
 from .rows import Row
 
 FORMS = ("csv", "csv-gzip", "jsonl", "to-parquet", "parquet")
-KEY_TYPES = {"user": "number", "ts": "timestamp", "url": "text"}
+KEY_TYPES = {"user": "number", "ts": "timestamp", "url": "text", "hour": "timestamp"}
 ORDERS = ("user", "user:desc", "user,ts:desc", "ts", "url:desc", "url,user")
 
+_HOUR_MICROS = 3_600_000_000
 _CSV_RECORD = re.compile(rb'((?:[^"\n]++|"[^"]*+")*+)\n')
 
 
@@ -44,6 +45,8 @@ class Table:
     by: str
     to_parquet: bool
     ties: Ties
+    #: Then each row has its `hour` too, which no file holds.
+    is_partitioned: bool = False
 
     @property
     def description(self) -> str:
@@ -51,7 +54,8 @@ class Table:
 
     @property
     def options(self) -> dict[str, str]:
-        return {"--by": self.by} | ({"--to": "parquet"} if self.to_parquet else {})
+        partitions = {"--partition-by": "hour=hour(ts)"} if self.is_partitioned else {}
+        return {"--by": self.by} | partitions | ({"--to": "parquet"} if self.to_parquet else {})
 
     @property
     def output(self) -> str:
@@ -60,7 +64,10 @@ class Table:
     @property
     def claims(self) -> Json:
         """What the manifest must say of the table."""
-        keys = [{"name": name, "type": KEY_TYPES[name], "descending": descending} for name, descending in self._keys]
+        keys = [
+            {"name": name.replace("hour", "ts"), "type": KEY_TYPES[name], "descending": descending}
+            for name, descending in self._keys
+        ]
         compression = "zstd" if self.output == "parquet" else self.storage.codec
         return {"format": self.storage.format, "keys": keys, "output": self.output, "compression": compression}
 
@@ -99,13 +106,22 @@ class Table:
         summary["sum"] = totals(records)["checksum"]
         if records and (first := self._rows.get(records[0])) and (last := self._rows.get(records[-1])):
             summary |= {"first_values": self._values(first), "last_values": self._values(last)}
-            lead = self._keys[0][0]
-            summary |= {"starts": first[lead], "ends": last[lead], "ending_bytes": self._lead_bytes[last[lead]]}
+            starts, ends = self._lead(first), self._lead(last)
+            summary |= {"starts": starts, "ends": ends, "ending_bytes": self._lead_bytes[ends]}
+            if self.is_partitioned:
+                hours = [row["hour"] and encoding.in_utc(row["hour"])[:13].replace("T", "-") for row in (first, last)]
+                folders = {f"hour={hour or '__HIVE_DEFAULT_PARTITION__'}" for hour in hours}
+                summary |= {"partition": hours[:1], "folders": sorted(folders)}
         return b"".join(record + b"\n" for record in records), summary
 
     @cached_property
     def _keys(self) -> list[tuple[str, bool]]:
-        return [(key.removesuffix(":desc"), key.endswith(":desc")) for key in self.by.split(",")]
+        keys = ["hour"] * self.is_partitioned + self.by.split(",")
+        return [(key.removesuffix(":desc"), key.endswith(":desc")) for key in keys]
+
+    def _lead(self, row: Row) -> str:
+        """What the rows have in common that are to be kept together."""
+        return repr([row[name] for name, _ in self._keys[: 1 + self.is_partitioned]])
 
     @cached_property
     def _sorted(self) -> tuple[list[Row], list[Row]]:
@@ -128,12 +144,12 @@ class Table:
         """For each value of the first key, the size of its rows in the input."""
         sizes = Counter[object]()
         for record, row in self._rows.items():
-            sizes[row[self._keys[0][0]]] += len(record)
+            sizes[self._lead(row)] += len(record)
         return sizes
 
     def _values(self, row: Row) -> list[str | None]:
         """A row's key as the manifest writes it."""
-        written = row | {"ts": row["ts"] and encoding.in_utc(row["ts"])}
+        written = row | {name: row.get(name) and encoding.in_utc(row[name]) for name in ("ts", "hour")}
         return [None if written[name] is None else str(written[name]) for name, _ in self._keys]
 
     def _totals(self, records: list[bytes]) -> Json:
@@ -144,6 +160,8 @@ class Table:
         return encoding.CSV_HEADER + line_ending if self.storage.format == "csv" else b""
 
     def _line(self, row: Row) -> bytes:
+        if self.is_partitioned:
+            row = {name: value for name, value in row.items() if name != "hour"}
         return encoding.csv_record(row) if self.storage.format == "csv" else encoding.json_record(row)
 
     def _record(self, row: Row) -> bytes:
@@ -171,6 +189,10 @@ class Table:
 
 def draw(rng: random.Random, form: str, size_bytes: int, keys: str | None, ties: Ties) -> Table:
     """`csv` is one file that many splits share, and the files of `csv-gzip` are too large for one run each."""
+    if form == "partitioned":
+        plain = draw(rng, rng.choice(FORMS), size_bytes, keys, ties)
+        hourly = [row | {"hour": row["ts"] and row["ts"] - row["ts"] % _HOUR_MICROS} for row in plain.rows]
+        return replace(plain, rows=hourly, is_partitioned=True)
     ending, codec = rng.choice((b"\n", b"\r\n")), rng.choice(("none", "gzip", "zstd"))
     group_rows = rng.choice((1_000, 20_000, 1_000_000))
     storage, files = {

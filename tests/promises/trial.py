@@ -24,7 +24,8 @@ from .stores import SCRATCH, Folder
 MB = 1_000_000
 #: What a scenario's input may be besides plain fixed-width records. `ties` is such records, with a flag for equal keys,
 #: `zstd` is such records with a compressed result, and `packed` is such records of a kind that a sort packs.
-FORMS = (*table.FORMS, "ties", "zstd", "packed")
+#: `partitioned` is a table of any form whose result has a folder for each hour.
+FORMS = (*table.FORMS, "ties", "zstd", "packed", "partitioned")
 TIES = (data.Ties(True, False), data.Ties(False, True), data.Ties(True, True))
 #: The key shapes that leave most records after `--unique`.
 VARIED_KEYS = ("uniform", "zipf", "hot", "sorted", "reversed")

@@ -396,7 +396,11 @@ pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, jso
         println!("          {number}. {pass}");
     }
     let parts = human::count(preview.parts, "file");
-    println!("Output  {parts} in {}", output);
+    let more = preview
+        .form
+        .partitioned()
+        .map_or("", |_| ", and about one more for each partition");
+    println!("Output  {parts} in {output}{more}");
     println!("Time    about {}", human::seconds(preview.forecast.seconds));
     println!("Cost    {bill}");
     if let Some(faster) = &preview.with_scratch_buckets {

@@ -52,11 +52,11 @@ impl Receipt {
 }
 
 /// The files of one cell of a partitioned result. It is stored after them, so it shows that the cell is
-/// done, and where to seek its files if it has no [`Receipt`].
+/// done. If the cell has no [`Receipt`], it tells where to seek its files, and stands in for their [`Label`]s.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileList {
-    /// Those of their first editions, in the order of their records.
-    pub names: Vec<String>,
+    /// The name of the first edition of each, and what its records add up to, in their order.
+    pub files: Vec<(String, Summary)>,
 }
 
 /// The names of those files of one cell that are not first editions. They are stored with spaces between them.

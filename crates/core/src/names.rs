@@ -3,6 +3,7 @@
 //! ```text
 //! _manifest.json                             the result
 //! _manifest.json.index                       where that lists each range of keys, if it is long
+//! _SUCCESS                                   that it is whole, for programs that wait for this name
 //! part-JOB-00000000.dat                      its files, or .dat.zst, .csv.gz and so on
 //! part-JOB-00000001-1.dat                    a later edition of one, since the first was damaged
 //! dt=2026-12-21/part-JOB-00000002.parquet    one of a partitioned result
@@ -30,6 +31,8 @@ use crate::form::Form;
 pub const MANIFEST: &str = "_manifest.json";
 /// The name of a long manifest's [index](crate::formats::manifest::ManifestIndex).
 pub const MANIFEST_INDEX: &str = "_manifest.json.index";
+/// The name of the empty file that follows a manifest and its last check.
+pub const SUCCESS: &str = "_SUCCESS";
 /// What the names of a result's files start with.
 pub const PART: &str = "part-";
 /// The folder of the records that outlive a job.

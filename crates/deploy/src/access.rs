@@ -206,7 +206,7 @@ impl Access {
         let arns = |locations: &BTreeSet<Location>| {
             locations.iter().flat_map(|it| it.arns(partition)).collect()
         };
-        let in_outputs = |prefix| -> Vec<_> {
+        let in_outputs = |prefix: &str| -> Vec<_> {
             self.outputs
                 .iter()
                 .flat_map(|it| it.job_arns(partition, prefix))
@@ -280,7 +280,9 @@ impl Access {
                 "DeleteVersionsOfJobs",
                 "Allow",
                 &[DELETE_VERSION],
-                [RECORDS, PART, REJECTED].map(in_outputs).concat(),
+                [RECORDS, PART, &format!("*=*/{PART}"), REJECTED]
+                    .map(in_outputs)
+                    .concat(),
             );
             let functions = vec![
                 first.to_owned(),

@@ -54,7 +54,7 @@ def _come_to_stand(*queue: tuple[Job, str]) -> None:
 
 def _start_head(trial: Trial, job: Job) -> Run:
     """Its workers fill the quota, and stay until the faults are lifted and the store takes their files."""
-    trial.cloud.set_faults(f"--request-timeout 100% --fault-keys {job.output}part-")
+    trial.cloud.set_faults(f"--request-timeout 100% --fault-keys {job.output}{job.parts_prefix}")
     run = job.start("sort")
 
     def is_held() -> bool:

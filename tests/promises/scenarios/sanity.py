@@ -67,6 +67,7 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "manifest_is_true": lambda e: next(iter(e.record.snapshots[-1].files.values())).update(
         last_key="00", last_values=[]
     ),
+    "files_lie_in_their_partitions": lambda e: next(iter(e.record.snapshots[-1].files.values())).update(folders=[]),
     "keys_are_kept_together": _part_a_key,
     "report_is_true": lambda e: setattr(e.record.commands[-1], "stdout", "{}"),
     "passes_are_those_that_ran": lambda e: setattr(e.record.commands[-1], "stdout", '{"passes": 9}'),

@@ -74,6 +74,7 @@ QUICK = {
     "zombies-wake-after-the-end": ("to-parquet",),
     "two-drivers": ("jsonl",),
     "local-driver-killed": ("csv",),
+    "store-keeps-parts-damaged": ("partitioned",),
     "span-indexes-damaged": ("packed",),
 }
 

@@ -74,7 +74,7 @@ def compressed_result_sorted_again_under_faults(trial: Trial) -> None:
     second.sources.insert(0, first.output)
     second.data = replace(plain, files=plain.files | {"a.dat": records})
     second.expected = second.data.expected()
-    trial.cloud.set_faults(f"--flip-byte 10% --cut-body 10% --fault-keys {first.output}part-")
+    trial.cloud.set_faults(f"--flip-byte 10% --cut-body 10% --fault-keys {first.output}{first.parts_prefix}")
     second.finish()
 
 

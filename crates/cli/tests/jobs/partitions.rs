@@ -140,9 +140,44 @@ fn a_result_that_has_lost_or_gained_a_file_is_no_input() {
     world
         .run("clean @out/")
         .fails(1, &["shop=99", "not in the manifest"]);
+    world
+        .run("sort @out/shop=99/ @again/ --by user")
+        .fails(1, &["shop=99"]);
+    world
+        .run(&format!("sort @{part} @out/shop=1/ @some/ --by user"))
+        .ok();
     world.delete(part);
     for line in ["sort @out/ @again/ --by user", "verify @out/"] {
         world.run(line).fails(1, &["shop=0"]);
+    }
+}
+
+#[test]
+fn patterns_that_choose_new_files_leave_a_partitioned_result_whole() {
+    let world = World::local();
+    input(&world, 1000, 3);
+    world.run(SORT).ok();
+    world.put("new/shop=1/a.csv", b"shop,user,serial\n1,1,1\n");
+    world
+        .run("sort @out/ @new/ @all/ --by user --include shop=1/**")
+        .ok();
+    assert_eq!(world.manifest("all").records, 1001);
+    world
+        .run("sort @out/ @one/ --by user --include shop=1/**")
+        .fails(1, &["all or none"]);
+}
+
+#[test]
+fn success_is_declared_only_beside_a_manifest() {
+    let mut world = World::cloud("");
+    input(&world, 1000, 3);
+    world.put("out/_SUCCESS", b"");
+    world.run_until_upload(SORT, "_manifest");
+    assert_eq!(world.names("_SUCCESS"), [""; 0]);
+    for line in [SORT, "clean @out/"] {
+        world.run(line).ok();
+        assert_eq!(world.get("out/_SUCCESS"), b"");
+        world.delete("out/_SUCCESS");
     }
 }
 

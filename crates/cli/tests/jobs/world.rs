@@ -402,6 +402,7 @@ impl World {
     pub fn assert_tidy(&self) {
         let mut kept = self.names("out/_manifest.json");
         if !kept.is_empty() {
+            kept.insert(0, "out/_SUCCESS".to_owned());
             kept.extend(
                 self.manifest("out")
                     .files

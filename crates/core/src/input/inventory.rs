@@ -68,6 +68,8 @@ pub struct Inventory<'a> {
     /// The folders whose manifests have been checked.
     results: BTreeSet<String>,
     manifests: Results,
+    /// What the paths of its own parts start with, if the INPUT is itself a result.
+    own_prefix: Option<String>,
 }
 
 /// Why a folder may hold a result.
@@ -96,6 +98,7 @@ impl<'a> Inventory<'a> {
             matcher,
             results: BTreeSet::new(),
             manifests: Results::default(),
+            own_prefix: None,
         }
     }
 
@@ -195,6 +198,7 @@ impl<'a> Inventory<'a> {
         let selects = |part: &&str| self.matcher.selects(part);
         if folder.is_empty() {
             self.matcher.pass_over(&url, &parts);
+            self.own_prefix = Some(manifest.form.prefix(None));
         } else if parts.iter().any(selects) && !parts.iter().all(selects) {
             return Err(Refusal::PartOfResult(url));
         }
@@ -232,7 +236,8 @@ impl<'a> Inventory<'a> {
                 }
                 return false;
             }
-            let counts = is_result && is_part(path) || self.matcher.offer(path);
+            let is_own = (self.own_prefix.as_ref()).is_some_and(|it| path.starts_with(it));
+            let counts = is_own && is_part(split_partition(path).1) || self.matcher.offer(path);
             is_filtered |= !counts;
             counts
         });

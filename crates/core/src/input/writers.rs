@@ -3,7 +3,7 @@
 use super::databricks::{COMMITTED, STARTED};
 use super::file::{folders, split_name};
 use super::{InputFile, Refusal};
-use crate::names::{MANIFEST, MANIFEST_INDEX, RECORDS};
+use crate::names::{MANIFEST, MANIFEST_INDEX, RECORDS, SUCCESS};
 
 /// Where Hadoop and Spark keep what a job has not committed.
 const TEMPORARY: &str = "_temporary";
@@ -17,7 +17,7 @@ pub fn is_bookkeeping(name: &str) -> bool {
     let names = [
         MANIFEST,
         MANIFEST_INDEX,
-        "_SUCCESS",
+        SUCCESS,
         "_metadata",
         "_common_metadata",
     ];

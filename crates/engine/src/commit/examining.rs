@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::commit::{
-    CheckedFile, Destination, FileList, Inspection, Receipt, chosen_edition,
+    CheckedFile, Destination, FileList, Inspection, Label, Receipt, chosen_edition,
 };
 use skysort_core::formats::Damage;
 use skysort_core::names::{Series, edition_of, first_edition, split_part};
@@ -92,13 +92,12 @@ impl Parts {
         may_exist: impl Fn(&str) -> bool,
         proof: Proof,
     ) -> Result<Option<Inspection>> {
-        let (names, may_exist) = (self.names_in_folders(cell).await?, &may_exist);
-        if names.is_empty() {
-            return (self.seek_file(inspector, cell, self.expected.name(cell), may_exist, proof))
-                .await;
+        let (known, may_exist) = (self.files_in_folders(cell).await?, &may_exist);
+        let seek = |file| self.seek_file(inspector, cell, file, may_exist, proof);
+        if known.is_empty() {
+            return seek((self.expected.name(cell), None)).await;
         }
-        let seek = |name| self.seek_file(inspector, cell, name, may_exist, proof);
-        let mut found = stream::iter(names)
+        let mut found = stream::iter(known)
             .map(seek)
             .buffered(inspector.at_once().min(FILES_AT_ONCE));
         let (mut files, mut wanting, mut first_error) = (Vec::new(), Vec::new(), None);
@@ -118,44 +117,54 @@ impl Parts {
         }))
     }
 
-    /// The first editions of the files that `cell` has in the folders of partitions, as far as anything lists them.
-    async fn names_in_folders(&self, cell: u32) -> Result<Vec<String>> {
-        Ok(match &self.listed {
-            _ if self.expected.form.partitioned().is_none() => Vec::new(),
-            Some(manifest) => Vec::from_iter(
-                manifest
-                    .files_of(cell)
-                    .iter()
-                    .map(|it| first_edition(&it.path)),
-            ),
-            None if self.receipts.contains_key(&cell) => Vec::from_iter(
-                self.listed_files(cell..cell + 1)
-                    .map(|it| first_edition(&it.name)),
-            ),
-            None => {
-                let name = Series::Blanks.name(self.expected.job, cell);
-                let list: Option<FileList> = read_if_sound(&self.store, &name).await?;
-                list.map_or(Vec::new(), |it| it.names)
-            }
-        })
+    /// The first editions of the files that `cell` has in the folders of partitions, and their summaries, as far as
+    /// anything lists them.
+    async fn files_in_folders(&self, cell: u32) -> Result<Vec<(String, Option<Summary>)>> {
+        if self.expected.form.partitioned().is_none() {
+            return Ok(Vec::new());
+        }
+        if self.receipts.contains_key(&cell) {
+            let files = self.listed_files(cell..cell + 1);
+            return Ok(Vec::from_iter(
+                files.map(|it| (first_edition(&it.name), Some(it.summary.clone()))),
+            ));
+        }
+        let name = Series::Blanks.name(self.expected.job, cell);
+        if let Some(FileList { files }) = read_if_sound(&self.store, &name).await? {
+            return Ok(Vec::from_iter(
+                files
+                    .into_iter()
+                    .map(|(name, summary)| (name, Some(summary))),
+            ));
+        }
+        let listed = self.listed.iter().flat_map(|it| it.files_of(cell));
+        Ok(Vec::from_iter(
+            listed.map(|it| (first_edition(&it.path), None)),
+        ))
     }
 
     /// Inspects the edition that counts of the part `first`, or else the blank of its `cell`. If that is
-    /// wanting, a worker whose receipt is lost may have stored a later edition.
+    /// wanting, a worker whose receipt is lost may have stored a later edition. One with no label must have `summary`.
     async fn seek_file(
         &self,
         inspector: &Inspector<'_>,
         cell: u32,
-        first: String,
+        (first, summary): (String, Option<Summary>),
         may_exist: impl Fn(&str) -> bool,
         proof: Proof,
     ) -> Result<Option<Inspection>> {
         let part = chosen_edition(&self.editions.renamed, cell, &first);
         let blank = Series::Blanks.name(self.expected.job, cell);
+        let label = summary
+            .and_then(|it| Some(Label::new(it.clone(), cell, it.encoded?.crc32).to_string()));
+        let labelled = |head: Head| Head {
+            label: head.label.or(label.clone()),
+            ..head
+        };
         let mut wanting = None;
         let blank = (first == self.expected.name(cell)).then_some(&blank[..]);
         for name in [part].into_iter().chain(blank).filter(|it| may_exist(it)) {
-            if let Some(head) = self.store.head(name).await? {
+            if let Some(head) = self.store.head(name).await?.map(labelled) {
                 match self.inspect(inspector, cell, name, &head, proof).await? {
                     Err(Objection::Damaged(damage)) if wanting.is_none() => {
                         wanting = Some(((name == part).then_some(head.etag), damage));
@@ -168,7 +177,7 @@ impl Parts {
         if !self.editions.are_fixed
             && let Some(name) = self.last_edition(&first).await?
             && edition_of(&name) > edition_of(part)
-            && let Some(head) = self.store.head(&name).await?
+            && let Some(head) = self.store.head(&name).await?.map(labelled)
         {
             let verdict = self
                 .inspect(inspector, cell, &name, &head, Proof::Reading)

@@ -524,7 +524,7 @@ async fn check_claim(
             None => Ok(()),
         })
     };
-    let refusal = match tokio::try_join!(confirm, output.stranger(claimed))? {
+    let refusal = match tokio::try_join!(confirm, output.make_room(claimed))? {
         (Err(error), _) if error == output.removed() => error,
         (Err(error), _) => return Err(error),
         (_, Some(stranger)) => not_empty(output, &stranger),

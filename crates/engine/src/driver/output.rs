@@ -5,6 +5,8 @@ mod parts;
 mod probe;
 mod result;
 
+use std::sync::OnceLock;
+
 use futures::future::try_join_all;
 use serde::Serialize;
 use skysort_core::commit::Renamed;
@@ -18,8 +20,8 @@ use skysort_core::input::{InputFile, is_list};
 use skysort_core::lifecycle::Action::Observe;
 use skysort_core::lifecycle::{Command, Question};
 use skysort_core::names::{
-    Generation, JobId, MANIFEST, MANIFEST_INDEX, PART, RECORDS, RELAYS, Scratch, Series, WORK,
-    split_partition,
+    Generation, JobId, MANIFEST, MANIFEST_INDEX, PART, RECORDS, RELAYS, SUCCESS, Scratch, Series,
+    WORK, split_partition,
 };
 use skysort_core::step::{Kind, Step, StepId};
 
@@ -256,6 +258,41 @@ impl Output {
     /// The first file that none of the jobs up to the `latest` has made, none of which has
     /// committed.
     pub async fn stranger(&self, latest: &StoredJob) -> Result<Option<InputFile>> {
+        Ok(self.look_through(latest).await?.0)
+    }
+
+    /// The same, for a job that has just been `claimed`. If there is none, it deletes the [`SUCCESS`] of a result that is gone.
+    pub async fn make_room(&self, claimed: &StoredJob) -> Result<Option<InputFile>> {
+        let (stranger, has_success) = self.look_through(claimed).await?;
+        if has_success && stranger.is_none() {
+            self.withdraw_success().await?;
+        }
+        Ok(stranger)
+    }
+
+    /// Stores [`SUCCESS`], for a result that has passed its last check.
+    pub async fn declare_success(&self) -> Result<()> {
+        match self
+            .store
+            .put(SUCCESS, &Vec::new().into(), &Condition::Absent)
+            .await?
+        {
+            // OUTPUT may have been emptied while that was on its way.
+            true => self.withdraw_success().await,
+            false => Ok(()),
+        }
+    }
+
+    /// Deletes [`SUCCESS`], unless there is a manifest.
+    async fn withdraw_success(&self) -> Result<()> {
+        if self.manifest_file().await?.is_none() {
+            self.store.delete(&[SUCCESS.to_owned()]).await?;
+        }
+        Ok(())
+    }
+
+    /// The first [`stranger`](Self::stranger), and whether [`SUCCESS`] was seen before it.
+    async fn look_through(&self, latest: &StoredJob) -> Result<(Option<InputFile>, bool)> {
         let mut jobs = vec![latest.id()];
         for number in 1..latest.generation.0 {
             jobs.push(self.generation(Generation(number)).await?.id());
@@ -274,8 +311,14 @@ impl Output {
                 || [PART, MANIFEST].into_iter().any(is_hidden)
                 || JobId::of_part(name).is_some_and(is_part)
         };
-        let is_strange = |file: &InputFile| !is_harmless(file) && !is_own(&file.path);
-        Ok(self.store.find(is_strange).await?)
+        let success = OnceLock::new();
+        let is_strange = |file: &InputFile| {
+            if file.path == SUCCESS {
+                success.get_or_init(|| ());
+            }
+            !is_harmless(file) && !is_own(&file.path)
+        };
+        Ok((self.store.find(is_strange).await?, success.get().is_some()))
     }
 
     /// The cells of `steps` that are in the store.
@@ -370,11 +413,12 @@ pub(super) fn files_of(job: &Job) -> JobFiles {
     }
 }
 
-/// Folder markers, what file managers and killed writers leave, the list of an input whose
+/// Empty markers, what file managers and killed writers leave, the list of an input whose
 /// job was never started, a relay's records, and a session or an index that was saved after OUTPUT was
 /// emptied.
 pub(super) fn is_harmless(file: &InputFile) -> bool {
-    let is_marker = file.bytes == 0 && (file.path.is_empty() || file.path.ends_with('/'));
+    let is_marker = file.bytes == 0
+        && (file.path.is_empty() || file.path.ends_with('/') || file.path == SUCCESS);
     let is_temporary =
         file.path.starts_with(&format!("{RECORDS}.")) || file.path == probe::probe_name(WORK);
     let is_stray = is_list(&file.path) || Generation::is_session(&file.path);

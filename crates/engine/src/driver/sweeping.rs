@@ -7,10 +7,10 @@ use futures::future::maybe_done;
 use futures::{FutureExt, TryFutureExt};
 use skysort_core::commit::Etags;
 use skysort_core::facts::Rejected;
-use skysort_core::formats::job::{Job, Outcome};
-use skysort_core::formats::legacy;
+use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
+use skysort_core::formats::{Protocol, legacy};
 use skysort_core::names::{JobId, MANIFEST, Scratch, Series, split_partition};
 use tokio::time::timeout;
 
@@ -73,8 +73,7 @@ impl Sweep {
                 self.deleted += store.delete_where(&hidden, is_half_written).await?;
             }
             emptied.push(parts);
-            let has_no_edits = |job: &Job| job.form.table().is_none_or(|it| it.edits.is_empty());
-            if !stored.job().is_ok_and(has_no_edits) {
+            if !stored.job().is_ok_and(|job| job.form.table().is_none()) {
                 self.deleted += store.delete_where(&rejected, is_own).await?;
                 emptied.push(rejected.clone());
             }
@@ -117,6 +116,10 @@ impl Output {
         // A worker that finds no mark after its last write leaves that to the listing below.
         let mark = async {
             if let Some(etags) = checked {
+                // The result of an earlier release stays as it is.
+                if stored.protocol() == Protocol::CURRENT {
+                    self.declare_success().await?;
+                }
                 let (name, payload) = (stored.generation.sweep(job), seal(&etags).into());
                 self.store.put(&name, &payload, &Condition::Absent).await?;
             }

@@ -96,9 +96,9 @@ impl Outbox {
         self.queue(Upload::Files(cell, files))
     }
 
-    /// Queues the `names` of all of them. That list is stored only after the files.
-    pub(super) fn send_file_list(&self, cell: u32, names: Vec<String>) -> Result<(), Stop> {
-        self.queue(Upload::List(cell, FileList { names }))
+    /// Queues the `list` of all of them. It is stored only after the files.
+    pub(super) fn send_file_list(&self, cell: u32, list: FileList) -> Result<(), Stop> {
+        self.queue(Upload::List(cell, list))
     }
 
     /// Counts `bytes` of records as taken in. The first call says that the sources are open.

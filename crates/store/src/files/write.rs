@@ -43,9 +43,10 @@ pub(super) fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::
         Condition::Matches(_) => replace(file, path),
         Condition::Any => file.persist(path).map_err(io::Error::from),
     };
-    let etag = stored.and_then(|file| match payload.label {
-        Some(_) => etag_as_written(&file, written_at),
-        None => Ok(etag_of(&file.metadata()?)),
+    let is_vouched_for = payload.label.is_some() || payload.crc64.is_some();
+    let etag = stored.and_then(|file| match is_vouched_for {
+        true => etag_as_written(&file, written_at),
+        false => Ok(etag_of(&file.metadata()?)),
     });
     // The caller relies on the object even if it was there already, and its writer may not have got
     // this far.

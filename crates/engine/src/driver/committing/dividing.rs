@@ -259,7 +259,11 @@ impl Committer<'_> {
 
     /// The memory that a worker needs to hold so many `parts`.
     pub(super) fn memory_for(&self, parts: u32) -> u64 {
-        IDLE_MEMORY_BYTES + u64::from(parts) * self.part_memory_bytes()
+        match self.job.form.partitioned() {
+            // Each may be many files.
+            Some(_) => self.fleet.platform.memory_bytes,
+            None => IDLE_MEMORY_BYTES + u64::from(parts) * self.part_memory_bytes(),
+        }
     }
 
     fn part_memory_bytes(&self) -> u64 {

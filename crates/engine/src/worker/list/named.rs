@@ -8,7 +8,7 @@ use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
     InputFile, Refusal, Results, Roster, is_bookkeeping, is_named_as_file, is_part,
 };
-use skysort_core::names::{Generation, MANIFEST, RECORDS};
+use skysort_core::names::{Generation, MANIFEST, RECORDS, split_partition};
 use skysort_core::records::Layout;
 
 use super::{SurveyError, earlier};
@@ -95,8 +95,23 @@ pub(super) async fn check_parts<'a>(
     layout: &Layout,
 ) -> Result<Results, SurveyError> {
     let mut folders = BTreeMap::<_, (Store, Vec<_>)>::new();
+    let mut holds_result = BTreeMap::new();
     for (location, is_file, Roster { folder, files, .. }) in rosters {
+        let is_loose =
+            |file: &InputFile| file.proof.is_none() && is_part(split_partition(&file.path).1);
+        let above = match files.iter().any(is_loose) {
+            true => result_above(stores, location, &mut holds_result).await?,
+            false => None,
+        };
         for file in files.iter_mut().filter(|file| file.proof.is_none()) {
+            if let Some(store) = above.as_ref().filter(|_| is_loose(file))
+                && let Some(name) = format!("{folder}{}", file.path).strip_prefix(&store.url(""))
+            {
+                let (_, parts) =
+                    (folders.entry(store.url(""))).or_insert_with(|| (store.clone(), Vec::new()));
+                parts.push((name.to_owned(), folder.as_str(), file));
+                continue;
+            }
             let path = location.path().map(|_| Path::new(folder).join(&file.path));
             let target = path.and_then(part_behind);
             let part = target.as_ref().or(is_file.then_some(location));
@@ -111,16 +126,51 @@ pub(super) async fn check_parts<'a>(
     }
     let mut results = Results::default();
     for (store, parts) in folders.into_values() {
-        let manifest = match manifest_in(&store).await {
-            // Whoever may read only the part has a file like any other.
-            Err(SurveyError::Store(StoreError::Refused(..))) => None,
-            other => other?,
-        };
-        if let Some(manifest) = manifest {
+        if let Some(manifest) = readable_manifest_in(&store).await? {
             results.name_parts(parts, manifest, layout)?;
         }
     }
     Ok(results)
+}
+
+/// The partitioned result of which `location` is a folder or a file. `known` says of some folders whether they hold one.
+async fn result_above(
+    stores: &Stores,
+    location: &Location,
+    known: &mut BTreeMap<String, bool>,
+) -> Result<Option<Store>, SurveyError> {
+    let own = stores.open(location).url("");
+    for store in
+        Vec::from_iter(successors(location.parent(), Location::parent).map(|it| stores.open(&it)))
+    {
+        let url = store.url("");
+        let below = own.strip_prefix(&url).unwrap_or_default();
+        if split_partition(below).0.is_empty() {
+            match is_part(below.trim_end_matches('/')) {
+                true => continue,
+                false => break,
+            }
+        }
+        if !known.contains_key(&url) {
+            let manifest = readable_manifest_in(&store).await?;
+            known.insert(
+                url.clone(),
+                manifest.is_some_and(|it| it.form.partitioned().is_some()),
+            );
+        }
+        if known[&url] {
+            return Ok(Some(store));
+        }
+    }
+    Ok(None)
+}
+
+/// [`manifest_in`], if it may be read. Whoever may read only a part has a file like any other.
+async fn readable_manifest_in(folder: &Store) -> Result<Option<Manifest>, SurveyError> {
+    match manifest_in(folder).await {
+        Err(SurveyError::Store(StoreError::Refused(..))) => Ok(None),
+        other => other,
+    }
 }
 
 /// The part that `path` leads to, if it is a link to one. A part may be a link itself, so that is

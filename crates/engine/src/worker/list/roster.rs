@@ -8,6 +8,7 @@ use skysort_core::input::{
     marker_witnesses,
 };
 use skysort_core::names::MANIFEST;
+use skysort_core::names::split_partition;
 use skysort_core::records::Layout;
 use skysort_core::table;
 
@@ -267,7 +268,7 @@ fn check_obstacles(
 ) -> Result<(), Refusal> {
     let counts = |(path, obstacle): &&(String, Obstacle)| {
         // The patterns do not apply to the parts of an INPUT that is a result.
-        let is_chosen = matcher.selects(path) || is_part(path);
+        let is_chosen = matcher.selects(path) || is_part(split_partition(path).1);
         let may_hide_files = obstacle.may_be_folder && !is_hidden(&format!("{path}/"));
         is_chosen && !is_hidden(path) || may_hide_files && matcher.may_miss(path)
     };

@@ -8,7 +8,7 @@ use skysort_core::input::{
     StoredList, Stretch, StretchTask, Testimony, check_readable, difference, is_hidden, is_part,
     witnesses,
 };
-use skysort_core::names::{MANIFEST, PART, RECORDS};
+use skysort_core::names::{MANIFEST, PART, RECORDS, split_partition};
 use skysort_tables::{Listing, Pruner};
 
 use super::names::first_names;
@@ -157,7 +157,9 @@ impl Surveyor<'_> {
             };
             let name = inner.trim_end_matches('/');
             let takes = |path: &str| match path.strip_prefix(inner) {
-                Some(path) => !is_hidden(path) && (matcher.selects(path) || is_part(path)),
+                Some(path) => {
+                    !is_hidden(path) && (matcher.selects(path) || is_part(split_partition(path).1))
+                }
                 None => path == name && other.as_file().is_some(),
             };
             let from = &roster.files[roster.files.partition_point(|it| *it.path < *name)..];

@@ -1,5 +1,6 @@
 //! The files of one cell of a partitioned result: one in the folder of each partition that it has rows of.
 
+use skysort_core::commit::FileList;
 use skysort_core::records::Summary;
 use skysort_core::table::Table;
 use skysort_core::task::Stop;
@@ -22,10 +23,10 @@ pub(super) struct Folders<'a> {
     name: String,
     /// What the keys of the open file start with.
     partition: Vec<u8>,
-    /// Those of the files that have ended.
-    paths: Vec<String>,
-    /// The last of those files, which have not been handed over, each with where its bytes end.
-    batch: Vec<(Summary, usize)>,
+    /// The files that have been handed over.
+    sent: Vec<(String, Summary)>,
+    /// Those that have ended since, each with where its bytes end.
+    batch: Vec<((String, Summary), usize)>,
 }
 
 impl<'a> Folders<'a> {
@@ -36,7 +37,7 @@ impl<'a> Folders<'a> {
             cell,
             name,
             partition: Vec::new(),
-            paths: Vec::new(),
+            sent: Vec::new(),
             batch: Vec::new(),
         }
     }
@@ -62,32 +63,31 @@ impl<'a> Folders<'a> {
         is_last: bool,
     ) -> Result<PageWriter, Stop> {
         let folder = self.table.folder(&summary.first_key).map_err(Stop::Abort)?;
-        if self.paths.len() == MOST_FILES {
+        if self.sent.len() + self.batch.len() == MOST_FILES {
             return Err(Stop::Abort(format!(
                 "{MOST_FILES} partitions, up to {folder}, together have no more rows than one file should. \
                  Give --partition-by a column with fewer values, or pass a smaller --file-size"
             )));
         }
-        self.paths.push(folder + &self.name);
-        self.batch.push((summary, pages.bytes()));
+        self.batch
+            .push(((folder + &self.name, summary), pages.bytes()));
         if is_last || self.batch.len() == BATCH_FILES || pages.bytes() >= BATCH_BYTES {
             self.hand_over(&mut pages)?;
         }
         if is_last {
-            (self.outbox).send_file_list(self.cell, std::mem::take(&mut self.paths))?;
+            let files = std::mem::take(&mut self.sent);
+            self.outbox.send_file_list(self.cell, FileList { files })?;
         }
         Ok(pages)
     }
 
     fn hand_over(&mut self, pages: &mut PageWriter) -> Result<(), Stop> {
-        let names = self.paths[self.paths.len() - self.batch.len()..]
-            .iter()
-            .cloned();
-        let (summaries, ends): (Vec<_>, Vec<_>) = self.batch.drain(..).unzip();
-        let files = names.zip(summaries).zip(pages.take_payloads(&ends));
+        let (files, ends): (Vec<_>, Vec<_>) = self.batch.drain(..).unzip();
+        let files = files.into_iter().zip(pages.take_payloads(&ends));
         let files = files.map(|((name, summary), mut payload)| {
             let summary = described(summary, &payload);
             label(self.cell, &summary, &mut payload);
+            self.sent.push((name.clone(), summary.clone()));
             PartFile {
                 name,
                 summary,

@@ -22,7 +22,7 @@ use crate::parquet::hints::are_null_words;
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::Meaning;
 use crate::parquet::profile::of_input;
-use crate::parquet::schema::{Schema, members};
+use crate::parquet::schema::{Schema, members, physical};
 use crate::parquet::union::{Member, Union};
 use crate::transform::{Account, Condition, Pruner, names};
 use crate::{Error, Inferred, Listing, Rows, Sample};
@@ -199,7 +199,11 @@ fn paths_in(fields: &[TypePtr]) -> Vec<Vec<String>> {
 fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'_>]) -> Result<()> {
     for (index, asked) in request.keys.iter().enumerate() {
         let found = all.schema.find(table.path(&table.keys[index].name));
-        let natural = found.and_then(|it| natural_type(Meaning::of(it.field)));
+        let natural = found.and_then(|it| match physical(it.field) {
+            // Folders have `false` and `true`, and not 0 and 1.
+            Some(Physical::BOOLEAN) if index < request.partitions.len() => Some(KeyType::Text),
+            _ => natural_type(Meaning::of(it.field)),
+        });
         table.keys[index].key_type = asked.key_type.or(natural).unwrap_or(KeyType::Text);
     }
     let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;

@@ -32,11 +32,13 @@ impl Invocation {
         let store = |PartFile {
                          name: first,
                          summary,
-                         payload,
+                         mut payload,
                      }| async move {
             if self.halted.is_cancelled() {
                 return;
             }
+            // In a local folder a label is one more file, and the list says the same.
+            payload.label.take_if(|_| self.output.is_local());
             match self
                 .store_part(cell, first.clone(), &summary, payload)
                 .await
@@ -66,13 +68,17 @@ impl Invocation {
         list: FileList,
         held: &Held,
     ) -> Result<(), Stop> {
-        let files = Vec::from_iter(list.names.iter().filter_map(|it| held.files().remove(it)));
+        let files = Vec::from_iter(
+            list.files
+                .iter()
+                .filter_map(|it| held.files().remove(&it.0)),
+        );
         let name = self.name(Series::Blanks, cell);
         let stored = self.store_unread(name, seal(&list).into()).await?;
         {
             let mut report = self.report();
             report.done.push(cell);
-            if files.len() == list.names.len() {
+            if files.len() == list.files.len() {
                 report.receipts.push((cell, Receipt { files }));
             }
         }

@@ -1,0 +1,90 @@
+"""Partitioned results, as DuckDB and pyarrow read them, and as the next sort's input."""
+
+import datetime
+import decimal
+import json
+
+import duckdb
+import pyarrow as pa
+import pyarrow.dataset
+import pyarrow.parquet as pq
+import pytest
+
+VALUES = {
+    "text": pa.array(["a", "..", "../../up", "a b+c", "100%41", "São=1\\", "", "NULL", "_x", "\n", None]),
+    "digits": pa.array(["7", "8", "10"]),
+    "int": pa.array([-5, 9, 10, 2**62, None]),
+    "small": pa.array([0, 200], pa.uint8()),
+    "date": pa.array([datetime.date(1969, 12, 31), datetime.date(2026, 12, 21), None]),
+    "bool": pa.array([True, False, None]),
+}
+KEPT_INSIDE = {
+    "double": pa.array([0.5, 2.0, None]),
+    "decimal": pa.array([decimal.Decimal("1.50"), decimal.Decimal("10.00")]),
+    "time": pa.array([datetime.datetime(2026, 12, 21), datetime.datetime(2026, 12, 21, 9, 30)]),
+}
+
+
+@pytest.fixture
+def run(skysort, isolated, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return lambda line, status=0: skysort(isolated, *line.split(), status=status)
+
+
+def write(values):
+    table = pa.table({"n": range(3 * len(values)), "k": pa.concat_arrays([values] * 3)})
+    table = table.append_column("list", pa.array([[n] * (n % 3) for n in range(len(table))]))
+    pq.write_table(table, "in.parquet")
+    return table
+
+
+@pytest.mark.parametrize("kind", VALUES | KEPT_INSIDE)
+def test_every_value_comes_back_from_its_folder(run, tmp_path, kind):
+    table = write((VALUES | KEPT_INSIDE)[kind])
+    run("sort in.parquet out --by n --partition-by k")
+    run("verify out --input in.parquet")
+    files = list(tmp_path.rglob("part-*"))
+    assert len(files) == len(table) // 3 and all(file.parent.parent == tmp_path / "out" for file in files)
+    assert ("k" in pq.read_schema(files[0]).names) == (kind in KEPT_INSIDE)
+
+    hive = pyarrow.dataset.partitioning(table.select(["k"]).schema, flavor="hive") if kind in VALUES else None
+    assert pq.read_table("out", partitioning=hive).sort_by("n").to_pylist() == table.to_pylist()
+    types = {"k": str(duckdb.sql("select k from 'in.parquet'").types[0])}
+    found = duckdb.sql(f"select n, k from read_parquet('out/*/*.parquet', hive_types = {types}) order by n")
+    assert found.fetchall() == duckdb.sql("select n, k from 'in.parquet'").fetchall()
+
+    run("sort out again --by n")
+    assert pq.read_table("again").to_pylist() == table.to_pylist()
+    run("sort in.parquet flat --by k,n")
+    rows = [list(map(json.loads, run(f"cat {result}").stdout.splitlines())) for result in ("out", "flat")]
+    assert rows[0] == rows[1]
+
+
+def test_readers_need_no_options(run):
+    table = write(pa.array([3, 20, 100]))
+    run("sort in.parquet out --by n --partition-by k")
+    assert pq.read_table("out").sort_by("n").to_pylist() == table.to_pylist()
+    assert duckdb.sql("select n from 'out/*/*.parquet' where k = 20").fetchall() == [(1,), (4,), (7,)]
+
+
+def test_an_input_that_differs_only_in_a_partitions_column_is_another_input(run):
+    write(pa.array([1, 2]))
+    run("sort in.parquet out --by n --partition-by k")
+    write(pa.array([2, 1]))
+    assert "but the input has" in run("verify out --input in.parquet", status=1).stderr
+
+
+@pytest.mark.parametrize("partition", ["dt=day(ts)", "dt", "m=month(ts),h=hour(ts)"])
+def test_a_new_week_joins_a_partitioned_result(run, tmp_path, partition):
+    for week, day in [(1, 21), (1, 22), (2, 22), (2, 28)]:
+        folder = tmp_path / f"raw{week}" / f"dt=2026-12-{day}"
+        folder.mkdir(parents=True)
+        rows = ({"user": user, "week": week, "ts": f"2026-12-{day}T0{user}:30:00Z"} for user in (2, 1))
+        (folder / "a.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    options = f"--by user --to parquet --partition-by {partition}"
+    run(f"sort raw1 one {options}")
+    run(f"sort one raw2 two {options}")
+    run(f"sort raw1 raw2 both {options}")
+    run("verify two --input one --input raw2")
+    assert run("cat two").stdout == run("cat both").stdout
+    assert len(pq.read_table("two")) == 8
