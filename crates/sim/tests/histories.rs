@@ -142,6 +142,11 @@ fn what_one_driver_has_had_read_back_is_not_read_again_for_the_next() {
 }
 
 #[test]
+fn a_watcher_that_slept_bills_the_drivers_that_woke_after_the_end() {
+    assert_pass(Family::RelayedBilled, [9200000017, 9200000289]);
+}
+
+#[test]
 fn the_reported_bill_is_the_true_one() {
     assert_all_pass(Family::Billed);
 }

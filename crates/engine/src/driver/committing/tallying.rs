@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use skysort_core::attempts::Remakes;
-use skysort_core::commit::{Finding, InspectTask, Inspection};
+use skysort_core::commit::{Finding, InspectTask, Inspection, Publishing};
 use skysort_core::formats::session::{AttemptEntry, Fate, Reason};
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stop, Work};
 
 use super::dividing::{Round, are_too_many_for_a_driver, unless_given_up};
 use super::{Committer, MAX_REPAIRS};
-use crate::commit::{Draft, Keep, Tally};
+use crate::commit::{Draft, Indexed, Keep, Tally};
 use crate::driver::run::{Run, RunResults};
 use crate::driver::sessions::RECORDS_AT_ONCE;
 use crate::error::{ErrorKind, Result};
@@ -52,7 +52,12 @@ impl Committer<'_> {
             let delegated = match crc32 {
                 _ if !is_delegated => None,
                 None => self.tally_on_workers(None).await?,
-                Some(crc32) => Box::pin(self.publish_on_workers(crc32, sheets)).await?,
+                Some(crc32) => {
+                    match Box::pin(self.finish_publishing(crc32, sheets.is_none())).await? {
+                        None => Box::pin(self.publish_on_workers(crc32, sheets)).await?,
+                        checked => checked,
+                    }
+                }
             };
             let tally = match delegated {
                 Some(tally) => tally,
@@ -79,6 +84,19 @@ impl Committer<'_> {
             }
             rounds += 1;
         }
+    }
+
+    /// Has only the last check made, if the commit `is_inherited` from a driver of this relay that got as
+    /// far as that. A manifest's index is stored once it has been read back. Gives only a sound tally.
+    async fn finish_publishing(&mut self, crc32: u32, is_inherited: bool) -> Result<Option<Tally>> {
+        let is_own = |it: Indexed| it.index.job == self.job.id && it.index.whole().crc32 == crc32;
+        let may_be_stored = is_inherited && self.client.is_successor();
+        if !(may_be_stored && Indexed::open(&self.output.store).await?.is_some_and(is_own)) {
+            return Ok(None);
+        }
+        let is_sound = |it: &Tally| matches!(it.finding, Finding::Sound { manifest_crc32, .. } if manifest_crc32 == crc32);
+        let tally = self.tally_on_workers(Some(Publishing::Recheck)).await?;
+        Ok(tally.filter(is_sound))
     }
 
     /// Adds the receipts that the workers of earlier drivers have left, the first time that it is

@@ -3,8 +3,8 @@
 use skysort_core::formats::job::Job;
 use tokio::time::{Instant, sleep};
 
-use super::records::{Found, Relay};
-use super::watching::{Until, Watcher};
+use super::records::{Found, JobName, Relay};
+use super::watching::{Until, Watcher, rebilled};
 use crate::driver::lease::{LAPSE, PERIOD};
 use crate::driver::output::{Output, StoredJob};
 use crate::driver::sessions::{Known, Purpose, Sessions};
@@ -48,19 +48,9 @@ impl Client {
                 continue;
             }
             return match (told_end(relays, &stored), &stored.outcome) {
-                (Some(Ok(sorted)), _) if output.manifest_file().await?.is_some() => {
-                    // Drivers and workers that were frozen may have added to it since.
-                    let job = stored.job()?;
-                    let mut sessions =
-                        Sessions::new(&output.of(&stored).store, stored.generation, job.id);
-                    let mut table = sessions.table(self.new_session_id(), Purpose::Look).await?;
-                    table.set_first_usage(job.first_usage);
-                    let bill = match table.bill() {
-                        bill if bill.dollars() > sorted.bill.dollars() => bill,
-                        _ => sorted.bill,
-                    };
-                    Ok(Some(Sorted { bill, ..sorted }))
-                }
+                (Some(Ok(sorted)), _) if output.manifest_file().await?.is_some() => Ok(Some(
+                    rebilled(sorted, &output.store, JobName::of(&stored)).await,
+                )),
                 (_, Some(_)) => Ok(None),
                 (Some(Err(error)), None) if error.kind() != ErrorKind::Interrupted => Err(error),
                 (_, None) => {

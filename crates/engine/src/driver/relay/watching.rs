@@ -9,8 +9,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::records::{Answer, Bulletin, Found, JobName, Relay};
 use super::starting::Summoner;
+use crate::driver::sessions::{Purpose, Sessions};
 use crate::driver::{Client, Event, Progress, Settings, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
+use crate::store::Store;
 
 /// The longest that a driver takes to stop in good order.
 const TIME_TO_STOP: Duration = Duration::from_secs(15);
@@ -104,8 +106,17 @@ impl<'a> Watcher<'a> {
     pub async fn watch(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
         let mut looked = Instant::now();
         loop {
-            if let Some(end) = self.end() {
-                return Ok(Some(end));
+            let is_old = |it: &Bulletin| {
+                self.client.unix_time() - it.begun_at - it.seconds > LOST.as_secs_f64()
+            };
+            match self.end() {
+                Some(Ok(sorted)) if self.bulletin.as_ref().is_some_and(is_old) => {
+                    return Ok(Some(Ok(
+                        rebilled(sorted, &self.relay.store, self.job()).await
+                    )));
+                }
+                Some(end) => return Ok(Some(end)),
+                None => {}
             }
             let has_begun =
                 |it: &Bulletin| it.job.is_some() && it.has_standby && it.progress.is_some();
@@ -278,5 +289,20 @@ impl<'a> Watcher<'a> {
         self.calls.spawn(self.summoner.call().await?);
         self.next_call = Instant::now() + waited.clamp(LOST, LONGEST_CALL_PAUSE);
         Ok(())
+    }
+}
+
+/// `sorted`, with what drivers and workers that were frozen have added to the bill of its `job` since.
+pub(super) async fn rebilled(sorted: Sorted, store: &Store, job: Option<JobName>) -> Sorted {
+    let Some(JobName { generation, id }) = job else {
+        return sorted;
+    };
+    let mut sessions = Sessions::new(store, generation, id);
+    match timeout(SILENT, Box::pin(sessions.table(0, Purpose::Follow))).await {
+        Ok(Ok(table)) if table.bill().dollars() > sorted.bill.dollars() => Sorted {
+            bill: table.bill(),
+            ..sorted
+        },
+        _ => sorted,
     }
 }

@@ -59,3 +59,40 @@ fn parts_that_killed_workers_left_unchecked_are_read_before_the_last_merger_star
         assert!(starts_s(Kind::Tally).any(|it| it < last_merger_s));
     });
 }
+
+#[test]
+fn a_cloud_driver_that_finds_the_manifest_stored_has_only_the_last_check_made() {
+    let sort = async |options: &str| {
+        let options = format!("--link 1MB {options}");
+        let scenario = Scenario {
+            driver: Some(skysort_engine::Driver::Cloud),
+            workers: Some(32),
+            passes: Some(2),
+            file_bytes: Some(10_000),
+            ..Scenario::new(
+                220_000_000,
+                from_arguments(options.split_whitespace()).unwrap(),
+            )
+        };
+        let job = Tenant::new(&World::new(scenario), 0, true);
+        Command::new(&job).detach().await.unwrap();
+        while job.read(&(job.output() + MANIFEST_INDEX)).is_none() {
+            sleep(SECOND / 10).await;
+        }
+        job
+    };
+    let indexed_ms = run(async { sort("").await.world.elapsed().as_millis() });
+    run(async {
+        let job = sort(&format!(
+            "--kill-first-drivers 1 --strike-drivers-after {indexed_ms}ms"
+        ))
+        .await;
+        let seen = job.log().len();
+        Command::new(&job).wait().await.unwrap();
+        let (_, status) = Command::new(&job).status().await.unwrap();
+        assert!(status.sessions[1].committed_s.is_some());
+        let is_sheet =
+            |it: &Event| matches!(it, Event::Stored { key, .. } if key.contains("/sheets/"));
+        assert!(!job.log()[seen..].iter().any(is_sheet));
+    });
+}
