@@ -61,7 +61,9 @@ Now each driver has one line, its own count so far, and the latest line counts w
 Two ways to tell death from a freeze were reasoned, not built. Lambda's destination for failed events gives a driver's end, but not that of the first, which is no event. CloudWatch is [late](the-bill.md#options).
 Workers have the same gap once the driver that awaited their replies has left. So the histories' judge no longer demands the time of a freeze that lasts to the time limit, or of a driver's that outlasts the command.
 
-A watched relay that only follows another keeps no standby, since its laptop would start a driver.
+Of 300 new histories, 297 then passed. In two, a watcher that had slept gave the bill as it stood at the job's end; it now reads that again. In 9200000034 two drivers are killed within half a second, which passes for an outage, and the bill is 8% high.
+
+A watched relay that only follows another keeps no standby, since its laptop would start a driver. That is not enough for `second-driver-joins` with `--driver cloud`: two sorts of 10 s that start together still cost 1.21 and 1.24 times one, against 1.2 (measured).
 
 ## What failed, and wrong guesses
 
@@ -69,6 +71,7 @@ A watched relay that only follows another keeps no standby, since its laptop wou
   was run once with cloud drivers. Timeouts are now counted from the table of attempts.
 - **Each driver had the same parts read back again.** Every receipt for a part that two sessions had begun was in doubt, so a job could stay at 100% for ever. Sessions have no order, but a session's first ticket is past all that it knew of.
   A receipt now counts if its attempt is known to follow every start of that part.
+- **Each driver began a large commit anew,** so one that took longer than a shift never ended. A successor that finds the manifest's index now has only the last check made.
 - **`--max-cost` did not hold:** 102% in simulation, and 119% of a limit of $0.006 on a stalled store. Allowances assume a driver that costs nothing while it waits. The limit now keeps back 20 s of the relay, and counts a silent worker at its allowance.
 - **The latest standby to arrive displaced the one before.** That needed no read, but the loser ran for 2 s and nobody billed it: with every event doubled and a limit of 12 s, the bill had 81% of the true GB-seconds. Now the newcomer leaves.
 - **Two reserved slots were too few** (reasoned). A job that fills a small quota would keep the next job's driver out of the queue. One more is kept free.

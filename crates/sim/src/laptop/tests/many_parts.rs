@@ -62,8 +62,9 @@ fn parts_that_killed_workers_left_unchecked_are_read_before_the_last_merger_star
 
 #[test]
 fn a_cloud_driver_that_finds_the_manifest_stored_has_only_the_last_check_made() {
-    let sort = async |options: &str| {
-        let options = format!("--link 1MB {options}");
+    let sort = async |killed_ms: u128| {
+        let options =
+            format!("--link 1MB --kill-first-drivers 1 --strike-drivers-after {killed_ms}ms");
         let scenario = Scenario {
             driver: Some(skysort_engine::Driver::Cloud),
             workers: Some(32),
@@ -81,18 +82,22 @@ fn a_cloud_driver_that_finds_the_manifest_stored_has_only_the_last_check_made() 
         }
         job
     };
-    let indexed_ms = run(async { sort("").await.world.elapsed().as_millis() });
+    let indexed_ms = run(async { sort(600_000).await.world.elapsed().as_millis() });
     run(async {
-        let job = sort(&format!(
-            "--kill-first-drivers 1 --strike-drivers-after {indexed_ms}ms"
-        ))
-        .await;
-        let seen = job.log().len();
+        let job = sort(indexed_ms).await;
         Command::new(&job).wait().await.unwrap();
         let (_, status) = Command::new(&job).status().await.unwrap();
-        assert!(status.sessions[1].committed_s.is_some());
-        let is_sheet =
-            |it: &Event| matches!(it, Event::Stored { key, .. } if key.contains("/sheets/"));
-        assert!(!job.log()[seen..].iter().any(is_sheet));
+        let [first, second] = &status.sessions[..] else {
+            panic!("the job should have two drivers");
+        };
+        assert!(first.committed_s.is_none() && second.committed_s.is_some());
+        // A sheet is named for its attempt, and so first for its session.
+        let session_of_sheet = |it: Event| match it {
+            Event::Stored { key, .. } => Some(key.split_once("/sheets/")?.1[..8].to_owned()),
+            _ => None,
+        };
+        let mut tallied_by = Vec::from_iter(job.log().into_iter().filter_map(session_of_sheet));
+        tallied_by.dedup();
+        assert_eq!(tallied_by.len(), 1, "{tallied_by:?}");
     });
 }
