@@ -28,12 +28,13 @@ A table's `dialect` is that of the rows after the transform, because manifests' 
 The manifest has the files' count, size and sum of CRCs, and no list, which at 100 TB would outgrow a task.
 
 **The limit** is no part of the job. Workers only know that rows may be set aside, and the driver compares the sum before it stores the stage that has all the rows. So a higher limit redoes nothing.
-A job with no limit still fails for good at its first bad row, and frees its intermediates, as it always has. `--max-bad-rows 0` is the way to keep them.
+A job with no limit stops at its first bad row and keeps its work. Its stored splits had no bad rows, so a later command may begin to set them aside, and the manifest says so only if there were any.
+That needs the same boundaries either way, so JSON lost its proof by two readings, which held only in well-formed text.
 
 **The same rows under every plan.** The [proof of a boundary](text-boundaries.md) assumed well-formed text, and a wrong one was harmless only because some split then failed. Now none does.
 So a boundary must be a place that no well-formed record can span, and a malformed record must end at or before the next such place.
 In CSV that is a line ending whose sequel cannot be the rest of a quoted field. This replaced the two readings, which bare quotes would have let survive together for ever.
-It divides no file whose every line could be inside quotes, such as `,,"`. In JSON it is `}`, then `{"`, then a byte that cannot follow a string.
+It divides no file whose every line could be inside quotes, such as `,,"`. In JSON it is `}`, and then `{` on another line, or `{"` and a byte that cannot follow a string.
 A property test divides random soup at every byte, and finds the same rows and every byte accounted for.
 
 **Lines.** A split in the middle of a file does not know its line. It counts by reading the file's start again, only if it has a bad row and starts within 256 MiB. The offset is always given.

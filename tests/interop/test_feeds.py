@@ -391,6 +391,26 @@ def test_a_higher_limit_resumes_and_bad_rows_change_no_type(place, tmp_path):
     assert "does not hold the 3 rows" in place.run("verify", "out", status=1)
 
 
+@pytest.mark.parametrize(("kind", "record"), [("csv", "{},{}\n"), ("jsonl", '{{"id":{},"pad":"{}"}}')])
+def test_a_job_that_stopped_without_a_limit_resumes_with_one_and_keeps_its_runs(place, tmp_path, kind, record):
+    rows = [record.format(n, "x" * 999) for n in range(60_000)]
+    rows[-2] = record.format("none", "")
+    place.put(f"a.{kind}", "id,pad\n" * (kind == "csv") + "".join(rows))
+    options = "--by id --memory 64MiB"
+    assert "no work is done again" in place.refusal(options)
+
+    def runs():
+        files = {file: file.stat() for file in tmp_path.glob("out/_work/**/[!.]*")}
+        return {(file, it.st_mtime_ns) for file, it in files.items() if file.is_file() and "attempts" not in file.parts}
+
+    stored = runs()
+    assert "1 of 60000 rows are bad" in place.refusal(options, "--max-bad-rows=0")
+    assert set() < stored < runs()
+    place.sort(options, "--max-bad-rows=1")
+    assert (place.manifest["records"], place.manifest["rejected"]["records"]) == (59_999, 1)
+    assert place.rejected("text") == [(rows[-2].strip(),)]
+
+
 def test_a_restart_leaves_none_of_the_earlier_bad_rows(place):
     place.put("a.csv", "id,n\nx,1\n2\n")
     place.refusal("--by id:number --max-bad-rows 1")
@@ -415,6 +435,15 @@ def test_a_string_of_parquet_that_does_not_fit_its_key_is_set_aside(place):
     place.put("a.parquet", {"code": ["10", "x", "9"]})
     assert place.table("--by code:number --max-bad-rows 1")["code"].to_pylist() == ["9", "10"]
     assert place.rejected("line") == [(2,)]
+
+
+def test_a_restart_deletes_the_bad_rows_of_a_job_that_began_without_a_limit(place, tmp_path):
+    for name in range(9):
+        place.put(f"{name}.parquet", {"code": ["x" if name == 1 else "9"]})
+    assert "no work is done again" in place.refusal("--by code:number")
+    assert "1 of 9 rows are bad" in place.refusal("--by code:number --max-bad-rows 0")
+    place.sort("--by code --restart")
+    assert not list(tmp_path.glob("out/_rejected/*"))
 
 
 def test_a_cut_file_needs_its_own_option_and_gives_only_whole_rows(place):

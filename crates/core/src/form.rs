@@ -84,6 +84,17 @@ impl Form {
         matches!(self, Self::Fixed { compression, .. } if compression.is_none())
     }
 
+    /// The same, but with bad rows set aside if that `is_wanted`. A job may begin to do so at any time, since
+    /// the splits that it has stored had none.
+    #[must_use]
+    pub fn setting_aside(&self, is_wanted: bool) -> Self {
+        let mut form = self.clone();
+        if let Some(table) = form.table_mut() {
+            table.edits.sets_aside |= is_wanted;
+        }
+        form
+    }
+
     /// The form in which the result is read back.
     #[must_use]
     pub fn of_result(&self) -> Self {
@@ -118,7 +129,9 @@ impl Form {
     /// How a sort in the `other` form would give another result than one in this.
     pub fn difference(&self, other: &Self) -> Option<String> {
         if let (Some(own), Some(other)) = (self.table(), other.table()) {
-            return (!own.is_same_sort(other)).then(|| format!("it sorts {own}, not {other}"));
+            let resumed = self.setting_aside(other.edits.sets_aside);
+            let is_same = resumed.table().is_some_and(|it| it.is_same_sort(other));
+            return (!is_same).then(|| format!("it sorts {own}, not {other}"));
         }
         let (own_layout, layout) = (self.layout(), other.layout());
         if own_layout != layout {

@@ -16,14 +16,15 @@ use crate::store::{END, Store};
 const MAX_READ_BYTES: u64 = 64 << 20;
 
 /// Makes sure that `output` has the file of bad rows of each split of `stage`, and none of an attempt that
-/// misread one.
+/// misread one, if attempts `may_reject` rows.
 pub(crate) async fn settle_files(
     output: &Store,
     job: JobId,
-    table: &Table,
+    may_reject: bool,
     stage: &Stage,
 ) -> Result<(), Unread> {
-    if !table.edits.may_reject() || stage.splits.is_empty() {
+    let has_files = stage.splits.iter().any(|it| it.sifted.rejected.files > 0);
+    if !(may_reject || has_files) || stage.splits.is_empty() {
         return Ok(());
     }
     let listed = output

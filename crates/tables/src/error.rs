@@ -1,5 +1,7 @@
 //! Why a table cannot be read or written.
 
+use crate::transform::SET_ASIDE;
+
 /// Why a table cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -17,4 +19,11 @@ pub enum Error {
     /// The caller's reader or writer failed. That says nothing about the input.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether it advises to set rows aside, so that its job must be able to go on in that way.
+    pub fn is_of_bad_rows(&self) -> bool {
+        matches!(self, Self::Input(text) if text.ends_with(SET_ASIDE))
+    }
 }

@@ -484,6 +484,7 @@ impl<'a> Committer<'a> {
     where
         'a: 'r,
     {
+        let spec = self.ledger.asked_spec();
         Run {
             output: &self.output.store,
             scratch: self.job.scratch.clone(),
@@ -491,7 +492,10 @@ impl<'a> Committer<'a> {
             generation: Some(self.stored.generation),
             is_committed: false,
             reads_parts: false,
-            form: self.job.form.clone(),
+            form: self
+                .job
+                .form
+                .setting_aside(spec.is_some_and(|it| it.transform.max_bad_rows.is_some())),
             waivers: self.waivers,
             memory_bytes: self.job.plan.most_memory_bytes(),
             workers: self.most_workers(),

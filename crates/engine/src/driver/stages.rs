@@ -134,10 +134,12 @@ impl<'a> Stages<'a> {
             .form
             .table()
             .map(|table| columns::schema(table, profile));
+        let sifted = self.account().1;
         Ok(Expected {
+            form: self.job.form.setting_aside(sifted.rejected.records > 0),
             schema: schema.transpose().map_err(Stop::Abort)?.unwrap_or_default(),
             profile: profile.cloned(),
-            sifted: self.account().1,
+            sifted,
             together_bytes: self.shape.together_bytes(),
             ..Expected::new(self.job, self.shape.parts(), self.shape.totals())
         })
@@ -271,7 +273,13 @@ impl<'a> Stages<'a> {
         let (account, limit) = (has_all_rows.then(|| self.account()), self.bad_row_limit);
         let request = async move {
             if let Some(table) = table {
-                let settled = sifting::settle_files(&store, job, &table, &stage).await;
+                let settled = sifting::settle_files(
+                    &store,
+                    job,
+                    table.edits.may_reject() || limit.is_some(),
+                    &stage,
+                )
+                .await;
                 let counted = settled.and(add_census(&store, job, &mut stage).await);
                 if let Some(account) = account.filter(|_| counted.is_ok()) {
                     sifting::judge(&store, &table, account, limit)?;

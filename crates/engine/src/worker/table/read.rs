@@ -34,6 +34,8 @@ pub(in crate::worker) struct TableReader {
     decoder: Decoder,
     decoder_bytes: u64,
     chunk_bytes: usize,
+    /// Whether it reads for `verify`, and not for a job that can be resumed.
+    is_scan: bool,
     download: Download,
     /// Where excerpts come from, and what reads them.
     source: (Origin, Handle),
@@ -69,8 +71,8 @@ impl TableReader {
         let planned = pieces::resolve(invocation, selection).await?;
         let (to_download, mut aligned) = mpsc::channel(1);
         let (to_decoder, splits) = mpsc::unbounded_channel();
-        let reads_all = matches!(invocation.task.work, Work::Scan(_));
-        let aligner = Aligner::new(table.clone(), origin.clone(), outbox, reads_all);
+        let is_scan = matches!(invocation.task.work, Work::Scan(_));
+        let aligner = Aligner::new(table.clone(), origin.clone(), outbox, is_scan);
         let aligning = aligner.feed(planned, to_download, to_decoder);
         let aligning = AbortOnDropHandle::new(tokio::spawn(aligning));
         let aligned = stream::poll_fn(move |context| aligned.poll_recv(context)).boxed();
@@ -82,6 +84,7 @@ impl TableReader {
             table,
             decoder_bytes,
             chunk_bytes: invocation.budget.chunk_bytes() as usize,
+            is_scan,
             download: Download::new(chunks, outbox.clone()),
             source: (origin, Handle::current()),
             splits,
@@ -180,6 +183,9 @@ impl TableReader {
         let mut rows = Rows::new(self.chunk_bytes, &mut discard);
         match self.decoder.decode(file, range, &mut body, &mut rows) {
             Ok(()) => Stop::Retry(format!("{} was misread", file.name())),
+            Err(error) if error.is_of_bad_rows() && !self.is_scan => {
+                Stop::BadRows(error.to_string())
+            }
             Err(error) => table_stop(error),
         }
     }
