@@ -62,7 +62,7 @@ Processor seconds for a sort with no option, of 400 MB of clicks on two workers:
 
 Runs of one build differ by 20% and more, so this shows no slowing, and cannot rule out 5%.
 
-Processor seconds of skysort / DuckDB in `benches/transform.py`. [The docs](../docs/transform.md#speed) have the clock's.
+Processor seconds of skysort / DuckDB in `benches/transform.py`, at first. By the clock, `--where` and `--select` took 1.6 to 3.8 times as long. [The docs](../docs/transform.md#speed) have today's.
 
 | option | 20 MB CSV | 20 MB JSON | 20 MB Parquet | 400 MB CSV | 400 MB JSON | 400 MB Parquet |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -73,7 +73,11 @@ Processor seconds of skysort / DuckDB in `benches/transform.py`. [The docs](../d
 | `--unique-by` | 0.68 / 0.57 | 0.50 / 0.44 | 0.44 / 0.29 | 5.52 / 8.32 | 3.06 / 4.26 | 4.11 / 6.17 |
 | `--max-bad-rows` | 0.71 / 0.42 | 0.59 / 0.39 |  | 5.53 / 5.32 | 3.04 / 2.87 |  |
 
-DuckDB gains more from a filter or a projection. skysort finds a compared or selected field by walking the record again, and decodes all kept columns of Parquet before it filters.
+DuckDB gains more from a filter or a projection. skysort walked the record again for each compared field, and decodes all kept columns of Parquet before it filters.
+
+A record is now divided once, JSON with the last record's names reuses its plan, and `LIKE` has no needless anchors. In user seconds for 100 MB, the median of three alternating runs on a busy machine,
+JSON's `--where` fell from 0.53 to 0.43 and its `--select` from 0.70 to 0.54. Sorts with no option moved by 12% either way, and the other cases by no more, but for one:
+finding all of CSV's fields with `memchr` took its `--select` from 0.57 to 0.80, and was taken out again.
 
 ## A file that has its folder's column too
 

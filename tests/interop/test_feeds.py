@@ -342,6 +342,11 @@ def test_json_members_that_differ_in_case_are_one_unless_a_record_has_both(place
     }
 
 
+def test_two_spellings_stay_apart_though_they_meet_only_after_many_usual_records(place):
+    place.put("a.jsonl", [{"id": 1, "e": 1}, {"id": 1, "E": 2}] * 9 + [{"id": 0, "e": 1, "E": 2}])
+    assert place.table("--by id --to parquet").to_pylist()[0] == {"id": 0, "e": 1, "E_3": 2}
+
+
 @pytest.mark.parametrize("option", ["--by a.v", "--by id --where a.v=1", "--by id --where a.v=2"])
 @pytest.mark.parametrize("twice", ['"a":{"v":1,"v":2}', '"a":{"v":1},"a":{"v":2}'])
 def test_a_member_that_is_read_and_is_there_twice_makes_a_bad_row(place, option, twice):

@@ -11,6 +11,7 @@ use skysort_core::table::{Compression, Format, Table};
 
 use super::csv::{self, Syntax};
 use super::decoder::Decoder;
+use super::fault::Stop;
 use super::folders::{needs_start, own_table, top};
 use super::{json, lines, source};
 use crate::{Error, File, MAX_RECORD_BYTES};
@@ -33,8 +34,8 @@ pub fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Er
     // The byte before the offset may be the last of a record.
     let ahead = Lookahead::new(file.as_ref(), offset - 1)?;
     prove(&own, ahead)?.ok_or_else(|| {
-        let what = "the records after this are malformed or too long".to_owned();
-        Decoder::new(table, 0).diagnose(file.as_ref(), offset, what)
+        let what = "the records after this are malformed or too long";
+        Decoder::new(table, 0).diagnose(file.as_ref(), offset, Stop::fault(0, what))
     })
 }
 

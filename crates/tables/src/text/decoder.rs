@@ -21,7 +21,7 @@ use super::{json, lines};
 use crate::census::Counter;
 use crate::listing::job_of;
 use crate::parquet::Profiler;
-use crate::transform::{Account, BadRow};
+use crate::transform::{Account, BadRow, SET_ASIDE};
 use crate::{Error, File, MAX_RECORD_BYTES, Rows};
 
 /// How far into a file a fault can be and still get the number of its line. Reading that much
@@ -80,13 +80,13 @@ impl Decoder {
             rows.push(row)
         }) {
             Ok(()) => Ok(()),
-            Err(Stop::Fault { at, what } | Stop::Row { at, what, .. })
+            Err(stop @ (Stop::Fault { at, .. } | Stop::Row { at, .. }))
                 if range != (0..file.bytes()) =>
             {
                 // If the bytes were damaged on the way, their end says so.
                 io::copy(body, &mut io::sink())?;
                 let offset = range.start + self.window.bytes_before + at as u64;
-                Err(self.diagnose(file.as_ref(), offset, what))
+                Err(self.diagnose(file.as_ref(), offset, stop))
             }
             Err(stop) => Err(self.locate(stop, file.as_ref())),
         }
@@ -207,11 +207,11 @@ impl Decoder {
         stop.in_file(file.name(), self.window.lines_before, self.window.text())
     }
 
-    /// The error for a part of `file` in which `what` seemed wrong at `offset`.
+    /// The error for a part of `file` whose reading came to this `stop` at `offset`.
     ///
     /// The file is read from its start. That counts the lines, and finds the first fault, which
     /// may have misplaced the ends of the part.
-    pub(super) fn diagnose(&mut self, file: &dyn File, offset: u64, what: String) -> Error {
+    pub(super) fn diagnose(&mut self, file: &dyn File, offset: u64, stop: Stop) -> Error {
         if offset <= MAX_DIAGNOSED_BYTES {
             // What the fault has ruled out would be held against the first row.
             self.take_profile();
@@ -240,6 +240,11 @@ impl Decoder {
                 Ok(()) => {}
             }
         }
+        let what = match stop {
+            Stop::Row { what, .. } => format!("{what}\n{SET_ASIDE}"),
+            Stop::Fault { what, .. } => what,
+            other => return self.locate(other, file),
+        };
         Error::Input(format!("{}, after byte {offset}: {what}", file.name()))
     }
 }

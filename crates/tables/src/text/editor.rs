@@ -33,6 +33,8 @@ pub struct Editor {
     order: Vec<usize>,
     /// Where the fields or the members of the record in hand are, if anything is done with them.
     fields: Vec<Range<usize>>,
+    /// How many fields of delimited text it takes to reach the last that is used.
+    width: usize,
     outline: Outline,
     /// What follows from that.
     plan: Option<Plan>,
@@ -114,7 +116,8 @@ impl Editor {
         });
         let typed = table.types.iter().filter(|_| table.edits.sets_aside);
         let names = table.dialect.iter().flat_map(|it| &it.names);
-        Ok(Some(Self {
+        let mut editor = Self {
+            width: 0,
             compared: compared.collect(),
             condition,
             typed: typed.map(|given| Place::new(&table, &given.name)).collect(),
@@ -129,7 +132,11 @@ impl Editor {
             text: Vec::new(),
             values: Vec::new(),
             table,
-        }))
+        };
+        let kept = editor.order.iter().filter(|_| editor.is_rewritten());
+        let used = kept.chain(editor.compared.iter().map(|(place, _)| &place.index));
+        editor.width = used.max().map_or(0, |last| last.saturating_add(1));
+        Ok(Some(editor))
     }
 
     /// What becomes of `record`. The error says why it is a bad row.
@@ -209,11 +216,11 @@ impl Editor {
         };
         let end_of = |field: &[u8]| field.as_ptr_range().end.addr() - record.as_ptr().addr();
         match Syntax::of(&self.table) {
-            Some(syntax) if memchr::memchr(b'"', record).is_none() => {
-                memchr::memchr_iter(syntax.separator, record).for_each(&mut add);
-                add(record.len());
-            }
-            Some(syntax) => syntax.written_fields(record).map(end_of).for_each(add),
+            Some(syntax) => syntax
+                .written_fields(record)
+                .take(self.width)
+                .map(end_of)
+                .for_each(add),
             None if self.table.format != Format::Jsonl => {
                 lines::field_ranges(record, self.table.folders.len()).for_each(|it| add(it.end));
             }

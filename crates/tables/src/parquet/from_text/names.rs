@@ -82,6 +82,12 @@ pub(super) struct Twins {
 }
 
 impl Twins {
+    /// Whether there is nothing to watch for, so that a record need not be walked.
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.pairs.is_empty()
+    }
+
     /// Notes that the last of `fields` is new.
     pub fn add_last(&mut self, fields: &Fields) {
         let ((new, _), earlier) = fields.0.split_last().expect("one has been added");

@@ -95,7 +95,7 @@ impl Profiler {
 
     /// Takes a well-formed `record` into account, or says why Parquet cannot hold it.
     pub fn add(&mut self, record: &[u8]) -> Result<(), String> {
-        match self.typer.take(record, &self.settled.held) {
+        match self.typer.take(record, &self.settled.held) && self.twins.is_empty() {
             true => Ok(()),
             false => self.add_last(),
         }
@@ -104,7 +104,9 @@ impl Profiler {
     /// See [`Typer::take_first`]. Unless its values are held, the record is not yet taken into account.
     #[inline]
     pub(crate) fn parse_first(&mut self, text: &[u8]) -> Option<Parsed> {
-        self.typer.take_first(text, &self.settled.held)
+        let mut parsed = self.typer.take_first(text, &self.settled.held)?;
+        parsed.is_held &= self.twins.is_empty();
+        Some(parsed)
     }
 
     /// As [`observe`](Self::observe), for the record that was parsed last.
