@@ -18,6 +18,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [One encoding of keys for every format](key-encoding.md)
 - [One transform between decoder and sorter](one-transform.md)
 - [Typed rows: parsing text once on its way to Parquet](typed-rows.md)
+- [A growing Iceberg table](iceberg-tables.md)
 - [The simulator](simulator.md)
 
 ## The plan and the exchange

@@ -8,8 +8,10 @@ is `--max-cost 20`. `skysort COMMAND --help` lists them.
 """
 
 from .commands import (
+    append,
     cancel,
     clean,
+    compact,
     deploy,
     doctor,
     gen,
@@ -38,11 +40,12 @@ from .errors import (
     UsageError,
     WorkerError,
 )
-from .figures import DataFigures, Job, Plan, Progress, Status
+from .figures import Change, DataFigures, Job, Plan, Progress, Status
 from .result import Result, Sorted
 
 __all__ = [
     "CancelledError",
+    "Change",
     "CostLimitError",
     "DamagedError",
     "DataFigures",
@@ -62,8 +65,10 @@ __all__ = [
     "Status",
     "UsageError",
     "WorkerError",
+    "append",
     "cancel",
     "clean",
+    "compact",
     "deploy",
     "doctor",
     "gen",

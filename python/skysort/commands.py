@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Literal, overload
 
 from .arguments import Path
-from .figures import DataFigures, Job, Json, Plan, Status
+from .figures import Change, DataFigures, Job, Json, Plan, Status
 from .program import OnProgress, print_progress, run, run_for_json
 from .result import Sorted
 
@@ -57,11 +57,32 @@ def sort(
 
     With `dry_run`, it only plans. With `detach`, it returns once the job runs in the cloud, and `wait` has the result.
     """
-    paths = [inputs, output] if isinstance(inputs, str | os.PathLike) else [*inputs, output]
+    paths = _paths(inputs, output)
     figures = run_for_json("sort", paths, {**options, "by": by, "dry_run": dry_run, "detach": detach}, progress)
     if detach:
         return None
     return Plan(figures) if dry_run else Sorted(output, figures, **options)
+
+
+def append(
+    inputs: Path | Sequence[Path],
+    table: Path,
+    *,
+    by: str | Sequence[str],
+    progress: OnProgress = print_progress,
+    **options: object,
+) -> Change:
+    """Sorts the files of `inputs` that the Iceberg `table` has not yet taken, and commits them to it."""
+    return Change(run_for_json("append", _paths(inputs, table), {**options, "by": by}, progress))
+
+
+def compact(table: Path, *, progress: OnProgress = print_progress, **options: object) -> Change:
+    """Makes one sorted run of each partition of the Iceberg `table`."""
+    return Change(run_for_json("compact", [table], options, progress))
+
+
+def _paths(inputs: Path | Sequence[Path], last: Path) -> list[Path]:
+    return [inputs, last] if isinstance(inputs, str | os.PathLike) else [*inputs, last]
 
 
 @overload

@@ -35,6 +35,17 @@ class Plan(Figures):
     assumed_deployment: bool
 
 
+class Change(Figures):
+    """What `append` or `compact` has committed to a table. A dry run gives only the forecast and `input_files`."""
+
+    input_files: int
+    files: int
+    new_columns: list[str]
+    metadata: str | None
+    """The table's current metadata file, which any reader of Iceberg opens."""
+    snapshot: int | None
+
+
 class DataFigures(Figures):
     """What `gen` made, or `verify` read."""
 

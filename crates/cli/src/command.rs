@@ -5,8 +5,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{
-    cat, demo, deploy, doctor, files, generate, job, jobs, local_cloud, repeats, report, resume,
-    simulate, sort, status, verify, wait,
+    cat, demo, deploy, doctor, files, generate, job, jobs, lake, local_cloud, repeats, report,
+    resume, simulate, sort, status, verify, wait,
 };
 
 const EXAMPLES: &str = "\
@@ -38,6 +38,10 @@ enum Command {
     Demo(demo::Demo),
     /// Sort INPUT into OUTPUT, or resume doing so
     Sort(Box<sort::Sort>),
+    /// Sort the files that an Iceberg table has not yet taken, and commit them to it
+    Append(Box<lake::Append>),
+    /// Make one sorted run of each partition of an Iceberg table
+    Compact(Box<lake::Compact>),
     /// Go on with the job in OUTPUT, from any machine
     Resume(resume::Resume),
     /// Follow the job in OUTPUT to its end, from any machine
@@ -103,6 +107,8 @@ impl Cli {
         match self.command {
             Command::Demo(demo) => block_on(demo.run()),
             Command::Sort(sort) => block_on(sort.run(adviser)),
+            Command::Append(append) => block_on(append.run()),
+            Command::Compact(compact) => block_on(compact.run()),
             Command::Resume(resume) => block_on(resume.run(adviser)),
             Command::Wait(wait) => block_on(wait.run(adviser)),
             Command::Gen(generate) => block_on(generate.run()),

@@ -76,7 +76,11 @@ pub struct FilterFlags {
 
 impl From<FilterFlags> for Filter {
     fn from(FilterFlags { include, exclude }: FilterFlags) -> Self {
-        Self { include, exclude }
+        Self {
+            include,
+            exclude,
+            roster: None,
+        }
     }
 }
 

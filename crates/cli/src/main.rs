@@ -21,6 +21,7 @@ mod human;
 mod interrupt;
 mod job;
 mod jobs;
+mod lake;
 mod local_cloud;
 mod log;
 mod progress;

@@ -88,6 +88,7 @@ impl Data {
             filter: Filter {
                 include: globs("include"),
                 exclude: globs("exclude"),
+                roster: None,
             },
             output,
         }

@@ -16,6 +16,7 @@ use crate::flags::{
     parse_positive_size,
 };
 use crate::human;
+use crate::lake::CatalogFlags;
 use crate::progress::{self, Display, Work};
 
 const EXAMPLES: &str = "\
@@ -39,6 +40,8 @@ pub struct Sort {
     flags: SortFlags,
     #[command(flatten)]
     layout: LayoutFlags,
+    #[command(flatten)]
+    catalog: CatalogFlags,
 }
 
 // clap can fill a list before a last argument only if no flag stands between them. So the list
@@ -143,6 +146,9 @@ impl Sort {
             .map_err(|why| ErrorKind::Usage.error(format!("OUTPUT {why}")))?;
         let display = Display::new(Work::Sort, &output);
         let (client, options) = (run.client(&display)?, run.options());
+        self.catalog
+            .resolve(&client, &mut spec, run.dry_run)
+            .await?;
         if run.dry_run {
             let preview = client.preview(&spec, options).await?;
             print_preview(&output, &preview, display.saw_assumption(), run.json);

@@ -171,6 +171,9 @@ pub struct Sink {
     /// Whether files of Parquet keep the columns that those folders give.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keeps_partition_columns: bool,
+    /// The Iceberg table whose columns the files are to have.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target: Option<Box<table::Target>>,
 }
 
 /// Why the fields of a [`JobSpec`] describe no sort.
@@ -249,6 +252,7 @@ impl JobSpec {
             file_bytes: _,
             unique_keys: _,
             partitions: _,
+            target: self.sink.target,
             keeps_partition_columns: self.sink.keeps_partition_columns,
         } = request;
         let levels = request.partitions.len();
@@ -313,6 +317,7 @@ impl JobSpec {
             edits: Box::new(self.transform.edits()),
             unique_keys,
             partitions: partitions.collect(),
+            target: self.sink.target.clone(),
             keeps_partition_columns: self.sink.keeps_partition_columns,
         })
     }

@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     annex,
+    catalog::{self, Catalog},
     clients::{self, FrontState},
     credentials::{CLIENT_KEY, REGION, Secret},
     front::{Front, server, tls},
@@ -108,6 +109,7 @@ impl Cloud {
 
         let front = Front {
             state,
+            catalog: Arc::new(Catalog::new(setup.secret.clone(), options.catalog_faults)),
             secret: setup.secret,
             fleet,
             s3,
@@ -201,6 +203,7 @@ fn client_env(secret: &Secret, endpoint: String) -> Env {
     let variables = [
         ("AWS_ACCESS_KEY_ID", CLIENT_KEY.to_owned()),
         ("AWS_SECRET_ACCESS_KEY", secret.derive(CLIENT_KEY)),
+        ("SKYSORT_CATALOG_TOKEN", secret.derive(catalog::TOKEN)),
         ("AWS_ENDPOINT_URL", endpoint),
         ("AWS_REGION", REGION.to_owned()),
         // boto3 reads only this one.

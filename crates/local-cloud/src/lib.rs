@@ -33,6 +33,7 @@ mod setup;
 
 // The services.
 mod annex;
+mod catalog;
 mod functions;
 mod s3;
 mod store;

@@ -168,6 +168,7 @@ fn infer_as_asked(
         return Err(Error::Input(what.to_owned()));
     }
     inferred.table.unique_keys = request.unique_keys;
+    inferred.table.target.clone_from(&request.target);
     partitions::settle(&mut inferred.table, request);
     if inferred.table.output == Format::Parquet {
         inferred.table.guesses.tells_drift = true;

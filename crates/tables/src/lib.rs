@@ -35,7 +35,9 @@ pub use generate::{clicks_profile, clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer, infer_empty, infer_in};
 pub use io::{File, Rows};
 pub use listing::Listing;
-pub use parquet::{Profiler, columns, merge_files, merge_profiles};
+pub use parquet::{
+    Fitted, Profiler, columns, decimal_storage, merge_files, merge_profiles, target,
+};
 pub use print::{Reader, print};
 pub use spellings::{lacks_spellings, recall_spellings};
 pub use text::Duplicates;

@@ -57,6 +57,7 @@ FIXED_WIDTH_ONLY = (
     "queue-that-fails",
     "waiting-job-is-cancelled",
     "slow-workers-raise-flags",
+    "append-*",
     "cloud-driver*",
     "watcher*",
     "many-parts-*",

@@ -3,7 +3,7 @@
 use regex::RegexSet;
 use serde::{Deserialize, Serialize};
 
-use super::{Glob, Refusal};
+use super::{Glob, Refusal, StoredRoster};
 
 /// Which files under an INPUT count, by their paths relative to it. As in the AWS CLI, `*` matches
 /// `/` too.
@@ -14,6 +14,9 @@ pub struct Filter {
     pub include: Vec<Glob>,
     /// It must match none of these.
     pub exclude: Vec<Glob>,
+    /// The files themselves, if they have been chosen already. Nothing is listed then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub roster: Option<Box<StoredRoster>>,
 }
 
 /// A [`Filter`] at work on the INPUTs of one job. It keeps track of what each pattern has matched.
@@ -165,6 +168,7 @@ mod tests {
             let filter = Filter {
                 include: globs(include),
                 exclude: globs(exclude),
+                roster: None,
             };
             let matcher = filter.matcher().unwrap();
             let selected: Vec<_> = paths

@@ -59,7 +59,7 @@ pub use pinned::{Files, Window, difference};
 pub use proof::{Proof, Prover};
 pub use refusal::Refusal;
 pub use results::{Results, is_part, job_of_part};
-pub use roster::{Roster, Share};
+pub use roster::{Roster, Share, StoredRoster};
 pub use sequence::MAX_TASK_WEIGHT;
 use serde::{Deserialize, Serialize};
 pub use splits::{Input, Lanes, Selection, Splits};

@@ -1,10 +1,13 @@
 //! Putting the files of several INPUTs end to end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{InputFile, Refusal, Results, Skipped, table_log, writers};
+use crate::formats::Damage;
+use crate::formats::sealed::{seal, unseal};
 
 /// The files to sort, in order, and those beside them that are not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +20,41 @@ pub struct Roster {
     pub skipped: Skipped,
     /// The results that any of them are parts of.
     pub results: Results,
+}
+
+/// A [`Roster`] that lies in the store, as the field `roster` of a sealed record.
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
+pub struct StoredRoster {
+    /// Where that record is. No other roster is ever stored there.
+    pub url: String,
+    /// The roster, if this process has it. A preview needs no record then.
+    #[serde(skip)]
+    pub known: Option<Arc<Roster>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record<R> {
+    roster: R,
+}
+
+impl StoredRoster {
+    /// The record of `roster`, with the name that it may have among a job's records before that job begins.
+    pub fn encode(roster: &Roster) -> (String, Vec<u8>) {
+        let bytes = seal(&Record { roster });
+        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes);
+        (format!("input-roster-{crc:016x}.list"), bytes)
+    }
+
+    /// The roster in the `bytes` of a record.
+    pub fn decode(bytes: &[u8]) -> Result<Roster, Damage> {
+        unseal(bytes).map(|Record { roster }| roster)
+    }
+}
+
+impl PartialEq for StoredRoster {
+    fn eq(&self, other: &Self) -> bool {
+        self.url == other.url
+    }
 }
 
 /// What one INPUT adds to a job.

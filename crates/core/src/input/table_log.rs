@@ -52,6 +52,11 @@ impl TableLogs {
         Self { folder, tables }
     }
 
+    /// The format of the first.
+    pub fn format(&self) -> Option<&'static str> {
+        self.tables.values().next().map(|(format, _)| *format)
+    }
+
     /// A path from the log of each.
     pub fn into_paths(self) -> Vec<String> {
         self.tables.into_values().map(|(_, path)| path).collect()

@@ -132,6 +132,9 @@ pub struct Request {
     /// See [`Table::keeps_partition_columns`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_partition_columns: bool,
+    /// The Iceberg table whose columns the result is to have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target: Option<Box<Target>>,
     /// See [`Table::unique_keys`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unique_keys: Option<usize>,
@@ -214,6 +217,9 @@ pub struct Table {
     /// The columns of the input, if that is a Parquet result with no rows, and so with no files.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub columns_of_no_rows: Vec<Column>,
+    /// The Iceberg table whose columns the result is to have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target: Option<Box<Target>>,
     /// What a sample suggested, and the user did not say.
     #[serde(default, skip_serializing_if = "Guesses::is_empty")]
     pub guesses: Box<Guesses>,
@@ -221,6 +227,17 @@ pub struct Table {
     /// sorted, so none is refused for looking like a mistake.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_result: bool,
+}
+
+/// The columns of an Iceberg table, with their field ids. Only the `tables` crate can read them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    /// Those that it has, if any.
+    pub columns: Option<String>,
+    /// The last id that it has given out.
+    pub last_id: i32,
+    /// Whether the input is its own files, whose columns are then found by id and not by name.
+    pub is_source: bool,
 }
 
 /// How the parts of one earlier result of text are written.
@@ -506,6 +523,7 @@ impl Table {
             columns_of_no_rows: Vec::new(),
             guesses: Box::default(),
             is_result: false,
+            target: None,
         }
     }
 

@@ -17,6 +17,7 @@ mod committing;
 mod ending;
 mod environment;
 mod files;
+mod front_ends;
 mod generate;
 mod input;
 mod jobs;
@@ -288,13 +289,14 @@ impl Client {
         JobId(id)
     }
 
-    fn notice(&self, text: String) {
+    /// Tells its observer a fact that the user should know.
+    pub fn notice(&self, text: String) {
         (self.observer)(Event::Notice(text));
     }
 
-    /// Every write of the driver's is atomic and can be repeated, so it may be dropped at any
-    /// point.
-    async fn interruptible<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Does `work` until the client is interrupted. Every write of the driver's is atomic and can be
+    /// repeated, so it may be dropped at any point.
+    pub async fn interruptible<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.interrupt
             .run_until_cancelled(work)
             .await

@@ -6,6 +6,7 @@ use std::ops::Range;
 use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
 use skysort_core::form::Form;
+use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
 use skysort_core::input::Waivers;
 use skysort_core::input::{Input, InputFile, Piece, Proof, Selection, is_part};
@@ -104,12 +105,13 @@ impl Client {
             let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
             let input = match input {
                 Some(input) => {
-                    let listing =
-                        Listing::read(&access.stores, input, layout, Waivers::ALL).await?;
                     // The job's list only saves listing from here, so a damaged record is no
                     // obstacle.
                     let latest = output.latest().await?;
-                    let pinned = latest.as_ref().and_then(|it| Some(&it.job().ok()?.files));
+                    let job = latest.as_ref().and_then(|it| it.job().ok());
+                    let (input, pinned) = (as_sorted(input, job), job.map(|it| &it.files));
+                    let listing =
+                        Listing::read(&access.stores, &input, layout, Waivers::ALL).await?;
                     let files =
                         self.files_to_scan(listing, &output.store, pinned, &fleet, &mut ledger);
                     Some(files.await?)
@@ -341,6 +343,18 @@ fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<
         }
     }
     Ok(())
+}
+
+/// `input`, with the files that `job` was given for it if those were not listed, as a table's snapshot is not.
+fn as_sorted(input: &Inputs, job: Option<&Job>) -> Inputs {
+    let mut input = input.clone();
+    let bare = |url: &dyn ToString| url.to_string().trim_end_matches('/').to_owned();
+    if let Some((urls, filter)) = job.and_then(|it| Some(it.request.as_ref()?.asked.selection()))
+        && (urls.iter().map(|it| bare(it))).eq(input.locations.iter().map(|it| bare(it)))
+    {
+        input.filter.roster = filter.roster;
+    }
+    input
 }
 
 /// Fails unless the records that the job kept and dropped add up to those `read` from the input.

@@ -1,5 +1,5 @@
-//! The one endpoint: it puts each client on its link, and hands its requests to S3, Lambda or the
-//! fleet.
+//! The one endpoint: it puts each client on its link, and hands its requests to S3, Lambda, the
+//! catalog or the fleet.
 
 mod invoke;
 pub mod server;
@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use s3s::Body;
 
 use crate::{
+    catalog::{self, Catalog},
     clients::{FrontState, HangUp, Line},
     credentials::{Authorization, Secret, WORKER_KEY_PREFIX},
     fleet::{Fleet, Local},
@@ -24,6 +25,7 @@ pub struct Front {
     pub secret: Secret,
     pub fleet: Arc<Fleet>,
     pub s3: S3Endpoint,
+    pub catalog: Arc<Catalog>,
     /// `None` in an annex, which serves only S3.
     pub member: Option<Arc<Member>>,
 }
@@ -67,6 +69,9 @@ impl Front {
                     request,
                 ))
                 .await?
+            }
+            false if request.uri().path().starts_with(catalog::ROOT) => {
+                Box::pin(self.catalog.clone().handle(request)).await?
             }
             false => Box::pin(self.s3.handle(client, line, request)).await?,
         };

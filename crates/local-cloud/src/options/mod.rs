@@ -73,6 +73,9 @@ pub struct Options {
     /// with several copies]
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..), value_name = "N", help_heading = "Fleet")]
     pub stores_per_index: Option<u32>,
+    /// Requests to the Iceberg catalog that fail; three in four of those take effect, some of them late
+    #[arg(long, default_value = "0%", value_parser = skysort_units::parse_share, value_name = "SHARE")]
+    pub catalog_faults: f64,
     /// The limits and faults.
     #[command(flatten)]
     pub conditions: Conditions,

@@ -67,6 +67,19 @@ fn is_stored_alike(a: &Type, b: &Type) -> bool {
     stored(a) == stored(b)
 }
 
+/// Whether `plain` stores values as `field` does, and only says less of them, as Iceberg's types do.
+fn is_plainer(plain: &Type, field: &Type) -> bool {
+    use LogicalType::{Bson, Enum, Json, Time, Uuid};
+    let says_less = match (logical(plain), logical(field)) {
+        (Some(LogicalType::String), Some(Enum | Json))
+        | (None, Some(Bson))
+        | (Some(Uuid), None) => true,
+        (Some(Time(a)), Some(Time(b))) => a.unit == b.unit,
+        _ => false,
+    };
+    says_less && (physical(plain), stored_bytes(plain)) == (physical(field), stored_bytes(field))
+}
+
 /// Whether both are decimals of one precision and scale, however they are stored.
 fn are_same_decimals(a: &Type, b: &Type) -> bool {
     matches!(logical(a), Some(LogicalType::Decimal(_))) && logical(a) == logical(b)
@@ -181,7 +194,7 @@ impl Cast {
         use Meaning::{Date, Decimal, Float, Int96, Timestamp};
         let (from, to, size) = (Meaning::of(field), Meaning::of(wide), stored_bytes(wide));
         Some(match (from, to) {
-            _ if is_stored_alike(field, wide) => Self::Same,
+            _ if is_stored_alike(field, wide) || is_plainer(wide, field) => Self::Same,
             (_, Decimal { .. }) if are_same_decimals(field, wide) && room(field) <= room(wide) => {
                 Self::Padded { from, size }
             }

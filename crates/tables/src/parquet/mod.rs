@@ -3,6 +3,7 @@
 //! Rows are made from Parquet's leaf columns and turned back into them, with no Arrow arrays in
 //! between. [`datum`] describes their form.
 
+mod by_id;
 mod cast;
 mod convert;
 mod datum;
@@ -19,8 +20,10 @@ mod layouts;
 mod meaning;
 mod notes;
 mod profile;
+mod projection;
 mod read;
 mod schema;
+mod target;
 mod trim;
 mod union;
 mod widen;
@@ -32,4 +35,5 @@ pub(crate) use guessed::guess_strings;
 pub(crate) use meaning::int96_nanos;
 pub use profile::{columns, merge_files, merge_profiles};
 pub(crate) use read::{Decoder, align, infer, wanted_tail_bytes};
+pub use target::{Fitted, decimal_storage, target};
 pub(crate) use write::Encoder;

@@ -17,6 +17,7 @@ use super::layouts::Layouts;
 use super::meaning::logical;
 use super::notes::{arrow_fields, for_file};
 use super::schema::Schema;
+use super::target::{columns_of, fit};
 use super::union::{self, Member, Union};
 use crate::Error;
 
@@ -189,13 +190,13 @@ pub fn merge_files(
         let sum = unite(table, &kinds).map_err(of_input)?.into_profile();
         return Ok((kinds.into_iter().map(Kind::into_profile).collect(), sum));
     }
-    match table.has_parquet {
+    match table.has_parquet || table.target.is_some() {
         true => merge_mixed_files(table, profiles),
         false => merge_text_files(table, profiles),
     }
 }
 
-/// As [`merge_files`]. The text takes the types of the Parquet files where it fits those, and then counts
+/// As [`merge_files`]. The text takes the types of any target and of the Parquet files where it fits those, and then counts
 /// as one more file.
 fn merge_mixed_files(
     table: &Table,
@@ -205,6 +206,11 @@ fn merge_mixed_files(
     let (of_text, of_parquet) = profiles.into_iter().partition(is_text);
     let (mut telling, sum) = merge_text_files(table, of_text)?;
     let (mut text, mut kinds) = (Seen::of(table, &sum)?, Kind::all(of_parquet)?);
+    if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, Some(target)) =
+        (&mut text, &table.target)
+    {
+        fields.conform(&columns_of(target).map_err(of_input)?);
+    }
     if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, false) =
         (&mut text, kinds.is_empty())
     {
@@ -319,8 +325,10 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
     let Some(first) = kinds.first() else {
         return Ok(Seen::Schemas(Vec::new()));
     };
-    let union = Union::of(kinds.iter().map(Kind::member))?;
-    if !union.is_mixed {
+    let mut union = Union::of(kinds.iter().map(Kind::member))?;
+    if let Some(target) = &table.target {
+        union.schema = fit(table, target, &union)?;
+    } else if !union.is_mixed {
         return Ok(Seen::Schemas(vec![first.schema.clone()]));
     }
     for kind in kinds {

@@ -44,6 +44,9 @@ struct Column {
     /// One for each leaf of the wider column.
     targets: Vec<Target>,
     vacant: Vec<Vacant>,
+    /// The leaves that may not be null, each with a bit for the definition levels that this bars.
+    required: Vec<(usize, u128)>,
+    name: String,
 }
 
 /// How to make one datum of the wider row.
@@ -86,6 +89,8 @@ struct Walk {
     source: usize,
     /// The new level for a null at each of its optional or repeated ancestors.
     levels: Vec<u8>,
+    /// A bit for each of those ancestors that may not be null in the wider schema.
+    barred: u128,
     /// The definition and repetition levels of the wider schema's field.
     defined: u8,
     depth: u8,
@@ -162,6 +167,10 @@ impl Widener {
                 let datum = &row[self.datums[first + vacant.source].clone()];
                 vacant.check(column.leaves[vacant.source], datum)?;
             }
+            for &(source, barred) in &column.required {
+                let datum = &row[self.datums[first + source].clone()];
+                check_present(column.leaves[source], datum, barred, &column.name)?;
+            }
             for target in &column.targets {
                 let datum = &row[self.datums[first + target.source].clone()];
                 target.make(column.leaves[target.source], datum, out)?;
@@ -189,6 +198,7 @@ impl Column {
         let mut column = Self {
             place,
             leaves,
+            name: to.name().to_owned(),
             ..Self::default()
         };
         column.plan_fields(
@@ -224,6 +234,8 @@ impl Column {
             let (field, mut inner) = (&fields[partner], walk.clone());
             inner.source = firsts[partner];
             if repetition(field) != Repetition::REQUIRED {
+                inner.barred |=
+                    u128::from(repetition(wide) == Repetition::REQUIRED) << inner.levels.len();
                 inner.levels.push(walk.defined);
             }
             inner.defined += u8::from(repetition(wide) != Repetition::REQUIRED);
@@ -253,6 +265,8 @@ impl Column {
     }
 
     fn add(&mut self, walk: &Walk, value: Value, leaves: &[Leaf]) {
+        self.required
+            .extend((walk.barred != 0).then_some((walk.source, walk.barred)));
         self.targets.push(Target {
             leaf: leaves[self.targets.len()],
             source: walk.source,
@@ -316,6 +330,20 @@ impl Vacant {
     }
 }
 
+/// Refuses a `datum` of the column `name` if it has a null at one of the `barred` levels.
+fn check_present(leaf: Leaf, mut datum: &[u8], barred: u128, name: &str) -> Result<()> {
+    loop {
+        if matches!(leaf.take_entry(&mut datum), Entry::Null(level) if barred >> level & 1 == 1) {
+            return Err(Fault::Refused(format!(
+                "a row has a null in `{name}`, where the table requires a value. Leave such rows out with --where"
+            )));
+        }
+        if leaf.take_repetition(&mut datum).is_none() {
+            return Ok(());
+        }
+    }
+}
+
 /// Whether `field` is a struct whose fields can all be null.
 fn can_be_empty_struct(field: &Type) -> bool {
     let is_struct = field.is_group() && logical(field).is_none();
@@ -324,9 +352,13 @@ fn can_be_empty_struct(field: &Type) -> bool {
 
 #[cold]
 fn unfit(wide: &Type, shown: &str) -> Fault {
+    let for_tables = match wide.get_basic_info().has_id() {
+        true => ". An Iceberg table's own type counts too, and for text --type can match that",
+        false => "",
+    };
     Fault::Refused(format!(
         "the files store `{}` in different types, and the widest, `{}`, cannot hold {shown}. Sort the \
-         two kinds of file separately, or rewrite one to match the other",
+         two kinds of file separately, or rewrite one to match the other{for_tables}",
         wide.name(),
         describe(wide)
     ))

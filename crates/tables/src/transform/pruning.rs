@@ -36,6 +36,25 @@ impl Pruner {
         Self::by(&listing.request.edits, folders.collect())
     }
 
+    /// For the folders of partitions with these `names`, to which the SQL `condition` must keep.
+    pub fn of_partitions(condition: &str, names: Vec<String>) -> Result<Self, String> {
+        let mut parsed = Condition::parse(condition)?;
+        if let Some((other, _)) = parsed
+            .columns()
+            .find(|it| !names.iter().any(|name| is_same_name(it.0, name)))
+        {
+            return Err(format!(
+                "--where chooses partitions, and `{other}` is none; the table has [{}]",
+                names.join(", ")
+            ));
+        }
+        let edits = Edits {
+            condition: Some(condition.to_owned()),
+            ..Edits::default()
+        };
+        Ok(Self::by(&edits, names))
+    }
+
     fn by(edits: &Edits, mut folders: Vec<String>) -> Self {
         let mut condition = edits
             .condition

@@ -39,7 +39,14 @@ impl EarlierRequest {
     pub fn selection(&self) -> (&[String], Filter) {
         let globs = |texts: &[String]| texts.iter().flat_map(|text| text.parse()).collect();
         let (include, exclude) = (globs(&self.include), globs(&self.exclude));
-        (&self.inputs, Filter { include, exclude })
+        (
+            &self.inputs,
+            Filter {
+                include,
+                exclude,
+                roster: None,
+            },
+        )
     }
 
     /// The spec that it amounts to, for its `job` in `output`.

@@ -17,6 +17,9 @@ impl Inputs {
     /// Refuses tables by all that lies above or beside them, which a role that covers only the INPUTs
     /// cannot see. It lists none of them.
     pub(crate) async fn check_surroundings(&self, stores: &Stores) -> Result<(), SurveyError> {
+        if self.filter.roster.is_some() {
+            return Ok(());
+        }
         let as_folders = self.locations.iter().map(|it| stores.open(it).url("*"));
         let urls = self
             .locations

@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
     Doubts, Filter, Inventory, KeyRange, Matcher, Obstacle, Refusal, Results, Roster, Share,
-    Stretch, TableLogs, Traces, Transactions, check_hive_targets, is_hidden, is_part,
+    StoredRoster, Stretch, TableLogs, Traces, Transactions, check_hive_targets, is_hidden, is_part,
     marker_witnesses,
 };
 use skysort_core::names::MANIFEST;
@@ -14,7 +14,7 @@ use skysort_core::table;
 
 use super::names::{Capacity, Listed, list_all};
 use super::{SurveyError, earlier, links, named, neighbours, parents, stretch};
-use crate::store::{Location, READS_AT_ONCE, Store, StoreError, Stores};
+use crate::store::{END, Location, READS_AT_ONCE, Store, StoreError, Stores};
 
 /// A manifest can take many megabytes, so only a few are held at once.
 const MANIFESTS_AT_ONCE: usize = 8;
@@ -80,12 +80,17 @@ impl Inputs {
     }
 
     /// The files that they stand for and the share of each, unless the files exceed the `capacity`.
-    pub(super) async fn roster(
+    pub(crate) async fn roster(
         &self,
         stores: &Stores,
         layout: &Layout,
         capacity: Capacity,
     ) -> Result<Option<(Roster, Vec<Share>)>, SurveyError> {
+        if let Some(stored) = &self.filter.roster {
+            let roster = read(stores, stored).await?;
+            let share = roster.share(roster.folder.clone());
+            return Ok(Some((roster, vec![share])));
+        }
         if self.locations.len() > capacity.files {
             return Ok(None);
         }
@@ -208,6 +213,22 @@ impl Inputs {
             results,
         }))
     }
+}
+
+async fn read(
+    stores: &Stores,
+    StoredRoster { url, known }: &StoredRoster,
+) -> Result<Roster, StoreError> {
+    if let Some(known) = known {
+        return Ok(Roster::clone(known));
+    }
+    let location: Option<Location> = url.parse().ok();
+    let place = location.as_ref().and_then(Location::as_file);
+    let (folder, name) = place.ok_or_else(|| StoreError::Missing(url.clone()))?;
+    stores
+        .open(&folder)
+        .fetch(name, 0..END, StoredRoster::decode)
+        .await
 }
 
 /// Picks the input out of `all` the files with these `names` in a folder, and says

@@ -15,6 +15,7 @@ use super::group::{GroupReader, Outlet};
 use super::layout::Layout;
 use super::source::GroupBytes;
 use crate::census::Counter;
+use crate::parquet::by_id::renamed;
 use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
@@ -23,6 +24,7 @@ use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::Meaning;
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, members, physical};
+use crate::parquet::target::fit;
 use crate::parquet::union::{Member, Union};
 use crate::transform::{Account, Condition, Pruner, names};
 use crate::{Error, Inferred, Listing, Rows, Sample};
@@ -86,9 +88,16 @@ pub(crate) fn infer(
         .iter()
         .map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
     let mut files = files.collect::<std::result::Result<Vec<_>, _>>()?;
-    if let Some(file) = files
-        .iter()
-        .find(|it| files.len() > 1 && it.footer.is_icebergs(&it.sample.name))
+    let target = request.target.as_deref();
+    for file in &mut files {
+        file.schema = renamed(file.schema.clone(), target)
+            .map_err(|fault| fault.of_file(&file.sample.name))?;
+    }
+    let is_snapshot = target.is_some_and(|it| it.is_source);
+    if !is_snapshot
+        && let Some(file) = files
+            .iter()
+            .find(|it| files.len() > 1 && it.footer.is_icebergs(&it.sample.name))
     {
         return Err(Error::Input(format!(
             "{} is a file of an Iceberg table, as its footer shows. Such files include deleted and \
@@ -105,6 +114,7 @@ pub(crate) fn infer(
     let mut table = Table {
         folders: columns,
         types: request.types.clone(),
+        target: request.target.clone(),
         compression: request.compression.unwrap_or(Compression::Zstd),
         ..Table::new(Format::Parquet)
     };
@@ -129,6 +139,7 @@ pub(crate) fn infer(
         })
     });
     let all = Union::of(members).map_err(of_input)?;
+    (target.map(|it| fit(&table, it, &all)).transpose()).map_err(of_input)?;
     type_keys(&mut table, request, &all, &files)
         .map_err(|fault| fault.of_file(&samples[0].name))?;
 

@@ -2,17 +2,17 @@
 
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::file::statistics::Statistics;
-use parquet::schema::types::TypePtr;
 use skysort_core::table::{Key, KeyType, Table};
 
+use crate::parquet::by_id::renamed;
 use crate::parquet::datum::{Entry, Leaf};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::hints::Hints;
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::notes;
-use crate::parquet::schema::{Schema, leaf_count, members, physical, repetition};
-use crate::parquet::union::rebuild;
+use crate::parquet::projection::project;
+use crate::parquet::schema::{Schema, physical, repetition};
 use crate::transform::{Cell, Condition, Kind, Projection};
 use crate::types::value::is_null_word;
 
@@ -43,9 +43,10 @@ pub(super) struct Compared {
 
 impl Layout {
     pub fn new(table: &Table, own: Schema) -> Result<Self> {
+        let own = renamed(own, table.target.as_deref())?;
         let (projection, mut sources) = (Projection::of(table), Vec::new());
         let columns = project(own.columns(), 0, &projection, &mut sources)?;
-        let kept = if projection.is_whole() {
+        let kept = if projection.is_whole() && columns.len() == own.columns().len() {
             own.clone()
         } else if columns.is_empty() {
             return Err(Fault::Refused(
@@ -96,34 +97,6 @@ impl Layout {
                 .collect(),
         )
     }
-}
-
-/// What `projection` keeps of `fields`, whose leaves are numbered from `first`. Those that it keeps are
-/// added to `sources`.
-fn project(
-    fields: &[TypePtr],
-    first: usize,
-    projection: &Projection,
-    sources: &mut Vec<usize>,
-) -> Result<Vec<TypePtr>> {
-    let starts = fields.iter().scan(first, |next, it| {
-        Some(std::mem::replace(next, *next + leaf_count(it)))
-    });
-    let (starts, mut kept) = (Vec::from_iter(starts), Vec::new());
-    for (index, inner) in projection.arrange(fields.iter().map(|it| it.name())) {
-        let (field, start) = (&fields[index], starts[index]);
-        if let Some(members) = members(field).filter(|_| !inner.is_whole()) {
-            let members = project(members, start, inner, sources)?;
-            // Parquet has no struct without fields.
-            if !members.is_empty() {
-                kept.push(rebuild(field, repetition(field), Some(members))?);
-            }
-        } else if inner.keeps_single_values() {
-            sources.extend(start..start + leaf_count(field));
-            kept.push(field.clone());
-        }
-    }
-    Ok(kept)
 }
 
 impl Compared {

@@ -149,6 +149,7 @@ impl Cloud {
                 .collect()
         };
         let filter = Filter {
+            roster: None,
             include: patterns('+'),
             exclude: patterns('-'),
         };

@@ -1,0 +1,267 @@
+//! `skysort append` and `compact`, and an Iceberg table as an INPUT.
+
+use clap::Args;
+use serde::Serialize;
+use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
+use skysort_engine::{Client, Error, ErrorKind, Location, Preview};
+use skysort_lake::{Address, Authorization, Changed, Compaction, Lake, RestAddress};
+use tokio::time::Instant;
+
+use crate::figures::{self, Bill};
+use crate::progress::{Display, Work};
+use crate::sort::{self, RunFlags, SortFlags};
+use crate::{flags, human};
+
+const TOKEN_VARIABLE: &str = "SKYSORT_CATALOG_TOKEN";
+
+const APPEND_EXAMPLES: &str = "\
+Examples:
+  skysort append raw/ clicks/ --by user_id,ts
+  skysort append s3://lake/raw/ s3://lake/clicks/ --by user_id --partition-by dt
+  skysort append s3://lake/raw/ web.clicks --by user_id --catalog https://catalog.example.com
+
+Run the same command every week: it takes only the files that are new, and never takes one twice.
+If it is stopped, run it again. It goes on from where it was, and commits a sort that has finished meanwhile.";
+
+const COMPACT_EXAMPLES: &str = "\
+Example:
+  skysort compact s3://lake/clicks/
+
+Other writers may append meanwhile. The old files stay until another tool expires their snapshots.";
+
+#[derive(Args)]
+#[command(after_help = APPEND_EXAMPLES, override_usage = "skysort append [OPTIONS] --by <KEY,...> <INPUT>... <TABLE>")]
+#[command(mut_args = reword)]
+pub struct Append {
+    #[command(flatten)]
+    sort: SortFlags,
+    #[command(flatten)]
+    catalog: CatalogFlags,
+    /// Where a new table is to lie [default: the catalog chooses]
+    #[arg(long, value_name = "PREFIX", requires = "catalog", value_parser = Location::parse_output)]
+    location: Option<Location>,
+}
+
+#[derive(Args)]
+#[command(after_help = COMPACT_EXAMPLES)]
+pub struct Compact {
+    /// The table's folder or prefix, or with --catalog, its NAMESPACE.NAME
+    #[arg(value_name = "TABLE", value_hint = clap::ValueHint::DirPath)]
+    output: String,
+    /// The columns to sort by, each as NAME[:asc|desc] [default: the table's sort order]
+    #[arg(long, value_name = "KEY,...", value_delimiter = ',', action = clap::ArgAction::Set)]
+    by: Vec<KeyRequest>,
+    /// Only the partitions that satisfy this SQL, such as "dt >= '2026-12-01'"
+    #[arg(long = "where", value_name = "CONDITION", allow_hyphen_values = true)]
+    condition: Option<String>,
+    /// The new files' compression [default: zstd]
+    #[arg(long, value_name = "CODEC", value_parser = flags::compression())]
+    compress: Option<Compression>,
+    #[command(flatten)]
+    run: RunFlags,
+    #[command(flatten)]
+    catalog: CatalogFlags,
+}
+
+/// An argument of `sort`, as the help of `append` shows it.
+fn reword(argument: clap::Arg) -> clap::Arg {
+    match argument.get_id().as_str() {
+        "output" => (argument.value_name("TABLE"))
+            .help("The last argument: the table's folder or prefix, or with --catalog, its NAMESPACE.NAME"),
+        "restart" => argument.help("Abandon the unfinished sort of the new files, and start afresh"),
+        "to" => argument.hide(true),
+        "types" => argument.requires(clap::builder::Resettable::Reset),
+        _ => argument,
+    }
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Catalog")]
+pub struct CatalogFlags {
+    /// The REST catalog of the Iceberg table that is named as NAMESPACE.NAME; a token is taken from SKYSORT_CATALOG_TOKEN
+    #[arg(long, value_name = "URL")]
+    catalog: Option<String>,
+    /// Which of its warehouses, if it has several
+    #[arg(long, value_name = "NAME", requires = "catalog")]
+    warehouse: Option<String>,
+    /// Sign its requests with the AWS credentials for this service, such as glue
+    #[arg(long, value_name = "SERVICE", requires = "catalog")]
+    sigv4: Option<String>,
+}
+
+impl CatalogFlags {
+    /// If the INPUT of `spec` is an Iceberg table, makes it the files of that table's current snapshot.
+    pub async fn resolve(
+        self,
+        client: &Client,
+        spec: &mut JobSpec,
+        is_preview: bool,
+    ) -> Result<(), Error> {
+        let input = &spec.source.inputs[0];
+        let address = match input.parse() {
+            _ if self.catalog.is_some() => self.address(input, None)?,
+            Ok(folder)
+                if !spec.order.by.is_empty() && Lake::is_at(client, &folder, spec).await? =>
+            {
+                Address::Folder(folder)
+            }
+            _ => return Ok(()),
+        };
+        Box::pin(Lake::open(client, &address).await?.feed(spec, is_preview)).await
+    }
+
+    fn address(self, table: &str, location: Option<Location>) -> Result<Address, Error> {
+        let Some(url) = self.catalog else {
+            let folder = Location::parse_output(table).map(Address::Folder);
+            return folder.map_err(|why| ErrorKind::Usage.error(format!("TABLE {why}")));
+        };
+        let token = std::env::var(TOKEN_VARIABLE)
+            .ok()
+            .filter(|it| !it.trim().is_empty());
+        let token = token.map(|it| Authorization::Token(it.trim().to_owned()));
+        Ok(Address::Rest(RestAddress {
+            url,
+            warehouse: self.warehouse,
+            name: table.to_owned(),
+            location,
+            authorization: self.sigv4.map(Authorization::SigV4).or(token),
+        }))
+    }
+}
+
+impl Append {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let started = Instant::now();
+        let (spec, run) = self.sort.into_spec();
+        let address = self.catalog.address(&spec.sink.output, self.location)?;
+        let input: Location = (spec.source.inputs[0].parse())
+            .map_err(|why| ErrorKind::Usage.error(format!("INPUT {why}")))?;
+        let display = Display::new(Work::Sort, &input);
+        let client = run.client(&display)?;
+        let lake = Lake::open(&client, &address).await?;
+        if run.dry_run {
+            print_plan(
+                lake.preview_append(&spec, run.options()).await?,
+                &display,
+                run.json,
+            );
+            return Ok(());
+        }
+        let changed = display.during(lake.append(&spec, run.options())).await?;
+        let summary = Summary::new(&changed, started);
+        match (run.json, changed.sorts.is_empty()) {
+            (true, _) => figures::print_json(&summary),
+            (false, true) => {
+                println!("Nothing to append: the input has no rows that the table has not taken.")
+            }
+            (false, false) => summary.print("Appended", &changed),
+        }
+        Ok(())
+    }
+}
+
+impl Compact {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (started, run) = (Instant::now(), self.run);
+        let how = Compaction {
+            by: self.by,
+            condition: self.condition,
+            compression: self.compress,
+            file_bytes: run.file_size,
+        };
+        let address = self.catalog.address(&self.output, None)?;
+        let display = Display::new(
+            Work::Sort,
+            address.folder().unwrap_or(&Location::any_bucket()),
+        );
+        let client = run.client(&display)?;
+        let lake = Lake::open(&client, &address).await?;
+        if run.dry_run {
+            print_plan(
+                lake.preview_compact(&how, run.options()).await?,
+                &display,
+                run.json,
+            );
+            return Ok(());
+        }
+        let changed = display.during(lake.compact(&how, run.options())).await?;
+        let summary = Summary::new(&changed, started);
+        match (run.json, changed.sorts.is_empty()) {
+            (true, _) => figures::print_json(&summary),
+            (false, true) => println!("Nothing to compact: each partition is one sorted run."),
+            (false, false) => summary.print("Compacted", &changed),
+        }
+        Ok(())
+    }
+}
+
+fn print_plan(plan: Option<(Location, Preview)>, display: &Display, json: bool) {
+    match plan {
+        Some((output, preview)) => {
+            sort::print_preview(&output, &preview, display.saw_assumption(), json)
+        }
+        None if json => figures::print_json(&serde_json::json!({"records": 0, "input_files": 0})),
+        None => println!("There is nothing to do."),
+    }
+}
+
+/// What a command has done to a table.
+#[derive(Serialize)]
+struct Summary<'a> {
+    location: &'a str,
+    metadata: Option<&'a str>,
+    snapshot: Option<i64>,
+    input_files: u64,
+    files: u64,
+    records: u64,
+    bytes: u64,
+    new_columns: &'a [String],
+    /// The OUTPUT of each sort.
+    outputs: Vec<String>,
+    seconds: f64,
+    #[serde(flatten)]
+    bill: Bill,
+}
+
+impl<'a> Summary<'a> {
+    fn new(changed: &'a Changed, started: Instant) -> Self {
+        let manifests = || changed.sorts.iter().map(|(_, manifest)| manifest);
+        Self {
+            location: &changed.location,
+            metadata: changed.metadata.as_deref(),
+            snapshot: changed.snapshot,
+            input_files: changed.input_files,
+            files: manifests().map(|it| it.files).sum(),
+            records: manifests().map(|it| it.records).sum(),
+            bytes: manifests().map(|it| it.bytes).sum(),
+            new_columns: &changed.new_columns,
+            outputs: changed.sorts.iter().map(|it| it.0.to_string()).collect(),
+            seconds: started.elapsed().as_secs_f64(),
+            bill: Bill::new(&changed.bill, changed.location.starts_with("s3")),
+        }
+    }
+
+    fn print(&self, verb: &str, changed: &Changed) {
+        println!(
+            "{verb} {} from {} into {} in {}{}.",
+            figures::data(self.records, self.bytes),
+            human::count(self.input_files, "file"),
+            human::count(self.files, "file"),
+            human::seconds(self.seconds),
+            self.bill.price_clause()
+        );
+        for (output, manifest) in &changed.sorts {
+            sort::print_left_out(output, manifest);
+        }
+        if !self.new_columns.is_empty() {
+            println!(
+                "New columns: {}",
+                human::printable(&self.new_columns.join(", "))
+            );
+        }
+        println!(
+            "Table: {}",
+            human::printable(self.metadata.unwrap_or(self.location))
+        );
+    }
+}

@@ -1,0 +1,36 @@
+//! What a library needs of a client, to build commands of its own on sorts.
+
+use skysort_core::input::Roster;
+use skysort_core::spec::JobSpec;
+
+use super::{Client, Settings, SortOptions, SortRequest};
+use crate::error::Result;
+use crate::store::{Location, Stores};
+use crate::worker::list::Capacity;
+
+impl Client {
+    /// What it was made with.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// A way to the store that holds `location`, with a count of requests of its own.
+    pub async fn stores(&self, location: &Location) -> Result<Stores> {
+        Ok(self.access(location, &[]).await?.stores)
+    }
+
+    /// `spec` with absolute paths, if it makes sense as far as can be told without reading anything.
+    pub async fn check(&self, spec: &JobSpec) -> Result<JobSpec> {
+        let request = SortRequest::new(spec, SortOptions::default())?;
+        self.access(&request.output, &request.inputs.locations)
+            .await?;
+        Ok(request.spec)
+    }
+
+    /// Lists from this machine the files that `spec` would sort.
+    pub async fn roster(&self, spec: &JobSpec, stores: &Stores) -> Result<Roster> {
+        let SortRequest { inputs, layout, .. } = SortRequest::new(spec, SortOptions::default())?;
+        let found = inputs.roster(stores, &layout, Capacity::ANY).await?;
+        Ok(found.expect("there is no limit to exceed").0)
+    }
+}

@@ -1,0 +1,146 @@
+//! A job's result, and what a table must change to list its files.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::{DataFile, DataFileBuilder, Schema, TableMetadata, TableMetadataBuilder};
+use skysort_engine::result::{File, Manifest};
+use skysort_engine::store::READS_AT_ONCE;
+use skysort_engine::{Error, Result};
+use skysort_tables::Fitted;
+
+use crate::batch::Batch;
+use crate::catalog::Version;
+use crate::data_file::Footers;
+use crate::layout::{Layout, is_blank};
+use crate::objects::{Objects, join};
+use crate::schema::{self, Growth};
+use crate::unfit;
+
+/// The sorted files of a batch.
+pub struct Addition {
+    schema: Schema,
+    json_ids: Vec<i32>,
+    layout: Layout,
+    files: Vec<DataFileBuilder>,
+}
+
+/// A table that has been made ready for an addition.
+pub struct Room {
+    /// Its next version so far, and what that comes to.
+    pub next: TableMetadataBuilder,
+    pub table: TableMetadata,
+    /// The files as it is to list them, and their partition spec.
+    pub files: Vec<DataFile>,
+    pub spec_id: i32,
+}
+
+impl Addition {
+    /// The result of `batch` that has this `manifest` in the `folder`, unless it has no rows.
+    pub async fn read(
+        objects: &Objects,
+        batch: &Batch,
+        folder: &str,
+        manifest: &Manifest,
+    ) -> Result<Option<Self>> {
+        let (Some(job), Some(profile), [first, rest @ ..]) = (
+            manifest.form.table(),
+            &manifest.profile,
+            &manifest.files[..],
+        ) else {
+            return Ok(None);
+        };
+        let Fitted { columns, json_ids } = Fitted::of(job, profile).map_err(unfit)?;
+        let schema = schema::of_files(&columns)?;
+        let (layout, footers) = (
+            Layout::of(&batch.spec, job, &schema)?,
+            Footers::new(objects, &schema),
+        );
+        let describe = async |file: &File| {
+            let mut described = footers.describe(&join(folder, &file.path), file).await?;
+            described.partition(layout.partition_of(&described.build().map_err(unfit)?)?);
+            Ok::<_, Error>(described)
+        };
+        // The first shows how much to read of the others.
+        let mut files = vec![describe(first).await?];
+        let others = stream::iter(rest).map(describe).buffered(READS_AT_ONCE);
+        files.extend(others.try_collect::<Vec<_>>().await?);
+        Ok(Some(Self {
+            schema,
+            json_ids,
+            layout,
+            files,
+        }))
+    }
+
+    /// Gives the table the columns, the partitions and the order of the files. Gives nothing if it has
+    /// changed so since `batch` was made that they no longer fit.
+    pub fn room_in(&self, version: &Version, batch: &Batch) -> iceberg::Result<Option<Room>> {
+        let table = &version.metadata;
+        let target =
+            (batch.spec.sink.target.as_ref()).filter(|_| batch.table == Some(table.uuid()));
+        let growth = Growth {
+            last_id_then: target.map_or(0, |it| it.last_id),
+            last_id_now: table.last_column_id(),
+        };
+        let mut json_ids = schema::json_ids(table);
+        let mut shared_ids =
+            growth.last_id_then + 1..=growth.last_id_now.min(self.schema.highest_field_id());
+        let agrees = shared_ids.all(|id| json_ids.contains(&id) == self.json_ids.contains(&id));
+        let Some(grown) = growth
+            .of(table.current_schema(), &self.schema)
+            .filter(|_| agrees)
+        else {
+            return Ok(None);
+        };
+        let mut next = version.change();
+        if grown.as_struct() != table.current_schema().as_struct() {
+            next = next.add_current_schema(grown)?;
+        }
+        if self.json_ids.iter().any(|id| !json_ids.contains(id)) {
+            json_ids.extend(&self.json_ids);
+            let listed = format!("{:?}", Vec::from_iter(json_ids));
+            next = next.set_properties([(schema::JSON_IDS.to_owned(), listed)].into())?;
+        }
+        let Layout { partitions, order } = &self.layout;
+        if is_blank(table) && !partitions.fields().is_empty() {
+            next = next.add_default_partition_spec(partitions.clone())?;
+        }
+        if table.default_sort_order().is_unsorted() && !order.is_unsorted() {
+            next = (next.add_sort_order(order.clone())?)
+                .set_default_sort_order(TableMetadataBuilder::LAST_ADDED.into())?;
+        } else if self.layout.order_in(table).is_none() && !order.is_unsorted() {
+            next = next.add_sort_order(order.clone())?;
+        }
+        let table = next.clone().build()?.metadata;
+        let Some(spec_id) = self.layout.spec_in(&table).map(|it| it.spec_id()) else {
+            return Ok(None);
+        };
+        let order_id = self.layout.order_in(&table).unwrap_or(0);
+        let listed = |file: &DataFileBuilder| {
+            let file = file
+                .clone()
+                .partition_spec_id(spec_id)
+                .sort_order_id(order_id)
+                .build();
+            file.expect("it has been built before")
+        };
+        let files = self.files.iter().map(listed).collect();
+        Ok(Some(Room {
+            next,
+            table,
+            files,
+            spec_id,
+        }))
+    }
+}
+
+impl Room {
+    /// The table as it is, for no files.
+    pub fn unchanged(version: &Version) -> Self {
+        Self {
+            next: version.change(),
+            table: version.metadata.clone(),
+            files: Vec::new(),
+            spec_id: version.metadata.default_partition_spec_id(),
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Finding a table's current metadata, and replacing it unless another writer has.
+
+mod folder;
+mod rest;
+
+use iceberg::spec::{FormatVersion, TableMetadata, TableMetadataBuildResult, TableMetadataBuilder};
+use serde_json::Value;
+use skysort_engine::{Client, ErrorKind, Location, Result};
+
+use self::folder::Folder;
+pub use self::folder::is_table;
+use self::rest::Rest;
+pub use self::rest::{Authorization, RestAddress};
+use crate::objects::{Objects, damaged};
+
+/// Where a table is.
+#[derive(Clone)]
+pub enum Address {
+    /// In this folder, with no catalog.
+    Folder(Location),
+    /// In a REST catalog.
+    Rest(RestAddress),
+}
+
+impl Address {
+    /// Its folder, if it has no catalog.
+    pub fn folder(&self) -> Option<&Location> {
+        match self {
+            Self::Folder(location) => Some(location),
+            Self::Rest(_) => None,
+        }
+    }
+}
+
+pub enum Catalog {
+    Folder(Folder),
+    Rest(Box<Rest>),
+}
+
+/// One version of a table.
+#[derive(Clone)]
+pub struct Version {
+    pub metadata: TableMetadata,
+    /// The file that holds it. A table that has yet to be created has none.
+    pub url: Option<String>,
+}
+
+impl Version {
+    /// The version that the file at `url` has as `json`, if this program can write to such a table.
+    fn parse(url: String, json: Value) -> Result<Self> {
+        let refuse = |what| Err(ErrorKind::Output.error(format!("the table of {url} {what}")));
+        match json["format-version"].as_u64() {
+            Some(format) if format != FormatVersion::V2 as u64 => {
+                return refuse(format!(
+                    "has Iceberg's format {format}, and only format 2 is supported"
+                ));
+            }
+            _ if json["properties"]["encryption.key-id"].is_string() => {
+                return refuse("uses Iceberg's encryption, which is not supported".to_owned());
+            }
+            _ => {}
+        }
+        let metadata = serde_json::from_value(json).map_err(|error| damaged(&url, error))?;
+        Ok(Self {
+            metadata,
+            url: Some(url),
+        })
+    }
+
+    /// Begins the next version.
+    pub fn change(&self) -> TableMetadataBuilder {
+        self.metadata.clone().into_builder(self.url.clone())
+    }
+}
+
+impl Catalog {
+    pub async fn connect(client: &Client, address: &Address) -> Result<Self> {
+        Ok(match address {
+            Address::Folder(location) => Self::Folder(Folder::new(
+                &Objects::around(client, location).await?,
+                location,
+            )),
+            Address::Rest(address) => {
+                Self::Rest(Box::new(Rest::connect(client.settings(), address).await?))
+            }
+        })
+    }
+
+    /// The current version. If there is no table, it is one with no columns that is stored nowhere, or
+    /// nothing if only its creation would tell where it lies.
+    pub async fn load(&self) -> Result<Option<Version>> {
+        match self {
+            Self::Folder(folder) => folder.load().await.map(Some),
+            Self::Rest(rest) => rest.load().await,
+        }
+    }
+
+    /// The version on which the next commit is to build.
+    pub async fn load_to_write(&self) -> Result<Version> {
+        match self {
+            Self::Folder(folder) => folder.load_and_hint().await,
+            Self::Rest(rest) => rest.load_or_create().await,
+        }
+    }
+
+    /// Makes `next` the current version, if `base` still is. Only a later load can tell whether it did,
+    /// since a reply can be lost, and a request that is sent again then meets its own work.
+    pub async fn offer(&self, base: &Version, next: TableMetadataBuildResult) -> Result<()> {
+        match self {
+            Self::Folder(folder) => folder.offer(base, &next.metadata).await,
+            Self::Rest(rest) => rest.offer(&base.metadata, next.changes).await,
+        }
+    }
+}
+
+/// A table at `location` that has no columns, and is stored nowhere.
+fn blank(location: &str) -> Result<Version> {
+    use iceberg::spec::{PartitionSpec, Schema, SortOrder};
+    let build = || {
+        let (spec, order) = (
+            PartitionSpec::unpartition_spec(),
+            SortOrder::unsorted_order(),
+        );
+        let (schema, location) = (Schema::builder().build()?, location.to_owned());
+        TableMetadataBuilder::new(schema, spec, order, location, FormatVersion::V2, [].into())?
+            .build()
+    };
+    let metadata = build().map_err(crate::unfit)?.metadata;
+    Ok(Version {
+        metadata,
+        url: None,
+    })
+}

@@ -1,0 +1,202 @@
+//! `compact`: making one sorted run of each partition that is not yet one.
+
+use std::collections::{HashMap, HashSet};
+
+use iceberg::spec::{
+    ManifestEntry, ManifestStatus, Operation, TableMetadata, TableMetadataBuilder,
+};
+use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
+use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
+use skysort_tables::Pruner;
+
+use crate::Lake;
+use crate::addition::Room;
+use crate::batch::Batch;
+use crate::layout::{self, job_for};
+use crate::session::{Changed, Session};
+use crate::snapshot::{self, Draft};
+use crate::source::{self, Entry};
+use crate::taken::urls;
+
+/// How a table is to be compacted.
+#[derive(Clone, Debug, Default)]
+pub struct Compaction {
+    /// The columns to sort by, if not the table's sort order.
+    pub by: Vec<KeyRequest>,
+    /// What the values of a partition must satisfy, in SQL, if not all are meant.
+    pub condition: Option<String>,
+    /// The new files' compression, if it is not the usual one.
+    pub compression: Option<Compression>,
+    /// Their size, if the planner is not to choose.
+    pub file_bytes: Option<u64>,
+}
+
+impl Lake<'_> {
+    /// Replaces the files of each partition that is not one sorted run. It deletes none of them.
+    pub async fn compact(&self, how: &Compaction, options: SortOptions) -> Result<Changed> {
+        let begin = async {
+            self.existing().await?;
+            Session::begin(self, self.catalog.load_to_write().await?).await
+        };
+        let mut session = self.client.interruptible(begin).await?;
+        let last_number = session.version.metadata.last_sequence_number();
+        while let Some((batch, asked)) = self
+            .client
+            .interruptible(next_batch(&session, how, last_number))
+            .await?
+        {
+            self.client
+                .interruptible(session.batches.store(&batch))
+                .await?;
+            let write =
+                async |session: &Session<'_>, room, id| replace(session, &batch, room, id).await;
+            let done = session.see_through(&batch, (&asked, options), write).await;
+            if let Err(error) = done {
+                if error.kind() == ErrorKind::Input {
+                    session.end().await;
+                }
+                return Err(error);
+            }
+        }
+        Ok(session.end().await)
+    }
+
+    /// Plans the sort that [`compact`](Self::compact) would do first, unless there is none. It writes nothing.
+    pub async fn preview_compact(
+        &self,
+        how: &Compaction,
+        options: SortOptions,
+    ) -> Result<Option<(Location, Preview)>> {
+        let find = async {
+            let session = Session::begin(self, self.existing().await?).await?;
+            Ok((next_batch(&session, how, i64::MAX).await?, session))
+        };
+        let (found, session) = self.client.interruptible(find).await?;
+        session.preview(found, options).await
+    }
+}
+
+/// The batch to work on, and what was asked for. Files that are newer than `last_number` are left for later.
+async fn next_batch(
+    session: &Session<'_>,
+    how: &Compaction,
+    last_number: i64,
+) -> Result<Option<(Batch, JobSpec)>> {
+    let (objects, table) = (&session.objects, &session.version.metadata);
+    let mut asked = JobSpec::default();
+    asked.order.by = if how.by.is_empty() {
+        layout::keys_of(table)?
+    } else {
+        how.by.clone()
+    };
+    (asked.sink.compression, asked.sink.file_bytes) = (how.compression, how.file_bytes);
+    let order_id = layout::order_id_of(table, &asked.order.by)?;
+    let mut job = job_for(table, &asked)?;
+    source::read_by_id(&mut job, objects, table)?;
+    // A job may not write inside its INPUT.
+    job.source.inputs[0] += "metadata/";
+
+    let contents = snapshot::contents(objects, table).await?;
+    let mut partitions = HashMap::<_, Vec<_>>::new();
+    for file in
+        Entry::all(&contents).filter(|it| it.is_data() && it.1.sequence_number <= Some(last_number))
+    {
+        partitions.entry(file.partition()).or_default().push(file);
+    }
+    if let Some(condition) = &how.condition {
+        let fields = table.partition_specs_iter().flat_map(|it| it.fields());
+        let pruner = Pruner::of_partitions(condition, fields.map(|it| it.name.clone()).collect());
+        let mut pruner = pruner.map_err(|why| ErrorKind::Usage.error(why))?;
+        partitions.retain(|&(spec_id, values), _| {
+            !pruner.skips(&layout::folder_of(table, spec_id, values))
+        });
+    }
+    let files = Vec::from_iter(
+        partitions
+            .into_values()
+            .filter(|it| !is_one_run(table, it, order_id))
+            .flatten(),
+    );
+    if files.is_empty() {
+        return Ok(None);
+    }
+    let roster = source::roster(objects, table, &contents, files).await?;
+    let batch = session
+        .choose(&asked, Batch::new(&asked, job, roster, &session.version))
+        .await?;
+    Ok(batch.map(|batch| (batch, asked)))
+}
+
+/// Whether the `files` of a partition are in that order, and are one file or were made by one job.
+fn is_one_run(table: &TableMetadata, files: &[Entry], order_id: Option<i32>) -> bool {
+    let is_sorted = |Entry(spec_id, entry): &Entry| {
+        *spec_id == table.default_partition_spec_id()
+            && order_id.is_some()
+            && entry.data_file.sort_order_id() == order_id
+    };
+    let jobs = HashSet::<_>::from_iter(
+        files
+            .iter()
+            .map(|it| skysort_core::input::job_of_part(it.1.file_path().rsplit('/').next()?)),
+    );
+    files.iter().all(is_sorted) && (files.len() == 1 || jobs.len() == 1 && !jobs.contains(&None))
+}
+
+/// Adds the snapshot in which the files of `room` take the place of those of `batch`.
+async fn replace(
+    session: &Session<'_>,
+    batch: &Batch,
+    room: Room,
+    id: i64,
+) -> Result<TableMetadataBuilder> {
+    let contents = snapshot::contents(&session.objects, &room.table).await?;
+    let mut listed = session.by_url(&contents)?;
+    let take = |(url, _)| {
+        let gone = || {
+            format!(
+                "another writer has removed {url} from the table, so nothing was replaced; run the command again"
+            )
+        };
+        listed
+            .remove(&url)
+            .ok_or_else(|| ErrorKind::Input.error(gone()))
+    };
+    let old: Vec<_> = urls(&batch.roster).map(take).collect::<Result<_>>()?;
+    source::check_no_deletes(&contents, &old)?;
+    let before: u64 = old.iter().map(|it| it.1.record_count()).sum();
+    let after: u64 = room.files.iter().map(|it| it.record_count()).sum();
+    if before != after {
+        return Err(ErrorKind::Damaged.error(format!(
+            "the table says that the files to replace have {before} rows, but they have {after}"
+        )));
+    }
+    let old = HashSet::<_>::from_iter(old.iter().map(|it| it.1.file_path()));
+    let mut draft = Draft::new(&session.objects, &room.table, id);
+    // A delete that another writer has based on the old files must apply to the new.
+    draft
+        .add(room.spec_id, room.files, Some(batch.sequence_number))
+        .await?;
+    for listed in contents.iter().filter(|it| !it.entries.is_empty()) {
+        let is_old = |entry: &ManifestEntry| old.contains(entry.file_path());
+        let mark = |entry: &ManifestEntry| ManifestEntry {
+            status: if is_old(entry) {
+                ManifestStatus::Deleted
+            } else {
+                ManifestStatus::Existing
+            },
+            ..entry.clone()
+        };
+        match listed.entries.iter().any(is_old) {
+            true => {
+                draft
+                    .write(
+                        listed.manifest.partition_spec_id,
+                        listed.entries.iter().map(mark).collect(),
+                    )
+                    .await?
+            }
+            false => draft.manifests.push(listed.manifest.clone()),
+        }
+    }
+    draft.finish(Operation::Replace, room.next).await
+}

@@ -1,0 +1,297 @@
+//! A table's partitions and order as a job's, and a job's as the table's.
+
+use iceberg::spec::{
+    DataFile, Literal, NestedField, NullOrder, PartitionSpec, PartitionSpecRef, PrimitiveType,
+    Schema, SchemaRef, SortDirection, SortField, SortOrder, Struct, TableMetadata, Transform,
+    UnboundPartitionField, UnboundPartitionSpec,
+};
+use iceberg::transform::create_transform_function;
+use skysort_core::table::{
+    Key, KeyRequest, KeyType, NULL_FOLDER, Partition, PartitionRequest, Period, Table, is_same_name,
+};
+use skysort_engine::spec::JobSpec;
+use skysort_engine::{ErrorKind, Result};
+
+use crate::objects::escape;
+use crate::{schema, unfit};
+
+const TRANSFORMS: [(Transform, Option<Period>); 5] = [
+    (Transform::Identity, None),
+    (Transform::Hour, Some(Period::Hour)),
+    (Transform::Day, Some(Period::Day)),
+    (Transform::Month, Some(Period::Month)),
+    (Transform::Year, Some(Period::Year)),
+];
+
+/// Whether `table` has never had columns, so that its first commit decides its partitions.
+pub fn is_blank(table: &TableMetadata) -> bool {
+    table.last_column_id() <= 0
+}
+
+/// The sort that writes for `table` what was `asked`.
+pub fn job_for(table: &TableMetadata, asked: &JobSpec) -> Result<JobSpec> {
+    let mut spec = asked.clone();
+    spec.sink.target = Some(schema::target(table, false)?.into());
+    if !is_blank(table) {
+        let own = partitions_of(table)?;
+        let is_same = |(a, b): (&PartitionRequest, &PartitionRequest)| {
+            a.partition.period == b.partition.period && is_same_name(&a.key.name, &b.key.name)
+        };
+        let given = &asked.sink.partition_by;
+        let agrees = given.len() == own.len() && given.iter().zip(&own).all(is_same);
+        if !given.is_empty() && !agrees {
+            let own = Vec::from_iter(own.iter().map(ToString::to_string)).join(",");
+            let has = if own.is_empty() {
+                "no partitions".to_owned()
+            } else {
+                format!("the partitions {own}")
+            };
+            return Err(
+                ErrorKind::Usage.error(format!("the table has {has}; leave out --partition-by"))
+            );
+        }
+        spec.sink.partition_by = own;
+    }
+    spec.sink.keeps_partition_columns = !spec.sink.partition_by.is_empty();
+    let of_partitions = spec.sink.partition_by.iter_mut().map(|it| &mut it.key);
+    for key in of_partitions.chain(&mut spec.order.by) {
+        let field = column(table.current_schema(), &key.name);
+        // Left to itself, a job treats booleans and floats as their columns need.
+        let is_plain = |it: &&NestedField| {
+            !it.field_type.is_floating_type() && *it.field_type != PrimitiveType::Boolean.into()
+        };
+        key.key_type = key
+            .key_type
+            .or(field.filter(is_plain).and_then(natural_type));
+    }
+    Ok(spec)
+}
+
+/// The current partitions of `table`, as a user would ask for them.
+fn partitions_of(table: &TableMetadata) -> Result<Vec<PartitionRequest>> {
+    let fields = table.default_partition_spec().fields().iter().map(|field| {
+        let column = table.current_schema().name_by_field_id(field.source_id).unwrap_or_default();
+        let Some(&(_, period)) = TRANSFORMS.iter().find(|it| it.0 == field.transform) else {
+            return Err(ErrorKind::Output.error(format!(
+                "the table is partitioned by {}({column}), and only a column's value, hour, day, month \
+                 or year is supported",
+                field.transform
+            )));
+        };
+        let name = if period.is_some() { &field.name } else { column }.to_owned();
+        Ok(PartitionRequest {
+            partition: Partition { name, period },
+            key: KeyRequest { name: column.to_owned(), key_type: None, descending: false },
+        })
+    });
+    fields.collect()
+}
+
+/// The sort order of `table`, as a user would ask for it.
+pub fn keys_of(table: &TableMetadata) -> Result<Vec<KeyRequest>> {
+    let refusal = |what| ErrorKind::Usage.error(format!("the table has {what}: pass --by"));
+    let keys = table.default_sort_order().fields.iter().map(|field| {
+        let name = table
+            .current_schema()
+            .name_by_field_id(field.source_id)
+            .unwrap_or_default()
+            .to_owned();
+        match field.transform {
+            Transform::Identity => Ok(KeyRequest {
+                name,
+                key_type: None,
+                descending: field.direction == SortDirection::Descending,
+            }),
+            transform => Err(refusal(format!(
+                "{transform}({name}) in its sort order, which is not supported"
+            ))),
+        }
+    });
+    let keys: Vec<_> = keys.collect::<Result<_>>()?;
+    Some(keys)
+        .filter(|it| !it.is_empty())
+        .ok_or_else(|| refusal("no sort order".to_owned()))
+}
+
+/// The id that `table` has for the order of `keys`, if any. Fails unless Iceberg can state that order.
+pub fn order_id_of(table: &TableMetadata, keys: &[KeyRequest]) -> Result<Option<i32>> {
+    let fields = keys.iter().map(|key| {
+        let field = column(table.current_schema(), &key.name);
+        field
+            .and_then(|it| sort_field(it, key.key_type.or(natural_type(it))?, key.descending))
+            .ok_or_else(|| {
+                ErrorKind::Usage.error(format!(
+                    "--by {key} names no column of the table, or not in its own order"
+                ))
+            })
+    });
+    Ok(order_id(table, &fields.collect::<Result<Vec<_>>>()?))
+}
+
+fn order_id(table: &TableMetadata, fields: &[SortField]) -> Option<i32> {
+    let same = table.sort_orders_iter().find(|it| it.fields == fields);
+    same.map(|it| it.order_id as i32)
+}
+
+/// Nothing if Iceberg would order `source` differently than such a key does.
+fn sort_field(source: &NestedField, key_type: KeyType, descending: bool) -> Option<SortField> {
+    let is_boolean = *source.field_type == PrimitiveType::Boolean.into();
+    (natural_type(source) == Some(key_type) || is_boolean).then_some(SortField {
+        source_id: source.id,
+        transform: Transform::Identity,
+        direction: if descending {
+            SortDirection::Descending
+        } else {
+            SortDirection::Ascending
+        },
+        null_order: NullOrder::Last,
+    })
+}
+
+/// The folder that Hive would give the partition with these `values`.
+pub fn folder_of(table: &TableMetadata, spec_id: i32, values: &Struct) -> String {
+    let fields = table
+        .partition_spec_by_id(spec_id)
+        .into_iter()
+        .flat_map(|it| it.fields());
+    String::from_iter(fields.zip(values.iter()).filter_map(|(field, value)| {
+        let source = table.current_schema().field_by_id(field.source_id)?;
+        let kind = field.transform.result_type(&source.field_type).ok()?;
+        let text = value.map_or(NULL_FOLDER.to_owned(), |_| {
+            field.transform.to_human_string(&kind, value)
+        });
+        let [name, text] = [&field.name, &text].map(|it| escape(it));
+        Some(format!("{name}={text}/"))
+    }))
+}
+
+fn column<'a>(schema: &'a Schema, name: &str) -> Option<&'a NestedField> {
+    let field = schema
+        .field_by_name(name)
+        .or_else(|| schema.field_by_name_case_insensitive(name));
+    field.map(|it| &**it)
+}
+
+/// The type of key that sorts `field` as Iceberg does.
+fn natural_type(field: &NestedField) -> Option<KeyType> {
+    use PrimitiveType::{Binary, Date, Fixed, Timestamp, Timestamptz, Uuid};
+    Some(match field.field_type.as_primitive_type()? {
+        PrimitiveType::String | Binary | Fixed(_) | Uuid => KeyType::Text,
+        Date | Timestamp | Timestamptz => KeyType::Timestamp,
+        _ => KeyType::Number,
+    })
+}
+
+/// How a job has divided and ordered its files.
+pub struct Layout {
+    pub partitions: UnboundPartitionSpec,
+    /// Its keys, up to the first that Iceberg would order differently.
+    pub order: SortOrder,
+}
+
+impl Layout {
+    /// That of the `job` that has done `spec`, and whose files have this `schema`.
+    pub fn of(spec: &JobSpec, job: &Table, schema: &Schema) -> Result<Self> {
+        let field = |key: &Key| column(schema, &job.path(&key.name).join("."));
+        let mut partitions = UnboundPartitionSpec::builder();
+        for (Partition { name, period }, key) in job.partitions.iter().zip(&job.keys) {
+            let source = field(key).ok_or_else(|| unfit(format!("no row has `{}`", key.name)))?;
+            let (transform, _) = TRANSFORMS
+                .iter()
+                .find(|it| it.1 == *period)
+                .expect("each period has one");
+            let name = if period.is_some() {
+                name
+            } else {
+                schema.name_by_field_id(source.id).unwrap_or(name)
+            };
+            partitions = partitions
+                .add_partition_field(source.id, name, *transform)
+                .map_err(unfit)?;
+        }
+        // A job has no second key for a column that is a partition.
+        let mut others = job.sort_keys().iter();
+        let keys = spec.order.by.iter().map_while(|asked| {
+            let is_own =
+                |it: &PartitionRequest| it.partition.period.is_none() && it.key.name == asked.name;
+            (spec.sink.partition_by.iter().position(is_own))
+                .map_or_else(|| others.next(), |at| job.keys.get(at))
+        });
+        let fields = keys.map_while(|key| sort_field(field(key)?, key.key_type, key.descending));
+        let fields = Vec::from_iter(fields);
+        Ok(Self {
+            partitions: partitions.build(),
+            order: SortOrder {
+                order_id: (!fields.is_empty()).into(),
+                fields,
+            },
+        })
+    }
+
+    /// The spec that `table` has for these partitions.
+    pub fn spec_in<'a>(&self, table: &'a TableMetadata) -> Option<&'a PartitionSpecRef> {
+        let own = || {
+            self.partitions
+                .fields()
+                .iter()
+                .map(|it| (it.source_id, it.transform))
+        };
+        let mut specs = [table.default_partition_spec()]
+            .into_iter()
+            .chain(table.partition_specs_iter());
+        specs.find(|spec| {
+            spec.fields()
+                .iter()
+                .map(|it| (it.source_id, it.transform))
+                .eq(own())
+        })
+    }
+
+    /// The id that `table` has for this order.
+    pub fn order_in(&self, table: &TableMetadata) -> Option<i32> {
+        order_id(table, &self.order.fields)
+    }
+
+    /// The partition of `file`, whose statistics must show that all its rows are in one.
+    pub fn partition_of(&self, file: &DataFile) -> Result<Struct> {
+        let value = |field: &UnboundPartitionField| {
+            let nulls = *file.null_value_counts().get(&field.source_id)?;
+            if nulls == file.record_count() {
+                return Some(None);
+            }
+            let function = create_transform_function(&field.transform).ok()?;
+            let [low, high] = [file.lower_bounds(), file.upper_bounds()].map(|bounds| {
+                function
+                    .transform_literal_result(bounds.get(&field.source_id)?)
+                    .ok()
+            });
+            (nulls == 0 && low == high).then_some(Some(Literal::from(low?)))
+        };
+        let values: Option<Struct> = self.partitions.fields().iter().map(value).collect();
+        values.ok_or_else(|| {
+            unfit(format!(
+                "{} has rows of several partitions",
+                file.file_path()
+            ))
+        })
+    }
+}
+
+/// `spec` with only such names as Avro allows a manifest's fields. Readers find those by their ids.
+pub fn with_avro_names(spec: &PartitionSpec, schema: &SchemaRef) -> iceberg::Result<PartitionSpec> {
+    let fields = spec.fields().iter().map(|field| {
+        let is_plain = field
+            .name
+            .chars()
+            .all(|it| it.is_ascii_alphanumeric() || it == '_');
+        let mut unbound = field.clone().into_unbound();
+        if !is_plain || field.name.starts_with(|it: char| it.is_ascii_digit()) {
+            unbound.name = format!("_partition_{}", field.field_id);
+        }
+        unbound
+    });
+    PartitionSpec::builder(schema.clone())
+        .with_spec_id(spec.spec_id())
+        .add_unbound_fields(fields)?
+        .build()
+}

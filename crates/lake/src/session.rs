@@ -1,0 +1,306 @@
+//! One command's work on a table: sorting a batch, committing it, and clearing away those that have lost.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use backon::BackoffBuilder;
+use iceberg::spec::TableMetadataBuilder;
+use skysort_engine::cost::{Bill, InputReads, Prices};
+use skysort_engine::result::Overview;
+use skysort_engine::spec::JobSpec;
+use skysort_engine::{Client, ErrorKind, Location, Preview, Result, SortOptions};
+
+use crate::addition::{Addition, Room};
+use crate::batch::{Batch, Batches};
+use crate::catalog::{Catalog, Version};
+use crate::layout::is_blank;
+use crate::objects::{Objects, join};
+use crate::snapshot::{self, Listed};
+use crate::source::Entry;
+use crate::taken::{Taken, urls};
+use crate::{Lake, unfit};
+
+/// What a command has done to a table.
+#[derive(Clone, Debug, Default)]
+pub struct Changed {
+    /// Where the table lies.
+    pub location: String,
+    /// The file that has its current metadata, if it exists.
+    pub metadata: Option<String>,
+    /// Its current snapshot, if it has any.
+    pub snapshot: Option<i64>,
+    /// The sorts that this command has committed, each with its OUTPUT. There are two if it has finished an
+    /// earlier run's, and then found more to do.
+    pub sorts: Vec<(Location, Overview)>,
+    /// How many files those have read.
+    pub input_files: u64,
+    /// The columns and the fields inside them that it has added.
+    pub new_columns: Vec<String>,
+    /// The cost of all its sorts, across resumes, and of its own requests.
+    pub bill: Bill,
+}
+
+pub struct Session<'a> {
+    client: &'a Client,
+    pub objects: Objects,
+    catalog: &'a Catalog,
+    pub batches: Batches,
+    /// The latest that it has seen of the table.
+    pub version: Version,
+    pub taken: Taken,
+    changed: Changed,
+    /// The ids of the batches that it has sorted, and of those among them whose files the table had no room for.
+    tried: HashSet<String>,
+    misfits: HashSet<String>,
+}
+
+impl<'a> Session<'a> {
+    pub async fn begin(lake: &'a Lake<'a>, version: Version) -> Result<Self> {
+        let (Lake { client, catalog }, objects) = (lake, lake.objects(&version).await?);
+        let mut taken = Taken::default();
+        taken.follow(&objects, &version).await?;
+        let batches = Batches(objects.folder(version.metadata.location())?);
+        Ok(Self {
+            client,
+            objects,
+            catalog,
+            batches,
+            version,
+            taken,
+            changed: Changed::default(),
+            tried: HashSet::new(),
+            misfits: HashSet::new(),
+        })
+    }
+
+    async fn refresh(&mut self) -> Result<()> {
+        let refresh = async {
+            let version = self.catalog.load_to_write().await?;
+            if version.metadata.location() != self.version.metadata.location() {
+                let moved = "the table has been moved or replaced while this command ran";
+                return Err(ErrorKind::Output.error(moved));
+            }
+            self.taken.follow(&self.objects, &version).await?;
+            self.version = version;
+            Ok(())
+        };
+        self.client.interruptible(refresh).await
+    }
+
+    /// The batch to work on, if a command that has `asked` so finds the work of the `fresh` one undone. Any part of that
+    /// which an earlier run has begun comes first.
+    pub async fn choose(&self, asked: &JobSpec, fresh: Batch) -> Result<Option<Batch>> {
+        if self.misfits.contains(&fresh.id) {
+            return Err(unfit(
+                "the sorted files do not fit its columns or its partitions",
+            ));
+        }
+        let mut batches = self.batches.open().await?;
+        batches.retain(|it| it.is_part_of(asked, &fresh.roster));
+        batches
+            .iter_mut()
+            .for_each(|it| it.is_inherited = it.id != fresh.id);
+        batches.push(fresh);
+        Ok(batches.into_iter().find(|it| !self.tried.contains(&it.id)))
+    }
+
+    /// Plans the sort of a batch that a command has `found`, with what it asked for.
+    pub async fn preview(
+        &self,
+        found: Option<(Batch, JobSpec)>,
+        options: SortOptions,
+    ) -> Result<Option<(Location, Preview)>> {
+        let Some((batch, asked)) = found else {
+            return Ok(None);
+        };
+        let preview = self
+            .client
+            .preview(&self.batches.job(&batch, &asked), options)
+            .await?;
+        Ok(Some((self.batches.output(&batch)?, preview)))
+    }
+
+    /// Sorts `batch` and commits it, unless another writer's commit leaves no need or no room for that.
+    ///
+    /// `write` adds the snapshot with the id that it is given to the table's next version.
+    pub async fn see_through(
+        &mut self,
+        batch: &Batch,
+        (asked, options): (&JobSpec, SortOptions),
+        write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
+    ) -> Result<()> {
+        let (client, output) = (self.client, self.batches.output(batch)?);
+        self.tried.insert(batch.id.clone());
+        let sorted = self.sort(batch, asked, options).await;
+        if let Err(error) = &sorted
+            && matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::Outage)
+        {
+            return Err(error.clone());
+        }
+        // Whoever has taken its files may have ended its job, too.
+        self.refresh().await?;
+        if self.taken.overlaps(batch) {
+            // The job may have written more since the winner cleared it away.
+            return client.interruptible(self.batches.store(batch)).await;
+        }
+        let (manifest, addition) = match sorted {
+            // It may have failed on a column that the table has changed since.
+            Err(error) if batch.is_inherited && !error.is_resumable() => return Ok(()),
+            sorted => sorted?,
+        };
+        if client
+            .interruptible(self.commit(batch, addition.as_ref(), write))
+            .await?
+        {
+            self.changed.sorts.push((output, manifest));
+            self.changed.input_files += batch.roster.files.len() as u64;
+        }
+        Ok(())
+    }
+
+    async fn sort(
+        &mut self,
+        batch: &Batch,
+        asked: &JobSpec,
+        options: SortOptions,
+    ) -> Result<(Overview, Option<Addition>)> {
+        let spent = self.changed.bill.dollars();
+        let max_dollars = options.max_dollars.map(|it| (it - spent).max(0.0));
+        let job = self.batches.job(batch, asked);
+        let sorted = Box::pin(self.client.sort(
+            &job,
+            SortOptions {
+                max_dollars,
+                ..options
+            },
+        ))
+        .await?;
+        self.changed.bill += sorted.bill;
+        let describe = async {
+            let manifest = self
+                .client
+                .job(&self.batches.output(batch)?)
+                .result()
+                .await?;
+            let folder = join(self.version.metadata.location(), &batch.folder());
+            Addition::read(&self.objects, batch, &folder, &manifest).await
+        };
+        Ok((sorted.manifest, self.client.interruptible(describe).await?))
+    }
+
+    /// Says whether the commit of `batch` is this command's.
+    async fn commit(
+        &mut self,
+        batch: &Batch,
+        addition: Option<&Addition>,
+        write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
+    ) -> Result<bool> {
+        let id = snapshot::new_id();
+        let mut pauses = snapshot::pauses(self.client.settings().patience).build();
+        loop {
+            let base = self.version.clone();
+            let room = match addition {
+                Some(addition) => addition.room_in(&base, batch).map_err(unfit)?,
+                // No rows tell no types, so they do not create a table.
+                None => (!is_blank(&base.metadata)).then(|| Room::unchanged(&base)),
+            };
+            let Some(room) = room else {
+                self.misfits.extend(addition.map(|_| batch.id.clone()));
+                return Ok(false);
+            };
+            let named = room
+                .table
+                .current_schema()
+                .field_id_to_name_map()
+                .clone()
+                .into_iter();
+            let new_columns =
+                BTreeSet::from_iter(named.filter(|it| it.0 > base.metadata.last_column_id()));
+            let next = write(self, room, id).await?;
+            let next = self
+                .taken
+                .add_to(next, batch, &self.objects, base.metadata.location())
+                .await?;
+            let offered = self
+                .catalog
+                .offer(&base, next.build().map_err(unfit)?)
+                .await;
+            self.refresh().await?;
+            if self.taken.overlaps(batch) {
+                let is_own = self.version.metadata.snapshot_by_id(id).is_some();
+                self.changed
+                    .new_columns
+                    .extend(new_columns.into_iter().filter(|_| is_own).map(|it| it.1));
+                return Ok(is_own);
+            }
+            // An offer that is still on its way can only win if no later one has.
+            let error = offered.err().unwrap_or_else(|| {
+                ErrorKind::Outage.error("other writers kept changing the table")
+            });
+            let may_pass = error.kind() == ErrorKind::Outage || self.version.url != base.url;
+            tokio::time::sleep(pauses.next().filter(|_| may_pass).ok_or(error)?).await;
+        }
+    }
+
+    /// Closes the batches that have been committed or never can be, and deletes what the latter wrote.
+    async fn clear_away(&self) -> Result<()> {
+        for batch in self.batches.open().await? {
+            if !self.taken.has_batch(&batch) {
+                if !self.has_lost(&batch).await? {
+                    continue;
+                }
+                // It may have no job, or a committed one.
+                let _ = self
+                    .client
+                    .job(&self.batches.output(&batch)?)
+                    .cancel()
+                    .await;
+                self.batches.0.delete_all(&batch.folder()).await?;
+            }
+            self.batches.close(&batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether another commit has taken or removed a file of `batch`, which has not been committed itself.
+    async fn has_lost(&self, batch: &Batch) -> Result<bool> {
+        let table = &self.version.metadata;
+        let is_from_later = batch.sequence_number >= table.last_sequence_number();
+        if is_from_later || !batch.is_rewrite() && !self.taken.overlaps(batch) {
+            return Ok(false);
+        }
+        let contents = snapshot::contents(&self.objects, table).await?;
+        let (listed, folder) = (self.by_url(&contents)?, batch.folder());
+        // Someone may have had the table forget what it took.
+        let is_in_use = listed.keys().any(|url| url.contains(&folder));
+        let has_its_files =
+            batch.is_rewrite() && urls(&batch.roster).all(|(url, _)| listed.contains_key(&url));
+        Ok(!is_in_use && !has_its_files)
+    }
+
+    /// The files among the `contents` of the table, by the URLs that a roster gives them.
+    pub fn by_url<'b>(&self, contents: &'b [Listed]) -> Result<HashMap<String, Entry<'b>>> {
+        let with_url = |it: Entry<'b>| Ok((self.objects.locate(it.1.file_path())?.to_string(), it));
+        Entry::all(contents).map(with_url).collect()
+    }
+
+    pub async fn end(self) -> Changed {
+        if let Err(error) = self.client.interruptible(self.clear_away()).await {
+            self.client.notice(format!(
+                "temporary files are left for the next run: {error}"
+            ));
+        }
+        let prices = if self.objects.is_s3 {
+            Prices::s3()
+        } else {
+            Prices::default()
+        };
+        let own = prices.bill(self.objects.stores.usage(), InputReads::default());
+        Changed {
+            location: self.version.metadata.location().to_owned(),
+            snapshot: self.version.metadata.current_snapshot_id(),
+            metadata: self.version.url,
+            bill: [self.changed.bill, own].into_iter().sum(),
+            ..self.changed
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The files of a table's current snapshot, as the input of a sort.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::{
+    DataContentType, DataFileFormat, ManifestEntry, Struct, TableMetadata, Transform,
+};
+use skysort_core::input::{Roster, StoredRoster};
+use skysort_engine::job::RECORDS;
+use skysort_engine::spec::{Filter, Format, JobSpec, SourceFormat};
+use skysort_engine::store::READS_AT_ONCE;
+use skysort_engine::{Client, Error, ErrorKind, Location, Result};
+
+use crate::catalog::is_table;
+use crate::objects::{Objects, join};
+use crate::snapshot::{self, Listed};
+use crate::{Lake, schema};
+
+/// A file of a table, with the id of its partition spec.
+#[derive(Clone, Copy)]
+pub struct Entry<'a>(pub i32, pub &'a ManifestEntry);
+
+impl<'a> Entry<'a> {
+    pub fn all(contents: &'a [Listed]) -> impl Iterator<Item = Self> {
+        (contents.iter()).flat_map(|it| {
+            it.entries
+                .iter()
+                .map(|entry| Self(it.manifest.partition_spec_id, entry))
+        })
+    }
+
+    pub fn is_data(&self) -> bool {
+        self.1.content_type() == DataContentType::Data
+    }
+
+    pub fn partition(self) -> (i32, &'a Struct) {
+        (self.0, self.1.data_file.partition())
+    }
+}
+
+impl Lake<'_> {
+    /// Whether `location`, an INPUT of `spec`, is the folder of a table that needs no catalog.
+    pub async fn is_at(client: &Client, location: &Location, spec: &JobSpec) -> Result<bool> {
+        client
+            .interruptible(async {
+                client.check(spec).await?;
+                is_table(&client.stores(location).await?.open(location)).await
+            })
+            .await
+    }
+
+    /// Makes the table's current snapshot the input of `spec`. Unless this `is_preview`, the list of its files
+    /// is stored in the spec's OUTPUT, so that any driver reads the same snapshot.
+    pub async fn feed(&self, spec: &mut JobSpec, is_preview: bool) -> Result<()> {
+        let feed = async {
+            if spec.source.inputs.len() > 1 || spec.source.filter != Filter::default() {
+                return Err(ErrorKind::Usage.error(
+                    "an Iceberg table is sorted whole and alone, with no other INPUT, --include or --exclude",
+                ));
+            }
+            let version = self.existing().await?;
+            let (objects, table) = (self.objects(&version).await?, version.metadata);
+            let contents = snapshot::contents(&objects, &table).await?;
+            let files = Vec::from_iter(Entry::all(&contents).filter(Entry::is_data));
+            let roster = roster(&objects, &table, &contents, files).await?;
+            if roster.files.is_empty() {
+                return Err(ErrorKind::Input
+                    .error(format!("the table at {} has no rows", table.location())));
+            }
+            read_by_id(spec, &objects, &table)?;
+            let (name, bytes) = StoredRoster::encode(&roster);
+            let url = join(
+                &self.client.check(spec).await?.sink.output,
+                &format!("{RECORDS}{name}"),
+            );
+            if !is_preview {
+                objects.create(&url, bytes).await?;
+            }
+            spec.source.filter.roster = Some(Box::new(StoredRoster {
+                url,
+                known: Some(Arc::new(roster)),
+            }));
+            Ok(())
+        };
+        self.client.interruptible(feed).await
+    }
+}
+
+/// Says in `spec` that its input is files of `table`.
+pub fn read_by_id(spec: &mut JobSpec, objects: &Objects, table: &TableMetadata) -> Result<()> {
+    spec.source.inputs = vec![objects.folder(table.location())?.url("")];
+    spec.source.format = Some(SourceFormat::Table(Format::Parquet));
+    spec.transform.no_folder_columns = true;
+    spec.sink.target = Some(schema::target(table, true)?.into());
+    Ok(())
+}
+
+/// Pins some data `files` of the table that has these `contents`, the oldest first.
+pub async fn roster(
+    objects: &Objects,
+    table: &TableMetadata,
+    contents: &[Listed],
+    mut files: Vec<Entry<'_>>,
+) -> Result<Roster> {
+    check_no_deletes(contents, &files)?;
+    files.sort_by_key(|it| (it.1.sequence_number, it.1.file_path()));
+    let mut urls = Vec::new();
+    for &file in &files {
+        check_readable(table, file)?;
+        urls.push(objects.locate(file.1.file_path())?.to_string());
+    }
+    let list = async |folder: String| {
+        let found = objects.folder(&folder)?.list("").await?.into_iter();
+        Ok::<_, Error>(Vec::from_iter(
+            found.map(|file| (format!("{folder}{}", file.path), file)),
+        ))
+    };
+    let folders = BTreeSet::from_iter(
+        urls.iter()
+            .map(|url| url.trim_end_matches(|it| it != '/').to_owned()),
+    );
+    let listings = stream::iter(folders)
+        .map(list)
+        .buffer_unordered(READS_AT_ONCE);
+    let found = HashMap::<_, _>::from_iter(listings.try_concat().await?);
+    let pin = |(url, Entry(_, entry)): (&String, Entry)| {
+        let file = found
+            .get(url)
+            .filter(|it| it.bytes == entry.file_size_in_bytes());
+        let missing = || format!("the table lists {url}, which is missing or has another size");
+        let files = vec![
+            file.ok_or_else(|| ErrorKind::Input.error(missing()))?
+                .clone(),
+        ];
+        Ok(Roster {
+            folder: url[..url.len() - files[0].path.len()].to_owned(),
+            files,
+            ..Roster::default()
+        })
+    };
+    Ok(Roster::join(
+        urls.iter().zip(files).map(pin).collect::<Result<_>>()?,
+    )?)
+}
+
+/// Fails if a delete file among the `contents` may apply to one of these `files`.
+pub fn check_no_deletes(contents: &[Listed], files: &[Entry]) -> Result<()> {
+    let mut oldest = HashMap::new();
+    for file in files {
+        let number = oldest
+            .entry(file.partition())
+            .or_insert(file.1.sequence_number);
+        *number = file.1.sequence_number.min(*number);
+    }
+    let (oldest_of_all, paths) = (
+        oldest.values().min(),
+        HashSet::<_>::from_iter(files.iter().map(|it| it.1.file_path())),
+    );
+    let may_apply = |delete: &Entry| {
+        let is_global = delete.partition().1.iter().all(|it| it.is_none());
+        let oldest = if is_global {
+            oldest_of_all
+        } else {
+            oldest.get(&delete.partition())
+        };
+        oldest.is_some_and(|&it| it <= delete.1.sequence_number)
+            && (delete.1.data_file.referenced_data_file())
+                .is_none_or(|it| paths.contains(it.as_str()))
+    };
+    match Entry::all(contents).filter(|it| !it.is_data()).find(may_apply) {
+        Some(Entry(_, delete)) => Err(ErrorKind::Input.error(format!(
+            "the table has the delete file {}, and delete files are not supported. Have another engine \
+             apply them, as Spark's rewrite_data_files does",
+            delete.file_path()
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_readable(table: &TableMetadata, Entry(spec_id, entry): Entry) -> Result<()> {
+    let (file, url) = (&entry.data_file, entry.file_path());
+    let refuse = |what| Err(ErrorKind::Input.error(format!("the table's file {url} {what}")));
+    if file.file_format() != DataFileFormat::Parquet {
+        return refuse(format!(
+            "is {}, and only Parquet is supported",
+            file.file_format()
+        ));
+    }
+    let fields = table
+        .partition_spec_by_id(spec_id)
+        .into_iter()
+        .flat_map(|it| it.fields());
+    let lacks = |id| !file.column_sizes().is_empty() && !file.column_sizes().contains_key(id);
+    match (fields.zip(file.partition().iter())).find(|(it, value)| {
+        it.transform == Transform::Identity && value.is_some() && lacks(&it.source_id)
+    }) {
+        Some((field, _)) => refuse(format!(
+            "has `{}` only as its partition, which is not supported",
+            field.name
+        )),
+        None => Ok(()),
+    }
+}

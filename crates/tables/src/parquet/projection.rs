@@ -1,0 +1,40 @@
+//! The fields of a schema that a job keeps.
+
+use parquet::schema::types::TypePtr;
+
+use super::by_id::is_dropped;
+use super::fault::Result;
+use super::schema::{leaf_count, members, repetition};
+use super::union::rebuild;
+use crate::transform::Projection;
+
+/// What `projection` keeps of `fields`, whose leaves are numbered from `first`. Those that it keeps are
+/// added to `sources`.
+pub(super) fn project(
+    fields: &[TypePtr],
+    first: usize,
+    projection: &Projection,
+    sources: &mut Vec<usize>,
+) -> Result<Vec<TypePtr>> {
+    let starts = fields.iter().scan(first, |next, it| {
+        Some(std::mem::replace(next, *next + leaf_count(it)))
+    });
+    let (starts, mut kept) = (Vec::from_iter(starts), Vec::new());
+    for (index, inner) in projection.arrange(fields.iter().map(|it| it.name())) {
+        let (field, start) = (&fields[index], starts[index]);
+        if is_dropped(field) {
+            continue;
+        }
+        if let Some(members) = members(field).filter(|_| !inner.is_whole()) {
+            let members = project(members, start, inner, sources)?;
+            // Parquet has no struct without fields.
+            if !members.is_empty() {
+                kept.push(rebuild(field, repetition(field), Some(members))?);
+            }
+        } else if inner.keeps_single_values() {
+            sources.extend(start..start + leaf_count(field));
+            kept.push(field.clone());
+        }
+    }
+    Ok(kept)
+}

@@ -1,0 +1,390 @@
+//! Giving a result the columns of the Iceberg table that it is to join.
+//!
+//! A column that the table has keeps its name, id and type. Any other gets the next id, and the nearest
+//! type that Iceberg's format 2 has.
+
+use std::sync::Arc;
+
+use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Physical};
+use parquet::file::metadata::KeyValue;
+use parquet::schema::types::{Type, TypePtr};
+use skysort_core::table::{Partition, Period, Profile, Table, Target, is_same_name};
+
+use super::by_id::is_dropped;
+use super::cast::{Cast, is_utc};
+use super::fault::{Fault, Result};
+use super::field_ids::field_id;
+use super::keys::natural_type;
+use super::meaning::{Meaning, describe, logical};
+use super::notes::has_legacy_calendar;
+use super::profile::{Seen, of_input};
+use super::projection::project;
+use super::schema::{Schema, physical, repetition};
+use super::union::{Pairing, Union, rebuild, rebuild_as};
+use crate::Error;
+use crate::transform::Projection;
+use crate::types::DECIMAL_DIGITS;
+
+/// The note that has [`Fitted::json_ids`].
+const JSON_IDS: &str = "skysort.json-ids";
+
+/// The target that has these `columns`, and has given out the ids up to `last_id`. Strings that hold
+/// JSON are to have that type.
+pub fn target(
+    columns: Vec<TypePtr>,
+    last_id: i32,
+    is_source: bool,
+) -> std::result::Result<Target, Error> {
+    let columns = (!columns.is_empty()).then(|| Schema::new(columns, Vec::new())?.to_text());
+    let columns = columns.transpose().map_err(of_input)?;
+    Ok(Target {
+        columns,
+        last_id,
+        is_source,
+    })
+}
+
+/// The columns of a result that has a target.
+pub struct Fitted {
+    /// Each field in them has its id.
+    pub columns: Vec<TypePtr>,
+    /// The ids of the strings that hold JSON, for which Iceberg has no type.
+    pub json_ids: Vec<i32>,
+}
+
+impl Fitted {
+    /// Those of the result of `table`, whose rows have this `profile`.
+    pub fn of(table: &Table, profile: &Profile) -> std::result::Result<Self, Error> {
+        let schema = Seen::of(table, profile)?.schema()?;
+        let note = schema.notes.iter().find(|it| it.key == JSON_IDS);
+        let ids = note.and_then(|it| it.value.as_deref()).unwrap_or("[]");
+        Ok(Self {
+            columns: schema.columns().to_vec(),
+            json_ids: serde_json::from_str(ids).map_err(std::io::Error::from)?,
+        })
+    }
+}
+
+/// How Iceberg stores decimals of this `precision`, with the length of a value if they are bytes.
+pub fn decimal_storage(precision: i32) -> (Physical, i32) {
+    let bits = 10u128.saturating_pow(precision as u32).ilog2() + 2;
+    match precision {
+        ..=9 => (Physical::INT32, -1),
+        10..=18 => (Physical::INT64, -1),
+        _ => (Physical::FIXED_LEN_BYTE_ARRAY, bits.div_ceil(8) as i32),
+    }
+}
+
+/// The columns that `target` has already.
+pub(super) fn columns_of(target: &Target) -> Result<Vec<TypePtr>> {
+    let schema = target.columns.as_deref().map(Schema::from_text);
+    Ok((schema.transpose()?).map_or(Vec::new(), |it| it.columns().to_vec()))
+}
+
+/// The schema in which the rows of `union`, which are those of `table`, join `target`.
+pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schema> {
+    let is_time = |it| {
+        matches!(
+            it,
+            Meaning::Date | Meaning::Timestamp { .. } | Meaning::Int96
+        )
+    };
+    let mut leaves = union.schema.descriptor.columns().iter();
+    if has_legacy_calendar(&union.schema.notes)
+        && let Some(leaf) = leaves.find(|it| is_time(Meaning::of(it.self_type())))
+    {
+        return Err(Fault::Refused(format!(
+            "column `{}` is in Spark's legacy calendar, which Iceberg lacks. Write the files again \
+             with Spark 3",
+            leaf.path().string()
+        )));
+    }
+    let mut columns = columns_of(target)?;
+    if target.is_source {
+        columns = project(&columns, 0, &Projection::of(table), &mut Vec::new())?;
+    }
+    let root = Type::group_type_builder("schema").with_fields(columns);
+    let input = Input {
+        field: union.schema.descriptor.root_schema(),
+        needed: Some(&union.needed),
+        parent: None,
+        path: String::new(),
+    };
+    let mut fitter = Fitter {
+        last_id: target.last_id,
+        json_ids: Vec::new(),
+    };
+    let columns = fitter.fit_fields(&root.build()?, &input, Pairing::ByName)?;
+    let columns = (columns.iter().map(|it| fitter.stored(it))).collect::<Result<_>>()?;
+    let note = KeyValue::new(JSON_IDS.to_owned(), format!("{:?}", fitter.json_ids));
+    let schema = Schema::new(columns, vec![note])?;
+    union.layouts.has(&schema)?;
+    check_partitions(
+        table,
+        &schema,
+        &Schema::new(union.needed.get_fields().to_vec(), Vec::new())?,
+    )?;
+    Ok(schema)
+}
+
+/// Refuses the partitions of `table` unless Iceberg would divide rows of this `schema` in the same way.
+fn check_partitions(table: &Table, schema: &Schema, needed: &Schema) -> Result<()> {
+    for (Partition { name, period }, key) in table.partitions.iter().zip(&table.keys) {
+        // Other rows may yet give a type to a column that has only nulls in these.
+        let has_values = needed
+            .find(table.path(&key.name))
+            .is_some_and(|it| has_values(it.field));
+        let Some(field) = schema
+            .find(table.path(&key.name))
+            .filter(|_| has_values)
+            .map(|it| it.field)
+        else {
+            continue;
+        };
+        let meaning = Meaning::of(field);
+        let why = if period.is_some() && schema.find(std::slice::from_ref(name)).is_some() {
+            "a column has that name".to_owned()
+        } else if natural_type(meaning) != Some(key.key_type)
+            && physical(field) != Some(Physical::BOOLEAN)
+            || matches!(
+                (meaning, period),
+                (Meaning::Float { .. }, _) | (Meaning::Date, Some(Period::Hour))
+            )
+        {
+            format!("its column is `{}`", describe(field))
+        } else {
+            continue;
+        };
+        return Err(Fault::Refused(format!(
+            "an Iceberg table cannot have the partition `{name}`, since {why}"
+        )));
+    }
+    Ok(())
+}
+
+fn has_values(needed: &Type) -> bool {
+    Meaning::of(needed) != Meaning::Null
+}
+
+/// A field of the input.
+struct Input<'a> {
+    field: &'a Type,
+    /// What its values call for, unless it has none.
+    needed: Option<&'a Type>,
+    parent: Option<&'a Type>,
+    path: String,
+}
+
+impl Input<'_> {
+    fn path_of(&self, name: &str) -> String {
+        [&self.path, name].join(if self.path.is_empty() { "" } else { "." })
+    }
+
+    fn inner(&self, index: usize, pairing: Pairing) -> Self {
+        let fields = self.field.get_fields();
+        let needed = self.needed.filter(|it| it.is_group()).and_then(|group| {
+            let all = group.get_fields();
+            Some(&*all[pairing.partner(index, fields, all)?])
+        });
+        Self {
+            field: &fields[index],
+            needed: needed.filter(|it| has_values(it)),
+            parent: Some(self.field),
+            path: self.path_of(fields[index].name()),
+        }
+    }
+
+    fn unsupported(&self) -> Fault {
+        Fault::Refused(format!(
+            "column `{}` is `{}`, which an Iceberg table of format 2 cannot hold. Leave it out with \
+             --drop, or write it again in another type",
+            self.path,
+            describe(self.field)
+        ))
+    }
+}
+
+struct Fitter {
+    /// The last id that has been given out.
+    last_id: i32,
+    json_ids: Vec<i32>,
+}
+
+impl Fitter {
+    /// `field` as it is stored, with strings in place of any JSON in it.
+    fn stored(&mut self, field: &Type) -> Result<TypePtr> {
+        if field.is_group() {
+            let fields = field.get_fields().iter().map(|it| self.stored(it));
+            return rebuild(
+                field,
+                repetition(field),
+                Some(fields.collect::<Result<_>>()?),
+            );
+        }
+        if logical(field) != Some(LogicalType::Json) {
+            return Ok(Arc::new(field.clone()));
+        }
+        self.json_ids.extend(field_id(field));
+        let string = Type::primitive_type_builder("", Physical::BYTE_ARRAY);
+        let string = string
+            .with_logical_type(Some(LogicalType::String))
+            .build()?;
+        rebuild_as(
+            field.name(),
+            &string,
+            repetition(field),
+            None,
+            field_id(field),
+        )
+    }
+
+    /// The fields of the table's group `own`, and then those that only `input` has.
+    fn fit_fields(&mut self, own: &Type, input: &Input, pairing: Pairing) -> Result<Vec<TypePtr>> {
+        let (ours, theirs) = (own.get_fields(), input.field.get_fields());
+        let mut fields = Vec::new();
+        for (index, field) in ours.iter().enumerate() {
+            fields.push(match pairing.partner(index, ours, theirs) {
+                Some(partner) => self.fit(field, own, &input.inner(partner, pairing))?,
+                None if repetition(field) == Repetition::OPTIONAL => field.clone(),
+                None => {
+                    let path = input.path_of(field.name());
+                    let what =
+                        format!("the table requires column `{path}`, and the input lacks it");
+                    return Err(Fault::Refused(what));
+                }
+            });
+        }
+        for index in (0..theirs.len()).filter(|&it| pairing.partner(it, theirs, ours).is_none()) {
+            self.add(&input.inner(index, pairing), &mut fields)?;
+        }
+        Ok(fields)
+    }
+
+    fn fit(&mut self, own: &TypePtr, parent: &Type, input: &Input) -> Result<TypePtr> {
+        if let Some(pairing) = Pairing::shared(own, input.field, [Some(parent), input.parent]) {
+            let fields = self.fit_fields(own, input, pairing)?;
+            return rebuild(own, repetition(own), Some(fields));
+        }
+        let is_single = |it: &Type| it.is_primitive() && repetition(it) != Repetition::REPEATED;
+        // JSON's strings would keep their quotes, among others that have none.
+        let is_json = |it: &Type| logical(it) == Some(LogicalType::Json);
+        let fits = is_json(own) == is_json(input.field)
+            && is_single(own)
+            && is_single(input.field)
+            && Cast::new(input.field, own).is_some();
+        if fits || input.needed.is_none() && repetition(own) == Repetition::OPTIONAL {
+            return Ok(own.clone());
+        }
+        Err(Fault::Refused(format!(
+            "column `{}` is `{}` in the table, which cannot hold the input's `{}`. For text, --type \
+             sets a column's type and names the rows that do not fit it. Otherwise change the table's \
+             column, or leave this one out with --drop",
+            input.path,
+            describe(own),
+            describe(input.field)
+        )))
+    }
+
+    /// Adds the table's new field for `input` to its `siblings`.
+    fn add(&mut self, input: &Input, siblings: &mut Vec<TypePtr>) -> Result<()> {
+        let name = input.field.name();
+        if is_dropped(input.field) {
+            return Ok(());
+        }
+        if siblings.iter().any(|it| is_same_name(it.name(), name)) {
+            return Err(Fault::Refused(format!(
+                "two columns are called `{}`, if case is ignored as most engines do. Rename one",
+                input.path
+            )));
+        }
+        siblings.push(self.new_field(name, Repetition::OPTIONAL, input)?);
+        Ok(())
+    }
+
+    fn new_field(&mut self, name: &str, presence: Repetition, input: &Input) -> Result<TypePtr> {
+        if repetition(input.field) == Repetition::REPEATED {
+            return Err(input.unsupported());
+        }
+        self.last_id += 1;
+        let id = Some(self.last_id);
+        if input.field.is_primitive() {
+            let leaf = nearest_leaf(input.field).ok_or_else(|| input.unsupported())?;
+            return rebuild_as(name, &leaf, presence, None, id);
+        }
+        let mut fields = Vec::new();
+        match logical(input.field) {
+            None => (0..input.field.get_fields().len())
+                .try_for_each(|at| self.add(&input.inner(at, Pairing::ByName), &mut fields))?,
+            Some(LogicalType::List) => {
+                fields.push(self.new_entries("list", &["element"], input)?)
+            }
+            Some(LogicalType::Map) => {
+                fields.push(self.new_entries("key_value", &["key", "value"], input)?);
+            }
+            Some(_) => return Err(input.unsupported()),
+        }
+        rebuild_as(name, input.field, presence, Some(fields), id)
+    }
+
+    /// The repeated group inside the list or map `input`, with the `names` that Iceberg gives its fields.
+    fn new_entries(&mut self, name: &str, names: &[&str], input: &Input) -> Result<TypePtr> {
+        let is_standard = matches!(input.field.get_fields(), [only] if only.is_group()
+            && Pairing::of(only, Some(input.field)) == Pairing::ByPosition
+            && only.get_fields().len() == names.len());
+        if !is_standard {
+            return Err(input.unsupported());
+        }
+        let entries = input.inner(0, Pairing::ByPosition);
+        let fields = names.iter().enumerate().map(|(at, &name)| {
+            let presence = match name {
+                "key" => Repetition::REQUIRED,
+                _ => Repetition::OPTIONAL,
+            };
+            self.new_field(name, presence, &entries.inner(at, Pairing::ByPosition))
+        });
+        let group = Type::group_type_builder(name).with_repetition(Repetition::REPEATED);
+        let group = group.with_fields(fields.collect::<Result<_>>()?);
+        Ok(Arc::new(group.build()?))
+    }
+}
+
+/// The type of Iceberg's that holds the values of the leaf `field`, if there is one.
+fn nearest_leaf(field: &Type) -> Option<Type> {
+    use LogicalType::{Bson, Date, Decimal, Enum, Float16, Integer, Json, Time, Timestamp};
+    use LogicalType::{Unknown, Uuid};
+    let of = |physical| Type::primitive_type_builder("", physical);
+    let annotated = |physical, logical| of(physical).with_logical_type(Some(logical));
+    let micros = |is_utc| LogicalType::timestamp(is_utc, TimeUnit::MICROS);
+    let decimal = |precision, scale| {
+        let (physical, length) = decimal_storage(precision);
+        let field = annotated(physical, LogicalType::decimal(scale, precision));
+        field
+            .with_length(length)
+            .with_precision(precision)
+            .with_scale(scale)
+    };
+    let nearest = match logical(field) {
+        None if physical(field) == Some(Physical::INT96) => {
+            annotated(Physical::INT64, micros(true))
+        }
+        None if Meaning::of(field) == Meaning::Unordered => return None,
+        None | Some(Date | Json | Uuid) => return Some(field.clone()),
+        Some(LogicalType::String | Enum | Unknown) => {
+            annotated(Physical::BYTE_ARRAY, LogicalType::String)
+        }
+        Some(Bson) => of(Physical::BYTE_ARRAY),
+        Some(Integer(it)) if it.bit_width < 32 => of(Physical::INT32),
+        Some(Integer(it)) if it.bit_width == 32 => of(Physical::INT64),
+        Some(Integer(_)) => decimal(20, 0),
+        Some(Decimal(it)) if it.precision <= DECIMAL_DIGITS.into() => {
+            decimal(it.precision, it.scale)
+        }
+        Some(Float16) => of(Physical::DOUBLE),
+        Some(Time(it)) if it.unit == TimeUnit::MICROS => {
+            annotated(Physical::INT64, LogicalType::time(false, TimeUnit::MICROS))
+        }
+        Some(Timestamp(_)) => annotated(Physical::INT64, micros(is_utc(field))),
+        Some(_) => return None,
+    };
+    nearest.build().ok()
+}

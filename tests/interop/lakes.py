@@ -1,0 +1,104 @@
+"""An Iceberg table and the folder of files that feeds it, as skysort, pyiceberg and DuckDB reach them."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.table import StaticTable
+from support import client
+
+BUCKET = "lake"
+NAME = "web.clicks"
+
+
+class Lake:
+    """Local if `env` has no endpoint, and otherwise in the stand-in, whose catalog it may use."""
+
+    def __init__(self, env, folder, has_catalog=False):
+        self.env, self.folder, self.has_catalog = env, folder, has_catalog
+        self.s3 = client("s3", env) if "AWS_ENDPOINT_URL" in env else None
+        root = f"s3://{BUCKET}" if self.s3 else folder
+        self.raw, self.location = f"{root}/raw/", f"{root}/web/clicks"
+        self.table, self.properties = [self.location], {}
+        if self.s3:
+            self.s3.create_bucket(Bucket=BUCKET)
+            self.properties = {
+                "s3.endpoint": env["AWS_ENDPOINT_URL"],
+                "s3.region": env["AWS_REGION"],
+                "s3.access-key-id": env["AWS_ACCESS_KEY_ID"],
+                "s3.secret-access-key": env["AWS_SECRET_ACCESS_KEY"],
+            }
+        if has_catalog:
+            self.catalog_url = f"{env['AWS_ENDPOINT_URL']}/_catalog"
+            self.table = [NAME, "--catalog", self.catalog_url]
+
+    def put(self, name, content, **options):
+        """Stores text, a list of rows as JSON Lines, or an Arrow table as Parquet."""
+        if isinstance(content, pa.Table):
+            pq.write_table(content, buffer := pa.BufferOutputStream(), **options)
+            content = buffer.getvalue().to_pybytes()
+        elif isinstance(content, list):
+            content = "".join(json.dumps(row) + "\n" for row in content)
+        content = content.encode() if isinstance(content, str) else content
+        if self.s3:
+            self.s3.put_object(Bucket=BUCKET, Key=f"raw/{name}", Body=content)
+        else:
+            Path(self.raw, name).parent.mkdir(parents=True, exist_ok=True)
+            Path(self.raw, name).write_bytes(content)
+
+    def start(self, *arguments):
+        command = [os.environ["SKYSORT"], *map(str, arguments), "--json", "--workers", "3"]
+        return subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def start_append(self, *options, by="id"):
+        return self.start("append", self.raw, *self.table, "--by", by, *options)
+
+    def append(self, *options, by="id"):
+        return outcome(self.start_append(*options, by=by))
+
+    def refusal(self, *options, by="id"):
+        return outcome(self.start_append(*options, by=by), fails=True)
+
+    def catalog(self):
+        return RestCatalog("", uri=self.catalog_url, token=self.env["SKYSORT_CATALOG_TOKEN"], **self.properties)
+
+    def load(self):
+        if self.has_catalog:
+            return self.catalog().load_table(NAME)
+        return StaticTable.from_metadata(self.location, self.properties)
+
+    def rows(self, condition="true", table=None):
+        """The rows that satisfy `condition`, by id. pyiceberg and DuckDB must agree on them."""
+        table, place = table or self.load(), self.location
+        if self.has_catalog:
+            place = self.folder / "copy.metadata.json"
+            place.write_text(table.metadata.model_dump_json())
+        command = [sys.executable, Path(__file__).with_name("duckdb_iceberg.py"), place, condition]
+        env = self.env | {"PYTHONPATH": os.environ.get("DUCKDB_WITH_ICEBERG", "")}
+        stream = subprocess.run(command, env=env, stdout=subprocess.PIPE, check=True).stdout
+        of_pyiceberg, of_duckdb = table.scan(row_filter=condition).to_arrow(), pa.ipc.open_stream(stream).read_all()
+        assert by_id(of_pyiceberg.to_pylist()) == by_id(of_duckdb.to_pylist())
+        return by_id(of_pyiceberg.to_pylist())
+
+    def files(self):
+        return [task.file for task in self.load().scan().plan_files()]
+
+
+def clicks(first, count=40):
+    return [{"id": number, "user": f"u{number * 7919 % 13}"} for number in range(first, first + count)]
+
+
+def by_id(rows):
+    return sorted(rows, key=lambda row: row["id"])
+
+
+def outcome(process, fails=False):
+    """A command's JSON, or if it `fails`, its message."""
+    stdout, stderr = process.communicate(timeout=600)
+    assert (process.returncode != 0) == fails, stderr
+    return json.loads(stdout)["error"]["message"] if fails else json.loads(stdout)

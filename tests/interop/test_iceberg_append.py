@@ -1,0 +1,234 @@
+"""`append`, judged by what pyiceberg and DuckDB read of its tables."""
+
+import contextlib
+import random
+import subprocess
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from lakes import NAME, Lake, by_id, clicks, outcome
+from pyiceberg.exceptions import RESTError
+from pyiceberg.transforms import BucketTransform
+
+FAULTS = ["--kill", "10%", "--lost-reply", "3%", "--internal-error", "2%", "--catalog-faults", "15%"]
+
+
+@pytest.fixture
+def lake(isolated, tmp_path):
+    return Lake(isolated, tmp_path)
+
+
+@pytest.fixture
+def cataloged(stand_in, tmp_path):
+    return Lake(stand_in, tmp_path, has_catalog=True)
+
+
+@pytest.mark.parametrize("stand_in", [FAULTS], indirect=True, ids=[""])
+@pytest.mark.parametrize("place", ["local", "prefix", "catalog"])
+def test_a_year_of_appends_under_kills_and_races_gives_the_input(place, isolated, stand_in, tmp_path):
+    env = isolated if place == "local" else stand_in | {"SKYSORT_DRIVER": "laptop"}
+    lake, rng, expected, reported = Lake(env, tmp_path, place == "catalog"), random.Random(place), [], 0
+
+    def arrive(week):
+        rows = clicks(len(expected))
+        lake.put(f"week={week}/{len(expected)}.jsonl", rows)
+        expected.extend(row | {"week": week} for row in rows)
+
+    for week in range(52):
+        arrive(week)
+        runs = [lake.start_append(by="user,id")]
+        if week % 4 == 0:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                runs[0].wait(rng.uniform(0, 0.4))
+            arrive(rng.randint(0, week))
+            # A rival's other key makes it another job, which does not wait for a dead driver's lease.
+            runs.append(lake.start_append(by="id" if week % 16 else "user,id"))
+            if week % 12 == 4:
+                runs[0].kill()
+                runs.pop(0).communicate()
+        reported += sum(outcome(run)["records"] for run in runs)
+    assert lake.append(by="user,id")["records"] == 0
+    table = None
+    while table is None:
+        # The catalog's faults strike this client too.
+        with contextlib.suppress(*((RESTError, OSError) if lake.has_catalog else ())):
+            table = lake.load()
+    assert lake.rows(table=table) == expected
+    assert len(expected) - 4 * 80 <= reported <= len(expected)
+
+
+def test_week_52_costs_what_week_1_did(stand_in, tmp_path):
+    lake, costs = Lake(stand_in | {"SKYSORT_DRIVER": "laptop"}, tmp_path), []
+    for week in range(52):
+        lake.put(f"{week}.jsonl", clicks(10_000 + 40 * week))
+        bill = lake.append()
+        assert (bill["records"], bill["input_files"]) == (40, 1)
+        costs.append((bill["invocations"], bill["requests"]["get"], bill["requests"]["put"], bill["requests"]["list"]))
+    # A slow moment adds heartbeats and polls, so the cheapest of a few weeks stands for them.
+    for counts in zip(*costs, strict=True):
+        assert min(counts[-8:]) <= 1.1 * min(counts[1:9])
+
+
+def test_files_are_taken_once_however_late_and_a_changed_one_is_an_error(lake):
+    lake.put("b.jsonl", clicks(0))
+    lake.put("empty.jsonl", "")
+    assert lake.append("--dry-run")["input_files"] == 1 and not Path(lake.location).exists()
+    assert lake.append()["records"] == 40
+    lake.put("a.jsonl", clicks(40))
+    lake.put("empty.jsonl", clicks(80))
+    lake.put("b.jsonl", clicks(0))
+    assert lake.append("--dry-run")["input_files"] == 2
+    assert lake.append()["records"] == 80
+    assert lake.append("--dry-run")["input_files"] == lake.append()["records"] == 0
+
+    lake.put("b.jsonl", clicks(0)[::-1])
+    lake.put("c.jsonl", clicks(120))
+    assert "b.jsonl has changed" in lake.refusal()
+    assert lake.append("--exclude", "b.jsonl")["records"] == 40
+    assert lake.rows() == clicks(0, 160) and len(lake.load().snapshots()) == 3
+
+    Path(lake.load().properties["skysort.taken"]).unlink()
+    assert "lists the files that the table has taken" in lake.refusal("--exclude", "b.jsonl")
+
+
+def test_columns_keep_their_types_and_new_ones_are_added(lake):
+    lake.put("1.jsonl", [{"id": 1, "code": "a7", "price": 2.5, "any": 1, "geo": {"x": 1}}, {"id": 2, "any": "one"}])
+    lake.append()
+    lake.put("2.csv", "PRICE,id,code,note\n3,3,10,hi\n")
+    assert lake.append()["new_columns"] == ["note"]
+    lake.put("3.jsonl", [{"id": 4, "any": "two", "geo": {"y": [7]}, "price": None}])
+    assert lake.append()["new_columns"] == ["geo.y", "geo.y.element"]
+    blank = dict.fromkeys(["code", "price", "any", "geo", "note"])
+    assert lake.rows() == [
+        blank | {"id": 1, "code": "a7", "price": 2.5, "any": "1", "geo": {"x": 1, "y": None}},
+        blank | {"id": 2, "any": '"one"'},
+        blank | {"id": 3, "code": "10", "price": 3.0, "note": "hi"},
+        blank | {"id": 4, "any": '"two"', "geo": {"x": None, "y": [7]}},
+    ]
+    for rows in ([{"id": 5, "price": "free"}], [{"id": 5, "code": "b"}, {"id": 6, "code": 7}]):
+        lake.put("4.jsonl", rows)
+        assert "in the table, which cannot hold" in lake.refusal()
+    assert lake.append("--type", "code=text")["records"] == 2
+    assert [row["code"] for row in lake.rows("id > 4")] == ["b", "7"]
+    assert len(list(Path(lake.location, "data").iterdir())) == 4
+
+
+def test_parquet_gets_icebergs_types_and_true_statistics(lake):
+    moment = datetime(2026, 3, 1, 12, 30)
+    columns = {
+        "id": pa.array([1, 2, 3], pa.int8()),
+        "big": pa.array([0, 2**64 - 1, None], pa.uint64()),
+        "small": pa.array([Decimal("-1.50"), Decimal("300.25"), None], pa.decimal128(7, 2)),
+        "millis": pa.array([moment, moment + timedelta(1), None], pa.timestamp("ms")),
+        "nanos": pa.array([moment, moment + timedelta(1), None], pa.timestamp("ns", "UTC")),
+        "day": [date(1960, 1, 1), date(2026, 1, 1), None],
+        "clock": [time(1), time(2), None],
+        "flag": [False, True, None],
+        "ratio": pa.array([-0.5, 4, None], pa.float32()),
+        "long": ["a" * 999, "é" * 999, None],
+        "raw": [b"\0", b"\xff" * 999, None],
+        "tags": pa.array([[("a", 1)], [], None], pa.map_(pa.string(), pa.uint32())),
+        "counts": [[1, None], [], None],
+        # pyiceberg reads a null list of structs as an empty one.
+        "items": [[{"n": 1}, None], [], []],
+    }
+    table = pa.table(columns)
+    lake.put("1.parquet", table)
+    lake.append(by="day:desc,id")
+    lake.put("2.parquet", table.set_column(0, "id", [[4, 5, 6]]))
+    lake.append(by="day:desc,id")
+    table = table.set_column(4, "nanos", table["nanos"].cast(pa.timestamp("us", "UTC")))
+    assert lake.rows() == [row | {"id": n + 1} for n, row in enumerate(table.to_pylist() * 2)]
+    for condition in ("small < -1.00", "ratio < 0", "day < '1961-01-01'", "long > 'b'", "flag = true", "big is null"):
+        assert len(lake.rows(condition)) == 2, condition
+
+    iceberg, file = lake.load(), lake.files()[0]
+    ids = {field.name: field.field_id for field in iceberg.schema().fields}
+    assert {it.name: int(it.metadata[b"PARQUET:field_id"]) for it in pq.read_schema(file.file_path)} == ids
+    order = [(it.source_id, str(it.direction)) for it in iceberg.sort_order().fields]
+    assert order == [(ids["day"], "DESC"), (ids["id"], "ASC")] and file.sort_order_id == iceberg.sort_order().order_id
+    assert len(list(iceberg.scan(row_filter="id = 5").plan_files())) == 1
+
+    lake.put("3.parquet", pa.table({"id": [7], "nanos": pa.array([1], pa.timestamp("ns", "UTC"))}))
+    assert "`nanos`" in lake.refusal()
+
+
+@pytest.mark.parametrize(
+    "partitions, count", [("dt=day(ts)", 4), ("home town", 5), ("m=month(ts),home town", 15), ("h=hour(ts)", 7)]
+)
+def test_each_file_is_listed_under_its_partition(lake, partitions, count):
+    start, towns = datetime(1969, 12, 31, tzinfo=UTC), ["a/b", "São Paulo", "100%", "..", None]
+    times = [*(start + timedelta(hours=12 * n) for n in range(6)), None]
+    rows = [{"id": n, "ts": times[n % 7], "home town": towns[n % 5]} for n in range(70)]
+    written = [row | {"ts": row["ts"] and row["ts"].isoformat()} for row in rows]
+    lake.put("1.jsonl", written[:35])
+    lake.append("--partition-by", partitions)
+    lake.put("2.jsonl", written[35:])
+    assert "leave out --partition-by" in lake.refusal("--partition-by", "id")
+    lake.append()
+    assert lake.rows() == rows
+    assert len({repr(file.partition) for file in lake.files()}) == count
+    assert lake.rows("ts < '1970-01-01T00:00:00+00:00'") == [row for row in rows if row["ts"] in times[:2]]
+    assert lake.rows("\"home town\" = 'a/b'") == rows[::5]
+
+
+def test_other_tools_may_rewrite_evolve_and_expire_between_appends(cataloged):
+    lake = cataloged
+    schema = pa.schema([pa.field("id", pa.int32(), nullable=False), ("user", pa.string()), ("old", pa.string())])
+    lake.catalog().create_table(NAME, schema).append(pa.Table.from_pylist(clicks(0), schema))
+    lake.put("1.jsonl", [row | {"old": "gone"} for row in clicks(40)])
+    assert lake.append("--sigv4", "glue")["records"] == 40
+
+    table = lake.load()
+    table.overwrite(table.scan().to_arrow())
+    table.maintenance.expire_snapshots().older_than(datetime.now(UTC) + timedelta(1)).commit()
+    table.update_schema().delete_column("old").commit()
+    assert len(lake.load().snapshots()) == 1
+    lake.put("2.jsonl", [{"id": 80, "user": "u", "old": 5}])
+    assert lake.append()["records"] == 1
+    assert lake.rows() == by_id([*(row | {"old": None} for row in clicks(0, 80)), {"id": 80, "user": "u", "old": 5}])
+
+    lake.put("3.jsonl", [{"id": 81}, {"user": "nobody"}])
+    assert "requires" in lake.refusal()
+    lake.load().update_schema().update_column("id", required=False).commit()
+    assert lake.append()["records"] == 2
+
+
+def test_what_is_not_supported_is_refused_by_name(cataloged):
+    lake, schema = cataloged, pa.schema([("id", pa.int64())])
+    lake.put("1.jsonl", clicks(0))
+    for version in "13":
+        body = {"name": f"v{version}", "schema": {"type": "struct", "fields": []}}
+        catalog = lake.catalog()
+        catalog._session.post(
+            catalog.url("namespaces/web/tables"), json=body | {"properties": {"format-version": version}}
+        )
+        lake.table[0] = f"web.v{version}"
+        assert f"format {version}" in lake.refusal()
+    lake.table[0] = NAME
+    lake.catalog().create_table(NAME, schema).update_spec().add_field("id", BucketTransform(4)).commit()
+    assert "bucket[4](id)" in lake.refusal()
+    assert "S3 Tables" in lake.refusal("--sigv4", "s3tables")
+    lake.env = lake.env | {"SKYSORT_CATALOG_TOKEN": "wrong"}
+    assert "401" in lake.refusal()
+    assert [it["Key"] for it in lake.s3.list_objects_v2(Bucket="lake")["Contents"]] == ["raw/1.jsonl"]
+
+
+@pytest.mark.parametrize(
+    "name, cause",
+    [
+        ("_delta_log/00000000000000000000.json", "Delta Lake"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("metadata/00001-a.metadata.json", "--catalog"),
+        ("notes.txt", "no Iceberg table"),
+    ],
+)
+def test_a_folder_that_holds_something_else_is_refused(lake, name, cause):
+    lake.put("1.jsonl", clicks(0))
+    Path(lake.location, name).parent.mkdir(parents=True)
+    Path(lake.location, name).write_text("{}")
+    assert cause in lake.refusal()

@@ -1,0 +1,128 @@
+"""`compact`, and a table as the INPUT of `sort`, on tables that pyiceberg has written and changed."""
+
+import contextlib
+import json
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from lakes import NAME, Lake, clicks, outcome
+from pyiceberg.table.sorting import NullOrder
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import DoubleType, LongType, StringType
+from support import serving
+
+
+@pytest.fixture
+def evolved(stand_in, tmp_path):
+    """Its old files' names now mean other columns, or none."""
+    lake = Lake(stand_in, tmp_path, has_catalog=True)
+    old = [
+        {"id": n, "part": n % 3, "a": f"a{n}", "b": f"b{n}", "gone": "old", "items": [{"x": n, "y": "y"}, None]}
+        for n in range(30, 0, -1)
+    ]
+    old = pa.Table.from_pylist(old).append_column("ratio", pa.array([0.1] * 30, pa.float32()))
+    old = old.set_column(0, "id", old["id"].cast(pa.int32()))
+    table = lake.catalog().create_table(NAME, old.schema)
+    table.append(old[:10])
+    table.update_spec().add_identity("part").commit()
+    table.append(old[10:])
+    table.delete("id = 7")
+    for before, after in (("a", "swap"), ("b", "a"), ("swap", "b"), ("items.element.x", "z")):
+        table.update_schema().rename_column(before, after).commit()
+    table.update_schema().delete_column("gone").delete_column("items.element.y").commit()
+    with table.update_schema() as update:
+        update.add_column("gone", StringType()).add_column("never", StringType())
+        update.update_column("id", LongType()).update_column("ratio", DoubleType())
+    new = [{"id": 2**40 + n, "part": n % 3, "a": "new", "gone": "back", "items": [{"z": 0}]} for n in range(6)]
+    table.append(pa.Table.from_pylist(new))
+    return lake
+
+
+def compact(lake, *options, fails=False):
+    return outcome(lake.start("compact", *lake.table, *options), fails)
+
+
+@contextlib.contextmanager
+def before_first_commit(lake, act):
+    """Lets skysort reach the catalog only by way of a server that first does `act`, once."""
+    acts, direct = [act], lake.table
+
+    def answer(exchange):
+        if exchange.command == "POST" and acts:
+            acts.pop()()
+        exchange.forward(lake.catalog_url)
+
+    with serving(answer) as url:
+        lake.table = [NAME, "--catalog", f"{url}/_catalog"]
+        yield
+    lake.table = direct
+
+
+def test_a_table_with_renamed_and_dropped_columns_keeps_its_rows(evolved):
+    rows = evolved.rows()
+    assert (rows[0]["a"], rows[0]["gone"], rows[0]["items"], len(rows)) == ("b1", None, [{"z": 1}, None], 35)
+    assert "pass --by" in compact(evolved, fails=True)
+    evolved.load().update_sort_order().desc("id", IdentityTransform(), NullOrder.NULLS_FIRST).commit()
+    before = evolved.load().current_snapshot().snapshot_id
+    assert compact(evolved)["records"] == len(rows)
+    table = evolved.load()
+    assert evolved.rows() == rows and len(evolved.files()) == 3
+    assert table.current_snapshot().summary.operation.value == "replace"
+    assert table.current_snapshot().summary["total-records"] == "35"
+    assert len(table.scan(snapshot_id=before).to_arrow()) == len(rows)
+    assert compact(evolved)["input_files"] == 0
+
+
+def test_a_table_is_sorted_by_its_current_snapshot_and_field_ids(evolved, skysort):
+    rows = evolved.rows()
+    skysort(evolved.env, "sort", *evolved.table, "s3://lake/all/", "--by", "id:desc")
+    printed = skysort(evolved.env, "cat", "s3://lake/all/").stdout.splitlines()
+    assert [dict.fromkeys(rows[0]) | json.loads(line) for line in printed] == rows[::-1]
+    options = ["--by", "a", "--select", "a,id", "--where", "gone IS NULL AND b < 'a2'"]
+    skysort(evolved.env, "sort", *evolved.table, "s3://lake/some/", *options)
+    printed = skysort(evolved.env, "cat", "s3://lake/some/").stdout.splitlines()
+    assert list(map(json.loads, printed)) == [{"a": f"b{n}", "id": n} for n in (1, *range(10, 20))]
+
+
+def test_a_compaction_commits_beside_an_append_and_not_after_a_delete(evolved):
+    with before_first_commit(evolved, lambda: evolved.load().delete("id = 8")):
+        assert "another writer has removed" in compact(evolved, "--by", "id", fails=True)
+    rows = evolved.rows()
+    assert len(rows) == 34
+    late = pa.table({"id": [0], "part": [0], "items": [[{"z": 0}]]})
+    with before_first_commit(evolved, lambda: evolved.load().append(late)):
+        assert compact(evolved, "--by", "id")["records"] == 34
+    assert evolved.rows()[1:] == rows and len(evolved.files()) == 4
+    stored = [it["Key"] for it in evolved.s3.list_objects_v2(Bucket="lake")["Contents"]]
+    assert sum("/part-" in key for key in stored) == 3
+
+
+def test_only_the_chosen_partitions_that_have_several_runs_are_rewritten(isolated, tmp_path, skysort):
+    lake = Lake(isolated, tmp_path)
+    for number, day in enumerate([1, 1, 2, 2, 3]):
+        lake.put(f"dt=2026-12-0{day}/{number}.jsonl", clicks(40 * number))
+        lake.append("--partition-by", "dt", by="dt,user")
+    rows = lake.rows()
+    assert "`user`" in compact(lake, "--where", "user = 'u1'", fails=True)
+    assert compact(lake, "--dry-run")["input_files"] == 4
+    assert compact(lake, "--where", "dt >= '2026-12-02'")["input_files"] == 2
+    assert compact(lake)["input_files"] == 2
+    assert lake.rows() == rows and len(lake.files()) == 3
+    for file in lake.files():
+        keys = [(row["user"], row["id"]) for row in pq.ParquetFile(file.file_path).read().to_pylist()]
+        assert keys == sorted(keys)
+
+    skysort(isolated, "sort", lake.location, tmp_path / "out", "--by", "id")
+    skysort(isolated, "verify", tmp_path / "out", "--input", lake.location)
+    assert pq.read_table(tmp_path / "out").to_pylist() == rows
+    Path(lake.files()[0].file_path).unlink()
+    assert "is missing" in compact(lake, "--by", "id", fails=True)
+
+
+def test_files_without_field_ids_are_refused(stand_in, tmp_path):
+    lake, rows = Lake(stand_in, tmp_path, has_catalog=True), pa.table({"id": [1]})
+    lake.put("1.parquet", rows)
+    lake.catalog().create_table(NAME, rows.schema).add_files([f"{lake.raw}1.parquet"])
+    assert "name mapping" in compact(lake, "--by", "id", fails=True)
