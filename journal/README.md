@@ -19,6 +19,8 @@ The bugs have [an index of their own](bugs/README.md).
 - [One transform between decoder and sorter](one-transform.md)
 - [Typed rows: parsing text once on its way to Parquet](typed-rows.md)
 - [A growing Iceberg table](iceberg-tables.md)
+- [Partitions: a cell with many files](partitions.md)
+- [Taking an earlier result as ready runs](sorted-input.md)
 - [The simulator](simulator.md)
 
 ## The plan and the exchange

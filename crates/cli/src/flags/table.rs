@@ -63,8 +63,7 @@ pub struct TableFlags {
         long,
         value_name = "PARTITION,...",
         value_delimiter = ',',
-        requires = "by",
-        hide = true
+        requires = "by"
     )]
     partition_by: Vec<PartitionRequest>,
     /// Keep only the first row for each value of these columns, which are the first of --by

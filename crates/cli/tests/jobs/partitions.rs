@@ -169,15 +169,14 @@ fn patterns_that_choose_new_files_leave_a_partitioned_result_whole() {
 
 #[test]
 fn success_is_declared_only_beside_a_manifest() {
-    let mut world = World::cloud("");
-    input(&world, 1000, 3);
-    world.put("out/_SUCCESS", b"");
-    world.run_until_upload(SORT, "_manifest");
-    assert_eq!(world.names("_SUCCESS"), [""; 0]);
     for line in [SORT, "clean @out/"] {
+        let mut world = World::cloud("");
+        input(&world, 1000, 3);
+        world.put("out/_SUCCESS", b"");
+        world.run_until_upload(SORT, "_manifest");
+        assert_eq!(world.names("_SUCCESS"), [""; 0]);
         world.run(line).ok();
         assert_eq!(world.get("out/_SUCCESS"), b"");
-        world.delete("out/_SUCCESS");
     }
 }
 
