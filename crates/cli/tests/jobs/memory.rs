@@ -23,7 +23,7 @@ fn lines(dice: &mut StdRng, count: usize, bytes: usize) -> Vec<u8> {
     text
 }
 
-/// A file of 100,000 rows, whose decoder needs a few MB for each of the `columns`.
+/// A file of 100,000 rows, whose decoder wants a few MB for each of the `columns`, and needs 0.3.
 fn wide_parquet(columns: usize) -> Vec<u8> {
     let mut dice = StdRng::seed_from_u64(1);
     let column = |number| {
@@ -75,7 +75,7 @@ fn a_decoder_that_needs_more_than_was_planned_gets_a_larger_worker() {
 #[test]
 fn the_memory_that_a_decoder_asks_for_resumes_its_job_or_starts_another() {
     let world = World::local();
-    world.put("in/a.parquet", &wide_parquet(16));
+    world.put("in/a.parquet", &wide_parquet(80));
     let sort = |output, memory: &str| {
         world.run(&format!(
             "sort in {output} --by c0 --workers 2 --memory {memory} --json"
