@@ -267,7 +267,12 @@ fn tag(framing: impl Framing, bytes: &[u8], before: Option<&[u8]>, source: usize
         return framing.tag(bytes, 0, source as u32);
     }
     let key = framing.key(bytes);
-    before.map_or_else(|| code::first(key), |base| code::against(base, key)) | source as u128
+    // `map_or_else` is not inlined here.
+    let code = match before {
+        Some(base) => code::against(base, key),
+        None => code::first(key),
+    };
+    code | source as u128
 }
 
 /// Starts to load the two cache lines from `bytes[at]` on: hundreds of streams are too many for the
