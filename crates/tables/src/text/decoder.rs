@@ -171,10 +171,11 @@ impl Decoder {
             {
                 return Err(Stop::lone_return(0));
             }
-            if let Some((shortcut, profiler)) = shortcut.as_ref().zip(profiler.as_mut()) {
+            if let Some((shortcut, profiler)) = shortcut.as_mut().zip(profiler.as_mut()) {
                 let place =
                     |at| [path, name].map(|file| format!("{file}, {}", window.place(offset, at)));
                 start = shortcut.run(
+                    scanner.completer.as_ref(),
                     (window.text(), start),
                     (maker, profiler, counter),
                     place,

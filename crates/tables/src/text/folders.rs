@@ -341,6 +341,21 @@ impl Completer {
         }))
     }
 
+    /// What takes the place of the last brace of a JSON record that has members, but none of a folder. There is
+    /// nothing if that could also end a record that is cut short in a string.
+    pub fn ending(&self) -> Option<Vec<u8>> {
+        let mut ending = Vec::new();
+        for member in &self.added {
+            member.lead[1..]
+                .starts_with(|it: char| it.is_alphabetic() || it == '_')
+                .then_some(())?;
+            ending.push(b',');
+            member.append(&mut ending);
+        }
+        ending.push(b'}');
+        Some(ending)
+    }
+
     /// The file's `record` with all the fields of the table.
     pub fn complete(&mut self, record: &Record<'_>) -> Result<Record<'_>, Stop> {
         let Self {

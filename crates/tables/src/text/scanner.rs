@@ -72,7 +72,7 @@ pub struct Scanner {
     needs_utf8: bool,
     /// Whether the text is a file that is no result's, whose rows were accepted when they were sorted.
     is_new: bool,
-    completer: Option<Completer>,
+    pub(super) completer: Option<Completer>,
     editor: Option<Box<Editor>>,
     /// The table, until the first record has been [checked](first_line::check_start) not to be a header.
     doubts_start: Option<Box<Table>>,

@@ -97,9 +97,18 @@ fn results_and_refusals_are_those_of_a_job_that_has_pinned_nothing() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let records = records(rng);
         let sample = records[..*[5, 40].choose(rng).unwrap()].concat();
-        let Ok(mut table) = table_of(&request("key"), &[sample.into()]) else {
+        let name = *[
+            "a.jsonl",
+            "a.jsonl",
+            "day=2026-01-05/shop=7/a.jsonl",
+            "new=1/a.jsonl",
+        ]
+        .choose(rng)
+        .unwrap();
+        let Ok(mut table) = table_in_folders(&[(name.to_owned(), sample.into())]) else {
             continue;
         };
+        assert_eq!(table.folders.len(), name.matches('=').count());
         table.edits.sets_aside = rng.random();
         table.keys[0].descending = rng.random();
         let mut text = records.concat().into_bytes();
@@ -113,7 +122,7 @@ fn results_and_refusals_are_those_of_a_job_that_has_pinned_nothing() {
             2 => _ = text.remove(at),
             _ => {}
         }
-        let files = [named(0, &Bytes::from(text))];
+        let files = [(name.to_owned(), Bytes::from(text))];
         let outcome = JOB.sort_files(&table, &files).map_err(|it| it.to_string());
         assert!(!std::mem::take(&mut table.guesses.leads).is_empty());
         assert_eq!(

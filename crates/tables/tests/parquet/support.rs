@@ -78,6 +78,10 @@ pub fn objects(lines: &str) -> Vec<serde_json::Value> {
 
 /// The result, by `key`, of `files` whose paths give columns.
 pub fn sort_in_folders(files: &[(String, Bytes)]) -> Result<Bytes, Error> {
+    JOB.sort_files(&table_in_folders(files)?, files)
+}
+
+pub fn table_in_folders(files: &[(String, Bytes)]) -> Result<skysort_core::table::Table, Error> {
     let samples = files.iter().map(|(name, bytes)| Sample {
         name: name.clone(),
         file_bytes: bytes.len() as u64,
@@ -87,6 +91,5 @@ pub fn sort_in_folders(files: &[(String, Bytes)]) -> Result<Bytes, Error> {
     let request = request("key");
     let named = Vec::from_iter(files.iter().map(|(name, _)| InputFile::new(name, 1, "")));
     let listing = Listing::new("", &Vec::from_iter(&named), &Results::default(), &request)?;
-    let inferred = infer_in(&request, &listing, &Vec::from_iter(samples))?;
-    JOB.sort_files(&inferred.table, files)
+    Ok(infer_in(&request, &listing, &Vec::from_iter(samples))?.table)
 }
