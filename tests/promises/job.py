@@ -25,6 +25,7 @@ from .table import Table
 Input = Dataset | Table
 #: A result of more files has an index beside its manifest.
 MOST_UNINDEXED_FILES = 1000
+REJECTED = "_rejected/"
 
 
 class Run:
@@ -248,6 +249,10 @@ class Job:
         if manifest is not None:
             snapshot.manifest = json.loads(manifest)
             self._read_result(snapshot, [file["path"] for file in json.loads(manifest)["files"]])
+            rejected = (self.store.get(key) or b"" for key in objects if key.startswith(self.output + REJECTED))
+            snapshot.bad_rows = [_bad_row(line) for file in rejected for line in file.splitlines()]
+        if moment in ("settled", "cleaned"):
+            snapshot.uploads = self.store.uploads(self.record.root)
         self.record.snapshots.append(snapshot)
         if self.cloud and faults:
             self.cloud.set_faults(faults)
@@ -271,7 +276,7 @@ class Job:
             self.expect(self.cloud.wait_for_workers(), "every worker should stop once the job has ended")
             self.cloud.set_faults("")
         snapshot = self.snapshot("settled")
-        if leftovers(self.record, snapshot):
+        if leftovers(self.record, snapshot) or snapshot.uploads:
             self.succeeds(self.run("clean"))
             self.snapshot("cleaned")
         return snapshot
@@ -284,11 +289,21 @@ class Job:
             self.settle()
 
 
+def _bad_row(line: bytes) -> Json:
+    """The fields of a line of `_rejected/` that the checker can work out. A damaged line has no file."""
+    try:
+        return {name: json.loads(line)[name] for name in ("file", "line", "offset", "text")}
+    except (ValueError, KeyError):
+        return {"file": "", "line": None, "offset": None, "text": line.decode(errors="replace")}
+
+
 def leftovers(record: Record, snapshot: Snapshot) -> list[str]:
     """Keys under OUTPUT that are neither the result, a record of the job, nor someone else's."""
     index = ["_manifest.json.index"] if len(snapshot.files) > MOST_UNINDEXED_FILES else []
     marks = ["_manifest.json", "_SUCCESS"] if snapshot.manifest else []
     kept = {record.output + path for path in (*snapshot.files, *marks, *index)} | set(snapshot.protected)
+    if snapshot.bad_rows:
+        kept |= {key for key in snapshot.objects if key.startswith(record.output + REJECTED)}
     under_output = (key for key in snapshot.objects if key.startswith(record.output))
     records = re.compile(re.escape(record.output) + r"_job/(?!\.probe)")
     return [key for key in under_output if key not in kept and not records.match(key)]

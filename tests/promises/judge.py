@@ -5,7 +5,7 @@ import json
 import math
 import posixpath
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from .history import (
@@ -152,6 +152,23 @@ def files_lie_in_their_partitions(record: Record, history: History) -> Iterator[
             if actual.get("folders") not in (None, [posixpath.dirname(path)]):
                 yield f"{path} has rows of {actual['folders']}"
             yield from (f"{path}: {difference}" for difference in _differences(listed, actual, ("partition",)))
+
+
+@rule
+def bad_rows_are_set_aside_once(record: Record, history: History) -> Iterator[str]:
+    """Holds beside any manifest that was ever seen."""
+
+    def count(rows: list[Json]) -> Counter[tuple[object, ...]]:
+        return Counter((it["file"].split(record.input)[-1], it["line"], it["offset"], it["text"]) for it in rows)
+
+    for snapshot in record.snapshots:
+        if snapshot.manifest is None:
+            continue
+        yield from _differences(snapshot.manifest, snapshot.expected, ("rejected",))
+        found, bad = count(snapshot.bad_rows), count(snapshot.expected.get("bad_rows", []))
+        for rows, word in ((bad - found, "few"), (found - bad, "many")):
+            if rows:
+                yield f"at {snapshot.moment}, _rejected/ has {rows.total()} rows too {word}, such as {next(iter(rows))}"
 
 
 @rule
@@ -474,6 +491,16 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
             excused = orphans.union(record.undeletable) if snapshot.moment == "settled" else set()
             if left := [key for key in leftovers(record, snapshot) if key not in excused]:
                 yield f"{len(left)} objects remain once {snapshot.moment}, such as {left[0]}"
+
+
+@rule
+def no_upload_stays_open(record: Record, history: History) -> Iterator[str]:
+    """One that was opened after the job's outcome may stay until `clean`."""
+    decided = history.earliest_write(r"\.outcome\.json$") or 0.0
+    late = sum(it["op"] == "create-multipart" and not history.before(it["at"], decided) for it in history.requests)
+    for snapshot in record.snapshots:
+        if len(snapshot.uploads) > (late if snapshot.moment == "settled" else 0):
+            yield f"{len(snapshot.uploads)} uploads are open once {snapshot.moment}, such as {snapshot.uploads[0]}"
 
 
 @rule

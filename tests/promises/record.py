@@ -81,6 +81,10 @@ class Snapshot:
     manifest: Json | None = None
     files: dict[str, Json] = field(default_factory=dict)
     sha256: str | None = None
+    #: The lines of the files in `_rejected/`, if there is a manifest.
+    bad_rows: list[Json] = field(default_factory=list)
+    #: The key of each multipart upload that is open, once the job has ended.
+    uploads: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -114,6 +114,12 @@ def json_record(row: Row) -> bytes:
     return json.dumps(_as_written(row)).encode()
 
 
+def bad_line(rng: random.Random, file_format: str, serial: int) -> bytes:
+    """A line with too few or too many fields, an object that is cut short, or something else than JSON."""
+    kinds = ("%d,7", "%d,7,,,7,too,many") if file_format == "csv" else ('{"serial": %d, "url": "cut', "error %d")
+    return (rng.choice(kinds) % serial).encode()
+
+
 def parquet_file(rows: list[Row], codec: str, group_rows: int) -> bytes:
     names = [name for name in TYPES if name in rows[-1]]
     table = pa.Table.from_pylist(rows, pa.schema((name, TYPES[name]) for name in names))

@@ -1,7 +1,8 @@
 """The checker's own access to a job's files, in a bucket or a local folder."""
 
+import contextlib
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Protocol
@@ -43,6 +44,9 @@ class Store(Protocol):
     def versions(self, prefix: str) -> dict[str, str]:
         """Every key under the prefix, with a tag that changes when its bytes do."""
 
+    def uploads(self, prefix: str) -> list[str]:
+        """The key of each multipart upload that is open under the prefix."""
+
 
 class Bucket:
     def __init__(self, s3: Any, bucket: str) -> None:
@@ -81,12 +85,26 @@ class Bucket:
     def versions(self, prefix: str) -> dict[str, str]:
         return self._list(self.bucket, prefix)
 
+    def uploads(self, prefix: str) -> list[str]:
+        listing = self.client.list_multipart_uploads(Bucket=self.bucket, Prefix=prefix)
+        return [upload["Key"] for upload in listing.get("Uploads", [])]
+
     def _list(self, bucket: str, prefix: str) -> dict[str, str]:
         pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=bucket, Prefix=prefix)
         return {item["Key"]: item["ETag"] for page in pages for item in page.get("Contents", [])}
 
     def _place(self, key: str) -> dict[str, str]:
         return {"Bucket": self.bucket, "Key": key}
+
+
+@contextlib.contextmanager
+def _unless_lost() -> Iterator[None]:
+    """A bucket that a scenario has deleted or denied shows nothing until it is back."""
+    try:
+        yield
+    except ClientError as error:
+        if error.response["Error"]["Code"] not in ("NoSuchBucket", "AccessDenied"):
+            raise
 
 
 class BucketWithScratch(Bucket):
@@ -107,14 +125,18 @@ class BucketWithScratch(Bucket):
             found |= own
         return {key: tag for key, tag in found.items() if key.startswith(prefix)}
 
+    def uploads(self, prefix: str) -> list[str]:
+        found, foreign = super().uploads(prefix), self.foreign()
+        for bucket in self.scratch:
+            with _unless_lost():
+                keys = Bucket(self.client, bucket).uploads("")
+                found += (self.output + key for key in keys if not key.startswith(foreign))
+        return [key for key in found if key.startswith(prefix)]
+
     def _list_scratch(self, bucket: str) -> dict[str, str]:
-        """A bucket that a scenario has deleted or denied shows nothing until it is back."""
-        try:
+        with _unless_lost():
             return self._list(bucket, "")
-        except ClientError as error:
-            if error.response["Error"]["Code"] in ("NoSuchBucket", "AccessDenied"):
-                return {}
-            raise
+        return {}
 
     def _place(self, key: str) -> dict[str, str]:
         """Where a listing last showed it."""
@@ -147,6 +169,9 @@ class Folder:
 
     def delete(self, key: str) -> None:
         (self.seen_at / key).unlink(missing_ok=True)
+
+    def uploads(self, prefix: str) -> list[str]:
+        return []
 
     def versions(self, prefix: str) -> dict[str, str]:
         found = {}

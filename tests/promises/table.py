@@ -6,7 +6,8 @@ import random
 import re
 import zlib
 from collections import Counter
-from dataclasses import dataclass, replace
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from operator import itemgetter
 
@@ -47,6 +48,8 @@ class Table:
     ties: Ties
     #: Then each row has its `hour` too, which no file holds.
     is_partitioned: bool = False
+    #: Malformed lines, each by the `serial` of the row that it follows.
+    bad_lines: dict[int, bytes] = field(default_factory=dict)
 
     @property
     def description(self) -> str:
@@ -55,7 +58,8 @@ class Table:
     @property
     def options(self) -> dict[str, str]:
         partitions = {"--partition-by": "hour=hour(ts)"} if self.is_partitioned else {}
-        return {"--by": self.by} | partitions | ({"--to": "parquet"} if self.to_parquet else {})
+        limit = {"--max-bad-rows": str(len(self.bad_lines))} if self.bad_lines else {}
+        return {"--by": self.by} | partitions | limit | ({"--to": "parquet"} if self.to_parquet else {})
 
     @property
     def output(self) -> str:
@@ -85,8 +89,7 @@ class Table:
 
     def text(self, rows: list[Row]) -> bytes:
         """A file of text that holds those rows, before any compression."""
-        ending = self.storage.line_ending
-        return self._header(ending) + b"".join(self._line(row) + ending for row in rows)
+        return self._header(self.storage.line_ending) + b"".join(map(self._lines, rows))
 
     def expected(self) -> Json:
         kept, dropped = ([self._record(row) for row in rows] for rows in self._sorted)
@@ -94,6 +97,8 @@ class Table:
         expected = self._totals(kept) | {"sha256": hashlib.sha256(text).hexdigest(), "sum": totals(kept)["checksum"]}
         if self.output != "parquet":
             expected["cat"] = hashlib.sha256(self._header(b"\n") + text).hexdigest()
+        if self.bad_lines:
+            expected |= {"rejected": {"records": len(self.bad_lines)}, "bad_rows": list(self._bad_rows())}
         return expected | ({"dropped": self._totals(dropped)} if self.ties.unique else {})
 
     def read(self, file: bytes) -> tuple[bytes, Json]:
@@ -164,6 +169,22 @@ class Table:
             row = {name: value for name, value in row.items() if name != "hour"}
         return encoding.csv_record(row) if self.storage.format == "csv" else encoding.json_record(row)
 
+    def _lines(self, row: Row) -> bytes:
+        """The row and the bad line after it, if it has one, with their endings."""
+        ending, bad = self.storage.line_ending, self.bad_lines.get(row["serial"])
+        return self._line(row) + ending + (bad + ending if bad else b"")
+
+    def _bad_rows(self) -> Iterator[Json]:
+        """What `_rejected/` must say of each, with its file's path under INPUT."""
+        ending = self.storage.line_ending
+        for name, (start, end) in zip(self.files, itertools.pairwise(self.cuts), strict=True):
+            offset, line = len(self._header(ending)), self._header(ending).count(b"\n")
+            for row in self.rows[start:end]:
+                text = self._lines(row)
+                offset, line = offset + len(text), line + text.count(b"\n")
+                if bad := self.bad_lines.get(row["serial"]):
+                    yield {"file": name, "line": line, "offset": offset - len(bad + ending), "text": bad.decode()}
+
     def _record(self, row: Row) -> bytes:
         """What must be kept of a row: its bytes in text, and its values in Parquet."""
         if self.output != "parquet":
@@ -193,6 +214,10 @@ def draw(rng: random.Random, form: str, size_bytes: int, keys: str | None, ties:
         plain = draw(rng, rng.choice(FORMS), size_bytes, keys, ties)
         hourly = [row | {"hour": row["ts"] and row["ts"] - row["ts"] % _HOUR_MICROS} for row in plain.rows]
         return replace(plain, rows=hourly, is_partitioned=True)
+    if form == "dirty":
+        plain = draw(rng, rng.choice([it for it in FORMS if it != "parquet"]), size_bytes, keys, ties)
+        serials = rng.sample(range(len(plain.rows)), len(plain.rows) // 200)
+        return replace(plain, bad_lines={it: encoding.bad_line(rng, plain.storage.format, it) for it in serials})
     ending, codec = rng.choice((b"\n", b"\r\n")), rng.choice(("none", "gzip", "zstd"))
     group_rows = rng.choice((1_000, 20_000, 1_000_000))
     storage, files = {

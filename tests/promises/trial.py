@@ -77,9 +77,9 @@ def scenario(
     return register
 
 
-def in_forms(name: str, quick: tuple[str, ...]) -> None:
+def in_forms(name: str, quick: tuple[str, ...], forms: tuple[str, ...] = FORMS) -> None:
     """Registers a scenario once more for each form. `quick` names the forms that a quick run tries."""
-    for number, form in enumerate(FORMS):
+    for number, form in enumerate(forms):
         title = f"{name}@{form}"
         SCENARIOS[title] = replace(
             SCENARIOS[name], name=title, repeats=1, quick=form in quick, seed_offset=number, quick_turns=(0,)

@@ -1,6 +1,7 @@
 """Importing this package registers every scenario."""
 
 from . import (
+    bad_rows,
     bill,
     cloud_drivers,
     commit,
@@ -30,6 +31,7 @@ from . import (
 )
 
 __all__ = [
+    "bad_rows",
     "bill",
     "cloud_drivers",
     "commit",

@@ -68,6 +68,10 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
         last_key="00", last_values=[]
     ),
     "files_lie_in_their_partitions": lambda e: next(iter(e.record.snapshots[-1].files.values())).update(folders=[]),
+    "bad_rows_are_set_aside_once": lambda e: e.record.snapshots[-1].bad_rows.extend(
+        e.record.snapshots[-1].bad_rows[:1] or [{"file": "", "line": 1, "offset": 0, "text": ""}]
+    ),
+    "no_upload_stays_open": lambda e: e.record.snapshots[-1].uploads.append("_work/x/copies"),
     "keys_are_kept_together": _part_a_key,
     "report_is_true": lambda e: setattr(e.record.commands[-1], "stdout", "{}"),
     "passes_are_those_that_ran": lambda e: setattr(e.record.commands[-1], "stdout", '{"passes": 9}'),
