@@ -93,6 +93,16 @@ def cloud_drivers_hand_over(trial: Trial) -> None:
     job.expect(len(shifts) > 3, f"there should be three handovers, not {len(shifts) - 1}")
 
 
+@scenario(repeats=4, quick_turns=())
+def cloud_drivers_bill_their_workers(trial: Trial) -> None:
+    """Elsewhere the drivers use nearly all the GB-seconds. Here the workers do, and they outlive their drivers."""
+    faults = ("--kill 15%", "--invoke-twice 30%", "--swallow-reply 100%", "--cut-invoke 50%")[trial.seed % 4]
+    job = relayed_job(trial, f"--memory 2GiB --driver-memory 256MiB {SHORT_LIVES} {faults}", seconds=15)
+    job.options += ["--memory", "2GiB"]
+    job.finish()
+    audit(job)
+
+
 # (scenario, the stand-in's options)
 FAULTS = (
     ("bad-events", f"{SHORT_LIVES} {BAD_EVENTS} --kill 5%"),

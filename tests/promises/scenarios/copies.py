@@ -1,0 +1,33 @@
+"""The uploads into which the store copies parts, when their workers die and their buckets are lost."""
+
+from ..steps import reaches
+from ..trial import Trial, scenario
+from . import tables  # noqa: F401 (so that these get no other forms)
+from .homes import STRIKES
+
+
+@scenario(repeats=8, needs="upload-left-open")
+def copies_outlast_their_workers(trial: Trial) -> None:
+    """The store keeps some parts damaged. In three trials of four, a bucket is lost during the last pass."""
+    trial.start_cloud(f"--link 4MiB --scratch-buckets {trial.rng.choice((2, 3, 8))} --kill-after-put 10%")
+    job = trial.staged_job("2")
+    job.record.damaged = True
+    faults = "--kill-keys part- --corrupt-object 15% --damage-keys part-"
+    trial.cloud.set_faults(faults)
+    run = job.start("sort", "--file-size 1MB")
+    reaches(job, run, "part-", 12)
+    strike = (None, *STRIKES.values())[trial.seed % 4]
+    if strike:
+        heal = strike(trial, job)
+        trial.cloud.set_faults(f"{faults} {trial.cloud.faults.removeprefix(faults)}")
+        job.succeeds(run.wait())
+        trial.cloud.wait_for_workers()
+        heal()
+        job.succeeds(job.run("clean"))
+        job.snapshot("cleaned")
+    else:
+        job.finish(run)
+    opened, closed = (
+        {it["worker"] for it in job.requests() if it["op"] == op} for op in ("create-multipart", "abort-multipart")
+    )
+    trial.struck["upload-left-open"] += len(opened - closed)
