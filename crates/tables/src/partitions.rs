@@ -4,13 +4,15 @@
 //! things to do. A period needs its first instant in place of the row's own, and a file of a result
 //! may have left the column to its folder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
 
 use skysort_core::records::Row;
-use skysort_core::table::{Key, KeyType, Period, Request, Table, key};
+use skysort_core::table::{Format, Key, KeyType, Period, Request, Table, key};
 
+use crate::parquet::folders::{Typed, column};
+use crate::types::value::is_null_word;
 use crate::{Error, Inferred, Listing, Rows};
 
 /// Rows pass through a buffer of this size, which stays in the cache.
@@ -146,29 +148,59 @@ pub(crate) fn complete_sample(inferred: &mut Inferred) {
     }
 }
 
-/// `request`, with the type text for each partition that `table` guessed to be of numbers, and that has a code
-/// such as `01234`. Its folder would lose the zero. Gives nothing if there is none such.
+/// The places of the keys of `table` that are partitions', and are only guessed to be numbers.
+pub(crate) fn guessed_numbers(table: &Table) -> impl Iterator<Item = usize> {
+    (0..table.partitions.len()).filter(|&index| {
+        table.keys.get(index).is_some_and(|key| {
+            key.key_type == KeyType::Number && table.guesses.key_types.contains(&key.name)
+        })
+    })
+}
+
+/// Whether a folder would spell the number that is `written` otherwise, as it would `007`, `4.10` or `12E3`.
+#[inline]
+pub(crate) fn is_respelt(written: &[u8]) -> bool {
+    let is_plain = match key::split_digits(written.strip_prefix(b"-").unwrap_or(written)) {
+        ([] | [b'0', _, ..], _) => false,
+        (_, [b'.', digits @ .., b'1'..=b'9']) => digits.iter().all(u8::is_ascii_digit),
+        (_, rest) => rest.is_empty() && written != b"-0",
+    };
+    !is_plain && !is_null_word(written)
+}
+
+/// `request`, with the type text for each partition that `table` guessed to be of numbers, though the result keeps
+/// a spelling that its folder would lose. Gives nothing if there is none such.
 pub(crate) fn with_codes_as_text(
     request: &Request,
     table: &Table,
     listing: &Listing,
     infer: impl Fn(&Request) -> Result<Inferred, Error>,
 ) -> Option<Request> {
-    let is_code = |value: &String| matches!(value.as_bytes(), [b'0' | b'+', b'0'..=b'9', ..]);
     let mut settled = None;
-    for (index, key) in table.keys.iter().enumerate().take(table.partitions.len()) {
-        if key.key_type != KeyType::Number || !table.guesses.key_types.contains(&key.name) {
-            continue;
-        }
+    for index in guessed_numbers(table) {
         let mut typed = settled.as_ref().unwrap_or(request).clone();
         typed.keys[index].key_type = Some(KeyType::Text);
         let Ok(Inferred { table, rows, .. }) = infer(&typed) else {
             continue;
         };
+        let name = &table.keys[index].name;
         let value = |row: Row<'_>| key::decode(&table.keys, row.key).into_iter().nth(index)?;
-        let of_folders = listing.folders.get(&key.name).into_iter();
-        if Row::all(&rows).filter_map(value).any(|it| is_code(&it))
-            || of_folders.flat_map(|it| &it.values).any(is_code)
+        let mut values = BTreeSet::from_iter(Row::all(&rows).filter_map(value));
+        values.extend(
+            listing
+                .folders
+                .get(name)
+                .into_iter()
+                .flat_map(|it| it.values.clone()),
+        );
+        values.retain(|it| !it.is_empty() && !is_null_word(it.as_bytes()));
+        let needs_strings = || {
+            column(name, &values, None)
+                .and_then(|it| Typed::new(&it))
+                .is_ok_and(|it| it.is_text())
+        };
+        if values.iter().any(|it| is_respelt(it.as_bytes()))
+            && (table.output != Format::Parquet || needs_strings())
         {
             settled = Some(typed);
         }

@@ -49,6 +49,7 @@ FIXED_WIDTH_ONLY = (
     "bill-of-cold-input",
     "many-files-and-cells",
     "more-workers-than-a-session-lists",
+    "live-bill-of-many-workers",
     "workers-have-the-least-memory",
     "packed-*",
     "head-of-the-queue-*",

@@ -195,14 +195,33 @@ fn equal_keys_are_told_within_each_partition() {
 }
 
 #[test]
-fn a_code_keeps_its_zeros_in_the_name_of_its_folder() {
-    let world = World::local();
-    world.put("in/a.csv", b"zip,user\n01234,1\n1234,2\n");
-    world
-        .run("sort @in/ @out/ --by user --partition-by zip --to parquet")
-        .ok();
-    assert_eq!(world.names("out/zip=01234/").len(), 1);
-    assert_eq!(world.names("out/zip=1234/").len(), 1);
+fn a_code_keeps_its_spelling_in_the_name_of_its_folder_or_is_refused() {
+    for (plain, code) in [("1234", "01234"), ("4.1", "4.10"), ("7", "12E3")] {
+        for to in ["", " --to parquet"] {
+            let world = World::local();
+            let sort = |output| format!("sort @in/ @{output}/ --by user --partition-by code{to}");
+            world.put(
+                "in/a.csv",
+                format!("code,user\n{plain},1\n{code},2\n").as_bytes(),
+            );
+            world.run(&sort("out")).ok();
+            for value in [plain, code] {
+                assert_eq!(
+                    world.names(&format!("out/code={value}/")).len(),
+                    1,
+                    "{value}{to}"
+                );
+            }
+            let sampled = format!("{plain},1\n").repeat(500_000);
+            world.put(
+                "in/a.csv",
+                format!("code,user\n{sampled}{code},2\n").as_bytes(),
+            );
+            world
+                .run(&sort("late"))
+                .fails(1, &["--partition-by code:text"]);
+        }
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use super::scanner::Record;
 use super::source::BOM;
 use crate::census::Counter;
 use crate::listing::job_of;
+use crate::partitions::{guessed_numbers, is_respelt};
 use crate::typed::{Class, Time, integer, kind};
 use crate::types::value::boolean_as_text;
 use crate::types::{Type, Types, given, value};
@@ -106,6 +107,15 @@ impl<'a> Value<'a> {
     }
 }
 
+#[cold]
+fn respelt(name: &str, text: &[u8]) -> String {
+    format!(
+        "the sample had only plain numbers in `{name}`, and the folder of {:?} would lose its spelling. \
+         Pass --partition-by {name}:text, or {name}:number if only its value matters",
+        String::from_utf8_lossy(text)
+    )
+}
+
 /// What is particular about how one key is read.
 #[derive(Clone, Copy)]
 enum Rule {
@@ -129,6 +139,8 @@ pub struct RowMaker {
     table: Table,
     /// That of each key.
     rules: Vec<Rule>,
+    /// The keys whose folders must spell their numbers as the rows do.
+    spelt: Vec<usize>,
     /// Whether the file is a result's, whose rows were accepted when they were sorted.
     is_part: bool,
     /// The quoting of that result, if it is not the table's.
@@ -150,6 +162,9 @@ impl RowMaker {
         Self {
             table: table.clone(),
             rules: table.keys.iter().map(rule).collect(),
+            spelt: Vec::from_iter(
+                guessed_numbers(table).filter(|_| table.output != Format::Parquet),
+            ),
             is_part: table.is_result,
             own_quote: None,
             key: Vec::new(),
@@ -201,6 +216,12 @@ impl RowMaker {
             let value = Value::new(written, &self.table, key.key_type);
             if let Value::Untyped(text) | Value::String(text) = &value {
                 counter.add(index, text);
+                if self.spelt.contains(&index)
+                    && is_respelt(text)
+                    && key::number(text, false, &mut Vec::new())
+                {
+                    return Err(Stop::fault(record.start(), respelt(&key.name, text)));
+                }
             }
             if !value.encode(key, self.rules[index], &mut self.key) {
                 if key.key_type == KeyType::Text || !value.is_null_word() {
