@@ -28,6 +28,7 @@ the encoder does not look. `verify` appends it from the folder's name. Text keep
 
 - `01234` is guessed to be a number, so its folder was `zip=1234`, which DuckDB prefers to the file's own column. The first fix knew only leading zeros, and `4.10` still went into `4.1`. Now any spelling that a folder would lose makes the partition text, or fails the job if it comes after the sample.
 - Patterns are not to apply to an INPUT that is a result, but that rule knew only parts at the top. `--include` silently cut a partitioned result down until a trial by hand showed it.
+- A result's folders were first read like any others. Then `o.c=` gave a column that hid the nested field, and one partition as INPUT lost its column. The manifest now says what each level is.
 - A local file's label is a second file with an fsync of its own. The list now has the summaries, and local files in folders have no label.
 
 ## Left undone

@@ -74,6 +74,27 @@ def test_an_input_that_differs_only_in_a_partitions_column_is_another_input(run)
     assert "but the input has" in run("verify out --input in.parquet", status=1).stderr
 
 
+def test_a_column_that_was_left_to_folders_is_never_lost_to_the_next_sort(run):
+    write(pa.array(["07", "7", "x"]))
+    run("sort in.parquet out --by n --partition-by k")
+    run("sort out same --by n --partition-by k")
+    assert run("cat same").stdout == run("cat out").stdout
+    run("sort out/k=7 one --by n")
+    assert pq.read_table("one")["k"].to_pylist() == ["7"] * 3
+    assert "would lose it" in run("sort out bare --by n --no-folder-columns", status=1).stderr
+
+
+@pytest.mark.parametrize("to", ["", "--to parquet"])
+def test_the_folders_of_a_nested_field_give_no_column(run, tmp_path, to):
+    for week, values in [(1, "ab"), (2, "bc")]:
+        rows = ({"id": week, "o": {"c": value}} for value in values)
+        (tmp_path / f"{week}.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    options = f"--by id --unique --partition-by o.c {to}"
+    for paths in ["1.jsonl one", "one 2.jsonl two", "1.jsonl 2.jsonl both"]:
+        run(f"sort {paths} {options}")
+    assert run("cat two").stdout == run("cat both").stdout
+
+
 @pytest.mark.parametrize("partition", ["dt=day(ts)", "dt", "m=month(ts),h=hour(ts)"])
 def test_a_new_week_joins_a_partitioned_result(run, tmp_path, partition):
     for week, day in [(1, 21), (1, 22), (2, 22), (2, 28)]:

@@ -57,8 +57,19 @@ impl Listing {
             request: request.clone(),
             ..Self::default()
         };
+        let left_to_folders = listing.take_partitions(results);
+        if let Some(name) = left_to_folders
+            .first()
+            .filter(|_| request.no_folder_columns)
+        {
+            return Err(Error::Input(format!(
+                "a result in the input has left its column `{name}` to its folders, so --no-folder-columns \
+                 would lose it. Leave that out, and name the unwanted columns in --drop"
+            )));
+        }
         if !request.no_folder_columns {
-            let named = names::all(request).map_err(Error::Input)?;
+            let mut named = names::all(request).map_err(Error::Input)?;
+            named.extend(left_to_folders);
             listing.folders.add_from_root(&named);
             // The result's folders of a period take the place of the input's.
             for new in request.partitions.iter().filter(|it| it.period.is_some()) {
@@ -101,6 +112,22 @@ impl Listing {
         );
         listing.folders.settle_null_words(&earlier, request);
         Ok(listing)
+    }
+
+    /// The columns that `results` may have left to their folders. The folders of a nested field give no column,
+    /// since the files have that field.
+    fn take_partitions(&mut self, results: &Results) -> Vec<String> {
+        let mut left = Vec::new();
+        for table in results.iter().filter_map(|(_, it)| it.form.table()) {
+            for level in table.partitions.iter().filter(|it| it.period.is_none()) {
+                if table.path(&level.name).len() > 1 {
+                    self.folders.all.retain(|it| it.name != level.name);
+                } else if table.trims_files() {
+                    left.push(level.name.clone());
+                }
+            }
+        }
+        left
     }
 
     /// Has the folders of the result `table` give strings, where its `schema` has strings.

@@ -31,7 +31,9 @@ pub(crate) fn guess_strings(
         for earlier in &listing.results {
             check_earlier_order(earlier, table, index)?;
         }
-        if strings.contains(&key.name) || listing.folders.has(&key.name) {
+        if strings.contains(&key.name)
+            || listing.folders.get(&key.name).is_some_and(|it| !it.is_text)
+        {
             table.guesses.key_types.push(key.name.clone());
         }
     }
