@@ -130,5 +130,5 @@ One machine of 32 cores, with members as processes, leaves these open. They were
 | --- | --- | --- |
 | A1. Over a network and TLS, with the main job's links and cells, is a job within 1.25 times the simulator? What does losing a machine at the peak cost? | Loopback hid the stalled streams. A killed process also closes its connections, and a lost machine does not. | 16 of 4 cores, for 8 workers of 75 MiB/s |
 | A2. Does that hold with several groups of stores, and with a hundred sources on different machines? How much processor time would C need? | The same, and its members would share their cores. | 100 of 1 core for each of two jobs: a calm one, and one that loses machines |
-| B. Can one cloud driver keep 10,000 live workers busy, through a handover? | They need about 200 GB of memory. | 20 of 8 cores |
+| B. Can one cloud driver keep 10,000 live workers busy, through a handover? | They need about 200 GB of memory, and with their store about 150 cores. | 32 of 8 cores |
 | C. Does 1 TB commit and verify with two copies, a 30% key, killed and slow workers, and machines that are lost on the way? | It needs 7 TB of disk, and the last try failed for reasons that only its size brought out. | 1,000 of 1 core, once, and only if A2 passes |
