@@ -48,13 +48,17 @@ impl Placement {
         self.stores_of(group).take(count).collect()
     }
 
-    /// The stores that may hold a name's bytes, in the order in which they are tried.
+    /// The stores that may hold a name's bytes, in the order in which they are tried. Its usual holders
+    /// are neighbours. The next differ by name, so that no one store inherits all of a lost one's work.
     pub fn candidates(&self, name: &str) -> impl Iterator<Item = usize> + use<> {
-        let home = home_of(name_of_history(name).unwrap_or(name), self.stores);
-        let before = self.stores_of(self.group_of(home));
-        (home..self.stores)
-            .step_by(self.groups)
-            .chain(before.take_while(move |&store| store < home))
+        let name = name_of_history(name).unwrap_or(name);
+        let home = home_of(name, self.stores);
+        let mut stores = Vec::from_iter(self.stores_of(self.group_of(home)));
+        stores.rotate_left(home / self.groups);
+        let spares = &mut stores[self.copies_of(name)..];
+        let draw = home_of(name, self.stores * spares.len().max(1)) / self.stores;
+        spares.rotate_left(draw);
+        stores.into_iter()
     }
 
     /// How many stores should hold a name's bytes.
@@ -84,6 +88,18 @@ mod tests {
                 assert!(placement.stores_of(group).eq(candidates));
                 assert!(placement.replicas_of(group).len() > 2 * (copies - 1));
             }
+        }
+    }
+
+    #[test]
+    fn a_lost_stores_names_fall_on_all_of_its_group() {
+        let placement = Placement::new(100, 32, 2, &Conditions::default());
+        for (bucket, copies) in [("skysort-scratch-0", 1), ("data", 2)] {
+            let names = (0..30_000).map(|number| format!("{bucket}/{number}"));
+            let heirs: HashSet<_> = (names.filter(|name| home_of(name, 100) == 12))
+                .filter_map(|name| placement.candidates(&name).nth(copies))
+                .collect();
+            assert_eq!(heirs.len(), 25 - copies);
         }
     }
 }
