@@ -4,6 +4,7 @@ mod doubting;
 mod event_loop;
 mod outbound;
 mod reads;
+mod slice;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -19,6 +19,7 @@ use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep, timeout_at};
 
 use super::reads::Reads;
+use super::slice::TimeSlice;
 use super::{Outbound, Run, RunResults};
 use crate::commit::RECORD_PATIENCE;
 use crate::driver::committing::is_sooner_on_a_worker;
@@ -153,6 +154,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let mut tick = interval(TICK);
         let mut progress_tick = interval(PROGRESS_PERIOD);
         let mut session_tick = interval(PERIOD);
+        let mut slice = TimeSlice::begin();
         let verdict = loop {
             match self.act() {
                 Some(Action::Finish(verdict)) => break verdict,
@@ -165,21 +167,24 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 return Err(self.recorder.cost_limit(self.scheduler.table()));
             }
             let mut handled = Ok(());
-            tokio::select! {
-                biased;
-                _ = session_tick.tick() => self.checkpoint(),
-                _ = progress_tick.tick() => {
-                    self.take_turn();
-                    self.show_progress();
-                    if self.scheduler.table().is_at_limit() {
-                        self.stop_workers();
+            let round = async {
+                tokio::select! {
+                    biased;
+                    _ = session_tick.tick() => self.checkpoint(),
+                    _ = progress_tick.tick() => {
+                        self.take_turn();
+                        self.show_progress();
+                        if self.scheduler.table().is_at_limit() {
+                            self.stop_workers();
+                        }
                     }
+                    change = self.workflow.next_change() => handled = change.map(|change| self.apply(change)),
+                    Some(answer) = self.answers.join_next() => handled = self.handle_answer(answer),
+                    Some(_) = self.chores.join_next() => {}
+                    _ = tick.tick() => self.take_turn(),
                 }
-                change = self.workflow.next_change() => handled = change.map(|change| self.apply(change)),
-                Some(answer) = self.answers.join_next() => handled = self.handle_answer(answer),
-                Some(_) = self.chores.join_next() => {}
-                _ = tick.tick() => self.take_turn(),
-            }
+            };
+            slice.run(round).await;
             if handled.is_err() {
                 break handled;
             }
