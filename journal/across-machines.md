@@ -132,3 +132,6 @@ One machine of 32 cores, with members as processes, leaves these open. They were
 | A2. Does that hold with several groups of stores, and with a hundred sources on different machines? How much processor time would C need? | The same, and its members would share their cores. | 100 of 1 core for each of two jobs: a calm one, and one that loses machines |
 | B. Can one cloud driver keep 10,000 live workers busy, through a handover? | They need about 200 GB of memory, and with their store about 150 cores. | 32 of 8 cores |
 | C. Does 1 TB commit and verify with two copies, a 30% key, killed and slow workers, and machines that are lost on the way? | It needs 7 TB of disk, and the last try failed for reasons that only its size brought out. | 1,000 of 1 core, once, and only if A2 passes |
+
+C was worked out beforehand, from A2. It takes 701 s when simulated, and perhaps 1,000 with its losses. A machine needs 6.1 GB of its 24 GB of disk, about 1.5 GB of its 4 GB of memory,
+and half to two thirds of its core. Starting the machines, `gen`, the sort and `verify` take about 2,200 s, or 610 core-hours.
