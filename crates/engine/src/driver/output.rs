@@ -35,6 +35,8 @@ use crate::store::{Condition, END, Payload, Store, StoreError, optional};
 /// So few intermediates are listed all at once, since a listing of each step would ask every
 /// scratch bucket again.
 const FEW_CELLS: u32 = 2000;
+/// More are, too, if that spares a request for each so many. On a laptop's link the two take equally long.
+const CELLS_PER_REQUEST: u32 = 10;
 /// How often an outcome is written to a store that loses it.
 const MOST_OFFERS: u32 = 10;
 
@@ -342,12 +344,11 @@ impl Output {
         };
         let listings = self.store.thoroughly();
         let is_intermediate = |step: &&Step| step.series.is_some_and(Series::is_intermediate);
-        let cells: u32 = steps
-            .iter()
-            .filter(is_intermediate)
-            .map(|it| it.cells)
-            .sum();
-        let all = match job.scratch.count > 1 && cells <= FEW_CELLS {
+        let intermediates = || steps.iter().filter(is_intermediate);
+        let cells: u32 = intermediates().map(|it| it.cells).sum();
+        let requests = intermediates().count() as u32 * job.scratch.count;
+        let few = FEW_CELLS.max(CELLS_PER_REQUEST.saturating_mul(requests));
+        let all = match job.scratch.count > 1 && cells <= few {
             true => Some(listings.objects(&job.id.work_folder()).await?),
             false => None,
         };
@@ -356,7 +357,10 @@ impl Output {
                 None => Vec::new(),
                 Some(Series::Merged(_)) if is_digested(id).await? => (0..step.cells).collect(),
                 Some(series) if all.is_some() && series.is_intermediate() => {
-                    let names = all.iter().flatten().map(|it| &it.path);
+                    let (all, prefix) = (all.as_deref().unwrap_or_default(), series.prefix(job.id));
+                    let later = &all[all.partition_point(|it| it.path < prefix)..];
+                    let names = later.iter().map(|it| &it.path);
+                    let names = names.take_while(|name| name.starts_with(&prefix));
                     let cells = names.filter_map(|name| series.cell(job.id, name));
                     cells.filter(|&cell| cell < step.cells).collect()
                 }

@@ -76,6 +76,24 @@ fn it_is_handed_on_past_the_time_limit_whether_events_come_twice_or_late() {
 }
 
 #[test]
+fn a_successor_does_not_list_each_of_many_steps_in_each_bucket() {
+    let lists = |options: &str| {
+        let many_steps = Scenario {
+            workers: Some(64),
+            passes: Some(4),
+            ..scenario(&format!("--scratch-buckets 64 {options}"))
+        };
+        simulate(&many_steps).unwrap().usage.requests.list
+    };
+    let calm = lists("");
+    let rescued = lists("--kill-first-drivers 1 --strike-drivers-after 20s");
+    assert!(
+        (calm + 64..calm + 64 * 10).contains(&rescued),
+        "{calm}, {rescued}"
+    );
+}
+
+#[test]
 fn a_laptop_that_watches_moves_under_ten_kilobytes_a_second() {
     let figures = simulate(&scenario("")).unwrap();
     let bytes_per_s = figures.laptop_bytes as f64 / figures.seconds;
