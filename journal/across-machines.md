@@ -135,3 +135,6 @@ One machine of 32 cores, with members as processes, leaves these open. They were
 
 C was worked out beforehand, from A2. It takes 701 s when simulated, and perhaps 1,000 with its losses. A machine needs 6.1 GB of its 24 GB of disk, about 1.5 GB of its 4 GB of memory,
 and half to two thirds of its core. Starting the machines, `gen`, the sort and `verify` take about 2,200 s, or 610 core-hours.
+
+No more than 500 machines could be had, so **C as written stays open**. What is left of it is C2: does the same job, on 2,000 workers, commit and verify on 500 machines of one core?
+Each has four workers with links of 1.67 MiB/s, 12 GB on its disk and 3 GB in memory. That takes about 2,300 s, or 320 core-hours.
