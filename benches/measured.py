@@ -54,6 +54,7 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
     for keys in ("uniform", "clickstream"):
         table[f"four-{keys}"] = partial(four_workers.sort, gigabytes=gigabytes, keys=keys)
     return table | {
+        "4GB-mission": partial(links.sort, gigabytes=4, passes=3, data=DATA["hot"], faults=MISSION_FAULTS),
         "duckdb": files.against_duckdb,
         "cat-small": partial(download.against_boto3, size="200MB", file_size="1MB"),
         "cat-large": partial(download.against_boto3, size="2GB", file_size="64MB"),

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from rig.product import AS_ON_THE_STAND_IN, Json, Skysort
+from rig.product import AS_ON_THE_STAND_IN, QUICKLY, Json, Skysort
 from simulation.runs import Figure, Runs, Simulator, seconds
 
 SEEDS = 5
@@ -51,6 +51,8 @@ def measure(binary: Path, scratch: Path, job: Job) -> Json:
         client.run(f"gen s3://bench/input/ {job.data} --file-size {FILE_SIZE} --workers 8")
     with skysort.cloud(job.cloud) as client:
         figures = client.run(f"sort s3://bench/input/ s3://bench/sorted/ {job.sort}")
+    with skysort.cloud("") as client:
+        client.run(f"verify s3://bench/sorted/ --input s3://bench/input/ {QUICKLY}")
     shutil.rmtree(scratch / "objects")
     return figures
 

@@ -15,9 +15,10 @@ Json = dict[str, Any]
 QUICKLY = "--local --workers 4 --memory 512MiB"
 # The simulator's client is otherwise a laptop, and its workers have Lambda's share of a processor.
 AS_ON_THE_STAND_IN = "--whole-cores --client-link unlimited --client-round-trip 0ms"
+NO_METADATA = {"AWS_EC2_METADATA_DISABLED": "true"}
 ONE_BUCKET = "--scratch-buckets 0"
-# What a job's cloud drivers take of the quota.
-DRIVER_SLOTS = 2
+# What a job's cloud drivers keep of the quota: their own two slots, and one for the next job's.
+DRIVER_SLOTS = 3
 
 
 @dataclass
@@ -26,7 +27,7 @@ class Skysort:
 
     binary: Path
     scratch: Path
-    env: dict[str, str] = field(default_factory=lambda: {"PATH": os.environ["PATH"]})
+    env: dict[str, str] = field(default_factory=lambda: {"PATH": os.environ["PATH"]} | NO_METADATA)
     generator: Path | None = None
     """Another build to run `gen` with, so that two builds sort the same data."""
 
@@ -46,12 +47,15 @@ class Skysort:
     @contextmanager
     def cloud(self, options: str) -> Iterator["Skysort"]:
         """A client of a new stand-in cloud, which has the bucket `bench`."""
-        where = ["--no-sync", "--dir", self.scratch / "objects", "--invocation-log", self.scratch / "invocations.jsonl"]
+        # The earliest builds lack this option.
+        if b"--no-sync" in subprocess.check_output([self.binary, "local-cloud", "--help"], env=self.env):
+            options += " --no-sync"
+        where = ["--dir", self.scratch / "objects", "--invocation-log", self.scratch / "invocations.jsonl"]
         command = [str(self.binary), "local-cloud", "--bucket", "bench", *map(str, where), *options.split()]
         with subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE) as server:
             try:
                 assert server.stdout
-                env = self.env | json.loads(server.stdout.readline())["env"] | {"AWS_EC2_METADATA_DISABLED": "true"}
+                env = self.env | json.loads(server.stdout.readline())["env"]
                 yield replace(self, env=env)
             finally:
                 server.terminate()

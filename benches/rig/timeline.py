@@ -1,5 +1,6 @@
 """When each step of a job ran, from the stand-in's invocation log."""
 
+import statistics
 from collections import defaultdict
 
 from .product import Json
@@ -21,7 +22,8 @@ def timeline(invocations: list[Json], origin: float) -> list[str]:
         )
         cpu_s = sum(invocation["cpu_seconds"] for invocation in step)
         peak_mib = max(invocation["peak_memory_bytes"] for invocation in step) >> 20
-        when = f"start {spread(step, 'start')} end {spread(step, 'end')}"
+        took_s = statistics.median(invocation["end"] - invocation["start"] for invocation in step)
+        when = f"start {spread(step, 'start')} end {spread(step, 'end')} took {took_s:.1f}"
         return f"{name} x{len(step)} {when} cells {cells} cpu_s {cpu_s:.0f} peak_mib {peak_mib}"
 
     return [line(name, step) for name, step in steps.items()]
