@@ -245,7 +245,7 @@ impl Scheduler<'_> {
         }
         let step = &self.board.steps()[attempt.span.step];
         let left = attempt.span.count() - self.board.count_done(&attempt.span);
-        if attempt.role == Role::Dismissed && (1..=self.tuning.raced_cells).contains(&left) {
+        if attempt.role == Role::Dismissed && left > 0 && self.may_race(left) {
             return;
         }
         if attempt.role == Role::Dismissed || left == 0 {
@@ -265,11 +265,19 @@ impl Scheduler<'_> {
         let left = attempt.span.count() - self.board.count_done(&attempt.span);
         info!(%ticket, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
         self.has_faults = true;
-        if left <= self.tuning.raced_cells {
+        if self.may_race(left) {
             self.dismiss(ticket, Reason::Speculation, None);
         } else {
             self.revoke(ticket, Reason::Speculation);
         }
+    }
+
+    /// Whether a slow worker with so many cells `left` may race their copies. It does not keep a slot
+    /// from the next repair for that.
+    fn may_race(&self, left: u32) -> bool {
+        let is_needed = self.concurrency.only_spares_left(self.table.running())
+            && crate::platform::switch("X_STOP", true);
+        left <= self.tuning.raced_cells && !is_needed
     }
 
     pub(super) fn fleet(&self) -> Fleet {
