@@ -49,9 +49,11 @@ def measure(args: argparse.Namespace) -> Json:
         laptop.verify("sorted", QUICKLY)
     machine = digest(logs, job["start"], job["end"])
     figures = combine(job, [machine])
+    log = (logs / "driver.log").read_text()
     return {
         "steps": steps(logs, job["start"], job["end"]),
         "running_every_10_s": machine["running_by_second"][5::10],
+        "replaced": {why: log.count(f"{why} worker") for why in ("slow", "silent", "overdue")},
         "cpu_busy": figures["cpu_busy_median"],
         "forecast_seconds": round(json.loads(plan)["seconds"]),
         "dollars": round(job["dollars"], 3),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use skysort_core::budget::{OPENED_AHEAD, Striping, should_open_next};
+use skysort_core::budget::{MergeMemory, OPENED_AHEAD, Striping, should_open_next};
 use skysort_core::formats::blocks::{BlockDecoder, Decoded};
 use skysort_core::formats::compression::Expander;
 use skysort_core::formats::frame::{Fingerprint, Framer};
@@ -49,15 +49,13 @@ pub(super) struct Sources {
     layout: Layout,
     blocks: Pool,
     spare: Arc<Spare>,
-    /// The most that sips may hold once every source is open.
-    sipped_bytes: u64,
     expander: Mutex<Expander>,
     striping: Mutex<Striping>,
     started: Instant,
     /// A permit for each object that may be opened before its stream reaches it.
     ahead: Arc<Semaphore>,
     /// How many sources have yet to answer.
-    unopened: AtomicU32,
+    unopened: Arc<AtomicU32>,
     outbox: Outbox,
 }
 
@@ -91,6 +89,8 @@ impl Sources {
         outbox: Outbox,
     ) -> Self {
         let memory = invocation.budget.merge(group);
+        let unopened = Arc::new(AtomicU32::new(group.fan_in()));
+        let sip_limit = sip_limit(invocation, memory, unopened.clone());
         Self {
             store: invocation.output.clone(),
             job: invocation.task.context.job,
@@ -98,13 +98,17 @@ impl Sources {
             layout: invocation.layout,
             // For each source, a block that is being merged and one that is arriving.
             blocks: Pool::new(group.block_bytes, 2 * u64::from(group.fan_in())),
-            spare: Arc::new(Spare::new(pool, invocation.budget.page_bytes(), memory)),
-            sipped_bytes: memory.sipped_bytes(invocation.task.cells.len() as u32),
+            spare: Arc::new(Spare::new(
+                pool,
+                invocation.budget.page_bytes(),
+                memory,
+                sip_limit,
+            )),
             expander: Mutex::new(expander),
             striping: Mutex::new(Striping::new(group.fan_in(), memory.spare_bytes)),
             started: Instant::now(),
             ahead: Arc::new(Semaphore::new(OPENED_AHEAD as usize)),
-            unopened: AtomicU32::new(group.fan_in()),
+            unopened,
             outbox,
         }
     }
@@ -137,7 +141,6 @@ impl Sources {
 
     fn count_opened(&self) {
         if self.unopened.fetch_sub(1, Relaxed) == 1 {
-            self.spare.limit_sips(self.sipped_bytes);
             self.outbox.advance(0);
         }
     }
@@ -272,6 +275,23 @@ impl Download {
 
     fn object(&self, number: u32) -> Intermediate {
         Intermediate::of_source(self.sources.job, &self.sources.group, self.source, number)
+    }
+}
+
+/// The most that sips may hold. They cost nothing while the store keeps `unopened` sources waiting.
+/// But where those only wait for their share of a slow link, sips would take that share.
+fn sip_limit(
+    invocation: &Invocation,
+    memory: MergeMemory,
+    unopened: Arc<AtomicU32>,
+) -> impl Fn() -> u64 + Send + Sync + use<> {
+    let usual_bytes = memory.sipped_bytes(invocation.task.cells.len() as u32);
+    let is_paced =
+        invocation.task.reads_per_s.is_some() || !skysort_core::platform::switch("X_SIPS", true);
+    let stores = invocation.stores.clone();
+    move || match unopened.load(Relaxed) > 0 && (is_paced || stores.usage().throttled > 0) {
+        true => memory.spare_bytes_while_opening,
+        false => usual_bytes,
     }
 }
 

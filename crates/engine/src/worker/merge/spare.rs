@@ -15,7 +15,8 @@ pub(super) struct Spare {
     /// How much a stream must read for the store to see it move.
     pub sip_bytes: u64,
     lent_bytes: AtomicU64,
-    sip_limit: AtomicU64,
+    /// No sip takes what is lent above this.
+    sip_limit: Box<dyn Fn() -> u64 + Send + Sync>,
     stripe_limit: u64,
 }
 
@@ -26,26 +27,25 @@ pub(super) struct SparePage {
 }
 
 impl Spare {
-    /// Spare memory for a merge whose sources have yet to open.
-    pub fn new(pool: Pool, page_bytes: u64, memory: MergeMemory) -> Self {
+    pub fn new(
+        pool: Pool,
+        page_bytes: u64,
+        memory: MergeMemory,
+        sip_limit: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Self {
         Self {
             pool,
             page_bytes,
             sip_bytes: memory.sip_bytes,
             lent_bytes: AtomicU64::new(0),
-            sip_limit: AtomicU64::new(memory.spare_bytes_while_opening),
+            sip_limit: Box::new(sip_limit),
             stripe_limit: memory.spare_bytes,
         }
     }
 
-    /// From now on, no sip takes what is lent above `bytes`.
-    pub fn limit_sips(&self, bytes: u64) {
-        self.sip_limit.store(bytes, Relaxed);
-    }
-
     /// A page for a sip.
     pub fn sip_page(self: &Arc<Self>) -> Option<SparePage> {
-        self.lend(1, self.sip_limit.load(Relaxed))?.pop()
+        self.lend(1, (self.sip_limit)())?.pop()
     }
 
     /// As many whole pages as a stripe of `bytes` holds.

@@ -80,7 +80,9 @@ async fn requests(pause: Duration, spare_bytes: u64, stripes: Range<u64>) -> u64
         spare_bytes,
         cell_bytes: 0,
     };
-    let spare = Arc::new(Spare::new(Pool::new(64, 1000), 64, memory));
+    let spare = Arc::new(Spare::new(Pool::new(64, 1000), 64, memory, move || {
+        spare_bytes
+    }));
     let opening = Stream::open(folder, "run".to_owned(), 0..END, spare.clone());
     let mut stream = opening.await.unwrap();
 
