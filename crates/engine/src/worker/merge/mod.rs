@@ -1,8 +1,9 @@
 //! The later passes: one range of every source, merged into a span of cells.
 //!
 //! The streams stay open from one cell to the next, so a span costs one request for each source,
-//! however long it is.
+//! however long it is. On a very slow link it can cost [two](legs).
 
+mod legs;
 mod source;
 mod spare;
 mod stream;
@@ -42,6 +43,22 @@ pub(super) async fn run(
     merge(invocation, group, outbox).await
 }
 
+/// The cells of the first [`legs`], unless reads are scarce or must be paid from an allowance.
+fn first_leg_cells(invocation: &Invocation) -> Option<u32> {
+    let task = &invocation.task;
+    let launch = task.heartbeat.as_ref()?.launch?;
+    let has_reads = task.reads_per_s.is_none()
+        && launch.dollars.is_none()
+        && skysort_core::platform::switch("X_LEGS", true);
+    legs::first_cells(
+        launch.opens,
+        task.cells.len() as u32,
+        launch.cell_bytes,
+        launch.usual_s,
+    )
+    .filter(|_| has_reads)
+}
+
 async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result<(), Stop> {
     let layout = invocation.layout;
     let cells = invocation.task.cells.clone();
@@ -70,13 +87,17 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     ));
 
     invocation.stores.start_reads_together(group.fan_in());
+    let pause = first_leg_cells(invocation).map(|cells| &cuts[cells as usize]);
     let mut downloads = JoinSet::new();
     let mut streams = Vec::new();
     for source in 0..group.fan_in() {
         let start = cuts[0].straddles[source as usize].start;
         let end = cuts[cuts.len() - 1].straddles[source as usize].end;
         let fingerprint = cuts[0].fingerprints[source as usize];
-        let (download, blocks) = sources.clone().download(source, fingerprint, start..end);
+        let pause = pause.map(|cut| cut.straddles[source as usize].end);
+        let (download, blocks) = sources
+            .clone()
+            .download(source, fingerprint, start..end, pause);
         downloads.spawn(download);
         streams.push(blocks);
     }

@@ -114,12 +114,13 @@ impl Sources {
     }
 
     /// The download of `range` of `source`, whose blocks must have `fingerprint`. It stays one block ahead of
-    /// its reader.
+    /// its reader, and asks for nothing beyond a `pause` until it gets there.
     pub fn download(
         self: Arc<Self>,
         source: u32,
         fingerprint: Fingerprint,
         range: Range<Place>,
+        pause: Option<Place>,
     ) -> (impl Future<Output = ()>, Blocks) {
         if range.is_empty() {
             self.count_opened();
@@ -136,7 +137,7 @@ impl Sources {
             opened: None,
             read_bytes: 0,
         };
-        (download.run(), Blocks(receiver))
+        (download.run(pause), Blocks(receiver))
     }
 
     fn count_opened(&self) {
@@ -173,11 +174,22 @@ impl Sources {
 }
 
 impl Download {
-    async fn run(mut self) {
-        let end = self.send_blocks().await;
+    async fn run(mut self, pause: Option<Place>) {
+        let end = self.send_legs(pause).await;
         // The connection is not needed while the merge comes to the last block.
         self.stream = None;
         let _ = self.sender.send(end.map(|()| None)).await;
+    }
+
+    async fn send_legs(&mut self, pause: Option<Place>) -> Result<(), Stop> {
+        if let Some(pause) = pause.filter(|pause| self.range.contains(pause)) {
+            let end = std::mem::replace(&mut self.range.end, pause);
+            self.send_blocks().await?;
+            (self.range.end, self.stream, self.next) = (end, None, None);
+            // There is room once the merge has taken the first leg's last block.
+            let _ = self.sender.reserve().await;
+        }
+        self.send_blocks().await
     }
 
     async fn send_blocks(&mut self) -> Result<(), Stop> {
