@@ -5,20 +5,6 @@ use crate::measured::{Link, Measured, Size};
 use crate::relay::reserved_slots;
 use crate::tuning::{CHECKS_AT_ONCE, LONGEST_READ_BACK_S};
 
-/// An experiment's setting: `NAME=VALUE` in the environment, or on a line of the file `X` beside the program.
-pub fn switch<T: std::str::FromStr>(name: &str, usual: T) -> T {
-    static ALL: std::sync::LazyLock<Vec<(String, String)>> = std::sync::LazyLock::new(|| {
-        let file =
-            std::env::current_exe().and_then(|it| std::fs::read_to_string(it.with_file_name("X")));
-        let file = file.unwrap_or_default();
-        let lines = file.split_whitespace().filter_map(|it| it.split_once('='));
-        let all = std::env::vars().chain(lines.map(|(a, b)| (a.to_owned(), b.to_owned())));
-        all.filter(|it| it.0.starts_with("X_")).collect()
-    });
-    let value = ALL.iter().find(|it| it.0 == name);
-    value.and_then(|it| it.1.parse().ok()).unwrap_or(usual)
-}
-
 /// One worker in this many is kept spare. Twice and half as many were slower (journal/planner.md).
 const WORKERS_PER_SPARE: u32 = 100;
 
@@ -298,7 +284,7 @@ impl Platform {
     /// How many of `workers` are given new work. The others are spare, for what failed workers
     /// leave.
     pub fn busy_workers(workers: u32) -> u32 {
-        workers - workers / switch("X_SPARE", WORKERS_PER_SPARE)
+        workers - workers / WORKERS_PER_SPARE
     }
 
     /// The longest that an invocation is meant to take, which leaves room for it to be slow.

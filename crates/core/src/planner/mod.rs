@@ -227,25 +227,6 @@ impl Problem {
 /// The best plan for `problem`.
 pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
     let plan = search::best(problem, platform).ok_or_else(|| obstacle(problem, platform))?;
-    // Runs, and then for each merge: fan-in, bytes of a block, bytes of a cell, shards.
-    let forced = crate::platform::switch("X_PLAN", String::new());
-    let forced = Vec::from_iter(
-        forced
-            .split([',', '/'])
-            .filter_map(|it| it.parse::<u32>().ok()),
-    );
-    let mut plan = plan;
-    if let Some((&runs, merges)) = forced.split_first() {
-        (plan.runs, plan.contour) = (runs, crate::input::Contour::EVEN);
-        let merge = |it: &[u32]| {
-            let mut merge = plan.merges[0];
-            (merge.fan_in, merge.blocks.bytes) = (it[0], it[1].into());
-            (merge.cell_bytes, merge.shards) = (it[2].into(), it[3]);
-            merge
-        };
-        plan.merges = merges.chunks(4).map(merge).collect();
-    }
-    tracing::debug!(?plan, "planned");
     let speeds = pass::speeds(problem, platform, &plan);
     let edges = pass::passes(problem, platform, &plan)
         .iter()

@@ -233,9 +233,7 @@ impl Board {
         // only a little.
         let spans = (f64::from(sound) / wanted.max(1.0)).round().max(1.0);
         let even = f64::from(sound) / spans;
-        // Nor does it take another span to shorten them, unless the scrap would have been under half of one.
-        let is_free = even < wanted && crate::platform::switch("X_EVEN", true);
-        let len = if is_free || (even - wanted).abs() <= wanted * tolerance {
+        let len = if (even - wanted).abs() <= wanted * tolerance {
             even
         } else {
             wanted

@@ -43,7 +43,6 @@ impl Slots {
         }
         let mut free_at = [warm, cold].concat();
         free_at.sort_unstable();
-        let awaited_share = awaited_share * crate::platform::switch("X_AWAIT", 1.0);
         let idle = (awaited_share * (free_at.len() - 1) as f64) as usize;
         let ready_at = ready_at(now, step, inputs);
         for free in free_at.iter_mut().rev().take(idle) {

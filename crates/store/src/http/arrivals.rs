@@ -8,7 +8,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use http::Uri;
@@ -20,7 +20,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tower_service::Service;
 
-use super::Valve;
 use super::dns::Resolver;
 
 /// The bytes that have arrived for one connection, and for its client. Clones share the counts.
@@ -105,7 +104,6 @@ impl Awaited {
 pub(super) struct Sockets {
     tcp: HttpConnector<Resolver>,
     client: Link,
-    has_valves: bool,
 }
 
 /// A socket that counts its arrivals.
@@ -113,21 +111,11 @@ pub(super) struct Sockets {
 pub(super) struct Socket {
     pub tcp: TcpStream,
     arrivals: Arrivals,
-    valve: Option<Valve>,
 }
 
 impl Sockets {
     pub fn new(tcp: HttpConnector<Resolver>, client: Link) -> Self {
-        Self {
-            tcp,
-            client,
-            has_valves: false,
-        }
-    }
-
-    /// The same, with or without a [`Valve`] on each socket.
-    pub fn with_valves(self, has_valves: bool) -> Self {
-        Self { has_valves, ..self }
+        Self { tcp, client }
     }
 }
 
@@ -146,23 +134,17 @@ impl Service<Uri> for Sockets {
             connection: Arc::default(),
             client: self.client.clone(),
         };
-        let valve = self.has_valves.then(Valve::default);
         Box::pin(async {
             let tcp = connecting.await?.into_inner();
-            Ok(TokioIo::new(Socket {
-                tcp,
-                arrivals,
-                valve,
-            }))
+            Ok(TokioIo::new(Socket { tcp, arrivals }))
         })
     }
 }
 
 impl Connection for Socket {
-    /// hyper copies the extras into the extensions of every response.
+    /// hyper copies the extra into the extensions of every response.
     fn connected(&self) -> Connected {
-        let connected = self.tcp.connected().extra(self.arrivals.clone());
-        self.valve.iter().cloned().fold(connected, Connected::extra)
+        self.tcp.connected().extra(self.arrivals.clone())
     }
 }
 
@@ -172,9 +154,6 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if let Some(valve) = &self.valve {
-            ready!(valve.poll_open(context));
-        }
         let before = buffer.filled().len();
         let result = Pin::new(&mut self.tcp).poll_read(context, buffer);
         self.arrivals.add((buffer.filled().len() - before) as u64);
@@ -188,7 +167,6 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.valve.iter().for_each(Valve::on_write);
         Pin::new(&mut self.tcp).poll_write(context, bytes)
     }
 
@@ -197,7 +175,6 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.valve.iter().for_each(Valve::on_write);
         Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
     }
 

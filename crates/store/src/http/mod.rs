@@ -10,7 +10,6 @@ mod proxy;
 #[cfg(test)]
 mod tests;
 mod tls;
-mod valve;
 mod verifier;
 
 use std::error::Error;
@@ -39,7 +38,6 @@ use hyper_util::client::legacy::connect::capture_connection;
 use hyper_util::client::legacy::{self, Builder};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tls::{NoRoots, Tls};
-pub(crate) use valve::Valve;
 
 /// S3 closes an idle connection after as little as 5 s, and a request sent into that close is lost.
 const STORE_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -56,8 +54,7 @@ const MIN_READ_BUFFER_BYTES: usize = 8192;
 pub struct Tuning {
     /// The socket's `SO_RCVBUF`. Linux doubles the figure, after capping it at `net.core.rmem_max`.
     pub receive_buffer_bytes: Option<usize>,
-    /// The most that hyper buffers for a connection, each way; at least 8 KiB. With so little, a
-    /// download is not read ahead at all.
+    /// The most that hyper buffers for a connection, each way; at least 8 KiB.
     pub read_buffer_bytes: Option<usize>,
 }
 
@@ -82,11 +79,9 @@ impl Client {
         if let Some(bytes) = tuning.read_buffer_bytes {
             builder.http1_max_buf_size(bytes.max(MIN_READ_BUFFER_BYTES));
         }
-        let has_valves = (tuning.read_buffer_bytes).is_some_and(|it| it <= MIN_READ_BUFFER_BYTES)
-            && skysort_core::platform::switch("X_VALVE", true);
         let link = Link::default();
         let connector = Connector {
-            tcp: Sockets::new(tcp, link.clone()).with_valves(has_valves),
+            tcp: Sockets::new(tcp, link.clone()),
             tls: Tls {
                 ca_bundle,
                 offer_http2: false,

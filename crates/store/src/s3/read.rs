@@ -10,7 +10,6 @@ use skysort_core::input::StorageClass;
 use super::fault::{fault, incomplete};
 use super::signed::{Frames, text};
 use super::{LABEL, S3, checksum};
-use crate::http::Valve;
 use crate::{Download, END, Fault, Head, Part};
 
 /// What the names of all headers about checksums start with.
@@ -69,10 +68,7 @@ impl S3 {
             composite,
             other_checksum: has_checksum && fields == [None; 3],
             over_tls: self.is_over_tls(),
-            body: match head.extensions.remove::<Valve>() {
-                Some(valve) => valve.regulate(Frames::from(body), end - range.start),
-                None => Box::new(Frames::from(body)),
-            },
+            body: Box::new(Frames::from(body)),
             arrivals: head.extensions.remove().unwrap_or_default(),
         })
     }

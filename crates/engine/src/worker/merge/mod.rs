@@ -47,9 +47,7 @@ pub(super) async fn run(
 fn first_leg_cells(invocation: &Invocation) -> Option<u32> {
     let task = &invocation.task;
     let launch = task.heartbeat.as_ref()?.launch?;
-    let has_reads = task.reads_per_s.is_none()
-        && launch.dollars.is_none()
-        && skysort_core::platform::switch("X_LEGS", true);
+    let has_reads = task.reads_per_s.is_none() && launch.dollars.is_none();
     legs::first_cells(
         launch.opens,
         task.cells.len() as u32,

@@ -298,8 +298,7 @@ fn sip_limit(
     unopened: Arc<AtomicU32>,
 ) -> impl Fn() -> u64 + Send + Sync + use<> {
     let usual_bytes = memory.sipped_bytes(invocation.task.cells.len() as u32);
-    let is_paced =
-        invocation.task.reads_per_s.is_some() || !skysort_core::platform::switch("X_SIPS", true);
+    let is_paced = invocation.task.reads_per_s.is_some();
     let stores = invocation.stores.clone();
     move || match unopened.load(Relaxed) > 0 && (is_paced || stores.usage().throttled > 0) {
         true => memory.spare_bytes_while_opening,
