@@ -62,6 +62,26 @@ but here a read takes 2 s. It is now a time on the planned link (49e6cd6a). With
 | 1 MiB | 123 s | 115 s | 47 s | 1.46 | 0.070 |
 | **13 ms of the link** | **98 s** | 94 s | 30 s | 1.11 | 0.070 |
 
+## A merge that downloads before it uploads
+
+At 4d13f5b1 the whole job took 158.6 s and $0.99 (measured once, on 32 idle cores). A merger took 36 to 38 s for 19 s of link, so its two directions hardly overlapped.
+It has 64 sources of 39 kB. Each connection takes in about 27 kB unasked: a TLS record, and what two sockets and a turn of the link hold.
+
+Three cures were built. Their switches are in "Read many short ranges in two legs on a very slow link". Measured with debug builds under a load of 140 to 220, on seeds 1 and 2:
+`--tls --workers 32 --size 80MB --passes 2`, with `X_PLAN=64/64,4400,361000,3`, which gives that merge.
+
+| | the median span, in seconds | the longest | reads |
+| --- | --- | --- | --- |
+| as it was | 39.7, 38.9 | 42.7, 42.1 | 4,908; 4,061 |
+| a *valve*: a socket is read only while the merge waits for it (`X_VALVE`) | 39.6, 39.2 | 42.2, 42.3 | 4,842; 4,079 |
+| *few sips* while sources open, unless the store holds them up (`X_SIPS`) | 38.3, 38.9 | 46.8, 41.8 | 4,970; 4,075 |
+| both | 38.1, 37.8 | 40.7, 39.7 | 4,793; 4,044 |
+| **few sips, and two *legs*: a first request ends at the span's middle cut** (`X_LEGS`) | **34.3, 34.6** | 36.9, 36.3 | 6,860; 6,070 |
+| all three | 34.7, 34.8 | 38.7, 37.3 | 6,926; 6,081 |
+
+I expected 4 s of the valve. It is deleted. Legs cost a read for each source, so only a span that takes a quarter of a second for each has them. On Lambda none does.
+The simulator has neither the TLS records nor the legs. A third leg would save 3 s more, for as many reads again (reasoned, not built).
+
 ## Connections of 40 MiB/s
 
 10 TB of clicks under `--kill 1% --slow 1%`, simulated with one seed. The goal was 185 s and $5.00.
