@@ -13,7 +13,7 @@ const SOURCES: u32 = 16;
 
 #[test]
 fn legs_that_meet_among_the_objects_of_merged_sources_give_every_record_once() {
-    let mut world = World::cloud("--link 128KiB");
+    let mut world = World::cloud("");
     let sorted = world.input(5500);
     world.run_until_upload(SORT, "/runs-");
     world.edit(&format!("out/{}", Generation(1).job()), |bytes| {
@@ -25,6 +25,7 @@ fn legs_that_meet_among_the_objects_of_merged_sources_give_every_record_once() {
         merges[1].blocks.bytes = 1100;
         *bytes = seal(&job);
     });
+    world.restart_cloud_with("--link 128KiB");
     world.run(SORT).ok();
     world.assert_result("out", &sorted);
 

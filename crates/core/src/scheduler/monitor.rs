@@ -274,7 +274,7 @@ impl Scheduler<'_> {
 
     /// Whether a slow worker with so many cells `left` may race their copies. It does not keep a slot
     /// from the next repair for that.
-    fn may_race(&self, left: u32) -> bool {
+    pub(super) fn may_race(&self, left: u32) -> bool {
         let is_needed = self.concurrency.only_spares_left(self.table.running());
         left <= self.tuning.raced_cells && !is_needed
     }

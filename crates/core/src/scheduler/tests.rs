@@ -452,12 +452,13 @@ fn a_worker_whose_last_upload_is_overdue_races_a_copy() {
 
 #[test]
 fn a_slow_worker_does_not_race_its_copy_while_slots_are_scarce() {
-    let mut rig = Rig::new(198, 100);
-    rig.run(0.1);
-    rig.flagged.push(Ticket::from(3));
-    rig.run(0.9);
-    assert_eq!(rig.invoked[3].span.cells, 6..8);
-    assert_eq!(rig.revoked, [Ticket::from(3)]);
+    let may_race = |cells| {
+        let mut rig = Rig::new(cells, 4);
+        rig.run(0.1);
+        rig.scheduler.may_race(1)
+    };
+    assert!(may_race(1));
+    assert!(!may_race(40));
 }
 
 #[test]
