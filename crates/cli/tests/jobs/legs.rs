@@ -9,12 +9,12 @@ use skysort_core::names::Generation;
 use crate::world::World;
 
 const SORT: &str = "sort @in/ @out/ --workers 1 --worker-link 128KiB --passes 3";
-const SOURCES: u32 = 16;
+const SOURCES: u32 = 24;
 
 #[test]
 fn legs_that_meet_among_the_objects_of_merged_sources_give_every_record_once() {
     let mut world = World::cloud("");
-    let sorted = world.input(5500);
+    let sorted = world.input(7000);
     world.run_until_upload(SORT, "/runs-");
     world.edit(&format!("out/{}", Generation(1).job()), |bytes| {
         let mut job: Job = unseal(bytes).unwrap();
