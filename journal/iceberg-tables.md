@@ -35,3 +35,13 @@ columns meanwhile, the batch is sorted again. Files without ids and a name mappi
 Iceberg has no type for JSON. A column of strings that meets one number becomes JSON in that week, and all its strings would have gained quotes. So a property lists the columns that are JSON, and the two kinds do not mix.
 
 A catalog tells a new table's location only by creating it, and only the sort finds the columns. Not all catalogs can stage a creation, so the table is created with no columns.
+
+## Measured
+
+Weeks of 20,000 rows on the stand-in, driven from the laptop: week 1 cost $0.000380, week 2 $0.000341 and week 52 $0.000344, with the same requests from week 2 on. What grows is the listing, by a request
+for each 1,000 files, and the list of taken files.
+
+## Wrong guesses
+
+- That a job reads all its batch. `--where` skips files by their folders, and those were marked as taken, so a backfill by days lost all but the first.
+- That a week's folders show their type. A table that began at `month=12/` refused `month=01/`.

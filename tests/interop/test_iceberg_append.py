@@ -232,3 +232,49 @@ def test_a_folder_that_holds_something_else_is_refused(lake, name, cause):
     Path(lake.location, name).parent.mkdir(parents=True)
     Path(lake.location, name).write_text("{}")
     assert cause in lake.refusal()
+
+
+@pytest.mark.parametrize("months", [["12", "01", "02"], ["09", "10", "11"]])
+@pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
+def test_folders_give_the_tables_columns_in_its_types(lake, kind, months):
+    raw = lake.raw
+    for n, month in enumerate(months):
+        content = {"parquet": pa.table({"id": [n]}), "jsonl": [{"id": n}], "csv": f"id\n{n}\n"}[kind]
+        lake.put(f"month={month}/1.{kind}", content)
+        lake.raw = f"{raw}month={month}/" if n == 2 else raw
+        lake.append()
+    as_first = int if months[0] == "12" else str
+    assert lake.rows() == [{"id": n, "month": as_first(month)} for n, month in enumerate(months)]
+
+
+def test_files_that_a_condition_rules_out_by_their_folders_stay_new(lake):
+    for day in range(3):
+        lake.put(f"day={day}/1.jsonl", clicks(40 * day))
+    added = [lake.append(*options)["records"] for options in (["--where=day<1"], ["--where=day<1"], [])]
+    assert added == [40, 0, 80]
+
+
+def test_a_link_to_a_taken_file_is_not_new(lake):
+    lake.put("1.jsonl", clicks(0))
+    lake.append()
+    Path(lake.raw, "latest.jsonl").symlink_to("1.jsonl")
+    Path(lake.raw, "same.jsonl").hardlink_to(Path(lake.raw, "1.jsonl"))
+    assert lake.append()["records"] == 0
+
+
+def test_an_instant_before_1970_may_be_a_partition(lake):
+    for name in "12":
+        lake.put(f"{name}.parquet", pa.table({"id": [1, 2], "at": pa.array([-1, 1], pa.timestamp("ms", "UTC"))}))
+        lake.append("--partition-by", "at")
+    assert outcome(lake.start("compact", lake.location, "--where", "\"at\" < '1970-01-01'"))["records"] == 2
+    assert [row["at"].year for row in lake.rows()] == [1969, 1969, 1970, 1970]
+
+
+def test_a_finished_sort_that_was_removed_as_orphans_is_restarted(lake):
+    lake.put("1.jsonl", clicks(0))
+    lake.append()
+    for file in [*Path(lake.location).glob("metadata/*"), *Path(lake.location).glob("data/*/part-*")]:
+        file.unlink()
+    assert "--restart" in lake.refusal()
+    lake.append("--restart")
+    assert lake.rows() == clicks(0)

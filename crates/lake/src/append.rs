@@ -4,13 +4,14 @@ use iceberg::spec::{Operation, TableMetadataBuilder};
 use skysort_core::input::Roster;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
+use skysort_tables::Pruner;
 
-use crate::Lake;
 use crate::addition::Room;
 use crate::batch::Batch;
 use crate::layout::job_for;
 use crate::session::{Changed, Session};
 use crate::snapshot::{self, Draft};
+use crate::{Lake, folders};
 
 impl Lake<'_> {
     /// Sorts those files of `spec` that the table has not taken, and commits them. The spec's OUTPUT is ignored.
@@ -18,7 +19,7 @@ impl Lake<'_> {
         let begin = async {
             check(spec)?;
             let version = self.catalog.load_to_write().await?;
-            let session = Session::begin(self, version).await?;
+            let session = Session::begin(self, version, options).await?;
             Ok((self.list(&session, spec).await?, session))
         };
         let ((listed, asked), mut session) = self.client.interruptible(begin).await?;
@@ -46,7 +47,7 @@ impl Lake<'_> {
                 ErrorKind::Usage
                     .error("the table does not exist yet, so a dry run needs its --location")
             })?;
-            let session = Session::begin(self, version).await?;
+            let session = Session::begin(self, version, options).await?;
             let (listed, asked) = self.list(&session, spec).await?;
             let batch = next_batch(&session, &listed, &asked).await?;
             Ok((batch.map(|it| (it, asked)), session))
@@ -96,14 +97,26 @@ async fn next_batch(
     listed: &Roster,
     asked: &JobSpec,
 ) -> Result<Option<Batch>> {
-    let job = job_for(&session.version.metadata, asked)?;
-    let new = session.taken.rest_of(listed).await?;
+    let table = &session.version.metadata;
+    let job = job_for(table, asked)?;
+    let batch_of = |roster: Roster| {
+        let mut job = job.clone();
+        folders::add_types(&mut job.transform, table.current_schema(), &roster);
+        Batch::new(asked, job, roster, &session.version, session.restart)
+    };
+    let mut new = session.taken.rest_of(listed).await?;
+    // A job does not read the files whose folders its condition rules out, so those are not taken.
+    if asked.transform.condition.is_some() && new.files.iter().any(|it| it.path.contains('=')) {
+        let all = Some((batch_of(new.clone()), asked.clone()));
+        let planned = session.preview(all, SortOptions::default()).await?;
+        if let Some(mut pruner) = planned.and_then(|(_, it)| it.form.table().map(Pruner::new)) {
+            new.files.retain(|it| !pruner.skips(&it.path));
+        }
+    }
     if new.files.is_empty() {
         return Ok(None);
     }
-    session
-        .choose(asked, Batch::new(asked, job, new, &session.version))
-        .await
+    session.choose(asked, batch_of(new)).await
 }
 
 async fn add_snapshot(session: &Session<'_>, room: Room, id: i64) -> Result<TableMetadataBuilder> {

@@ -48,13 +48,27 @@ pub struct Batch {
 pub struct Batches(pub Store);
 
 impl Batch {
-    /// The batch of `roster` that a command which `asked` so makes, to be sorted by `spec`.
-    pub fn new(asked: &JobSpec, spec: JobSpec, roster: Roster, version: &Version) -> Self {
+    /// The batch of `roster` that a command which `asked` so makes, to be sorted by `spec`. Each
+    /// `restart` makes another.
+    pub fn new(
+        asked: &JobSpec,
+        spec: JobSpec,
+        roster: Roster,
+        version: &Version,
+        restart: Option<Uuid>,
+    ) -> Self {
         let table = version.url.as_ref().map(|_| version.metadata.uuid());
         let sequence_number = version.metadata.last_sequence_number();
         let (command, files) = (command(asked), (&roster.folder, &roster.files));
         Self {
-            id: fingerprint(&seal(&(&command, table, sequence_number, &spec, files))),
+            id: fingerprint(&seal(&(
+                &command,
+                table,
+                sequence_number,
+                &spec,
+                files,
+                restart,
+            ))),
             command,
             table,
             sequence_number,

@@ -36,7 +36,7 @@ impl Lake<'_> {
     pub async fn compact(&self, how: &Compaction, options: SortOptions) -> Result<Changed> {
         let begin = async {
             self.existing().await?;
-            Session::begin(self, self.catalog.load_to_write().await?).await
+            Session::begin(self, self.catalog.load_to_write().await?, options).await
         };
         let mut session = self.client.interruptible(begin).await?;
         let last_number = session.version.metadata.last_sequence_number();
@@ -68,7 +68,7 @@ impl Lake<'_> {
         options: SortOptions,
     ) -> Result<Option<(Location, Preview)>> {
         let find = async {
-            let session = Session::begin(self, self.existing().await?).await?;
+            let session = Session::begin(self, self.existing().await?, options).await?;
             Ok((next_batch(&session, how, i64::MAX).await?, session))
         };
         let (found, session) = self.client.interruptible(find).await?;
@@ -122,7 +122,10 @@ async fn next_batch(
     }
     let roster = source::roster(objects, table, &contents, files).await?;
     let batch = session
-        .choose(&asked, Batch::new(&asked, job, roster, &session.version))
+        .choose(
+            &asked,
+            Batch::new(&asked, job, roster, &session.version, session.restart),
+        )
         .await?;
     Ok(batch.map(|batch| (batch, asked)))
 }

@@ -156,7 +156,11 @@ pub fn folder_of(table: &TableMetadata, spec_id: i32, values: &Struct) -> String
         .flat_map(|it| it.fields());
     String::from_iter(fields.zip(values.iter()).filter_map(|(field, value)| {
         let source = table.current_schema().field_by_id(field.source_id)?;
-        let kind = field.transform.result_type(&source.field_type).ok()?;
+        // With a zone, the library panics on some times before 1970.
+        let kind = match field.transform.result_type(&source.field_type).ok()? {
+            kind if kind == PrimitiveType::Timestamptz.into() => PrimitiveType::Timestamp.into(),
+            kind => kind,
+        };
         let text = value.map_or(NULL_FOLDER.to_owned(), |_| {
             field.transform.to_human_string(&kind, value)
         });

@@ -7,7 +7,8 @@ use iceberg::spec::TableMetadataBuilder;
 use skysort_engine::cost::{Bill, InputReads, Prices};
 use skysort_engine::result::Overview;
 use skysort_engine::spec::JobSpec;
-use skysort_engine::{Client, ErrorKind, Location, Preview, Result, SortOptions};
+use skysort_engine::{Client, ErrorKind, Location, Preview, Remedy, Result, SortOptions};
+use uuid::Uuid;
 
 use crate::addition::{Addition, Room};
 use crate::batch::{Batch, Batches};
@@ -47,6 +48,8 @@ pub struct Session<'a> {
     /// The latest that it has seen of the table.
     pub version: Version,
     pub taken: Taken,
+    /// What tells its batches from all earlier ones, if it is to start afresh.
+    pub restart: Option<Uuid>,
     changed: Changed,
     /// The ids of the batches that it has sorted, and of those among them whose files the table had no room for.
     tried: HashSet<String>,
@@ -54,7 +57,7 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub async fn begin(lake: &'a Lake<'a>, version: Version) -> Result<Self> {
+    pub async fn begin(lake: &'a Lake<'a>, version: Version, options: SortOptions) -> Result<Self> {
         let (Lake { client, catalog }, objects) = (lake, lake.objects(&version).await?);
         let mut taken = Taken::default();
         taken.follow(&objects, &version).await?;
@@ -66,6 +69,7 @@ impl<'a> Session<'a> {
             batches,
             version,
             taken,
+            restart: options.restart.then(Uuid::new_v4),
             changed: Changed::default(),
             tried: HashSet::new(),
             misfits: HashSet::new(),
@@ -95,10 +99,11 @@ impl<'a> Session<'a> {
             ));
         }
         let mut batches = self.batches.open().await?;
-        batches.retain(|it| it.is_part_of(asked, &fresh.roster));
+        batches.retain(|it| self.restart.is_none() && it.is_part_of(asked, &fresh.roster));
         batches
             .iter_mut()
             .for_each(|it| it.is_inherited = it.id != fresh.id);
+        batches.sort_by_key(|it| !it.is_inherited);
         batches.push(fresh);
         Ok(batches.into_iter().find(|it| !self.tried.contains(&it.id)))
     }
@@ -184,7 +189,12 @@ impl<'a> Session<'a> {
             let folder = join(self.version.metadata.location(), &batch.folder());
             Addition::read(&self.objects, batch, &folder, &manifest).await
         };
-        Ok((sorted.manifest, self.client.interruptible(describe).await?))
+        match self.client.interruptible(describe).await {
+            Err(error) if error.kind() == ErrorKind::Damaged => {
+                Err(error.with_remedy(Remedy::Restart))
+            }
+            addition => Ok((sorted.manifest, addition?)),
+        }
     }
 
     /// Says whether the commit of `batch` is this command's.

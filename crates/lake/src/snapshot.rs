@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
     DataFile, FormatVersion, MAIN_BRANCH, Manifest, ManifestEntry, ManifestFile, ManifestList,
-    ManifestListWriter, ManifestStatus, ManifestWriterBuilder, Operation, Snapshot,
-    SnapshotReference, SnapshotRetention, SnapshotSummaryCollector, Summary, TableMetadata,
-    TableMetadataBuilder, UNASSIGNED_SEQUENCE_NUMBER,
+    ManifestListWriter, ManifestStatus, ManifestWriterBuilder, Operation, PartitionSpec,
+    PartitionSpecRef, Snapshot, SnapshotReference, SnapshotRetention, SnapshotSummaryCollector,
+    Summary, TableMetadata, TableMetadataBuilder, UNASSIGNED_SEQUENCE_NUMBER,
 };
 use skysort_engine::Result;
 use uuid::Uuid;
@@ -140,6 +140,8 @@ impl<'a> Draft<'a> {
         let schema = self.table.current_schema();
         let spec = (self.table.partition_spec_by_id(spec_id))
             .ok_or_else(|| unfit("a partition spec is gone"))?;
+        // The library's summary of partitions panics on some times before 1970.
+        let whole = PartitionSpecRef::new(PartitionSpec::unpartition_spec());
         let memory = FileIO::new_with_memory();
         let encode = async {
             let (buffer, renamed) = (memory.new_output(BUFFER)?, with_avro_names(spec, schema)?);
@@ -151,12 +153,12 @@ impl<'a> Draft<'a> {
                 let number = entry.sequence_number.unwrap_or(UNASSIGNED_SEQUENCE_NUMBER);
                 match entry.status {
                     ManifestStatus::Added => {
-                        self.summary.add_file(&file, schema.clone(), spec.clone());
+                        self.summary.add_file(&file, schema.clone(), whole.clone());
                         writer.add_file(file, number)?;
                     }
                     ManifestStatus::Deleted => {
                         self.summary
-                            .remove_file(&file, schema.clone(), spec.clone());
+                            .remove_file(&file, schema.clone(), whole.clone());
                         writer.add_delete_file(file, number, file_number)?;
                     }
                     ManifestStatus::Existing => {

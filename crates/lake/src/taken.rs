@@ -3,7 +3,7 @@
 //! A property of the table names their list. Properties outlive snapshots, so neither the expiry of those
 //! nor a compaction makes the table forget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use iceberg::spec::TableMetadataBuilder;
 use serde::{Deserialize, Serialize};
@@ -114,10 +114,15 @@ impl Taken {
 
     /// The files of `listed` that hold bytes, and that it lacks. Fails if one that it has is not as it was.
     pub async fn rest_of(&self, listed: &Roster) -> Result<Roster> {
+        // Two local paths have the same ETag if one is a link.
+        let local = urls(listed)
+            .filter(|(url, _)| self.files.get(url).is_some_and(|it| it.crc64.is_some()));
+        let linked: HashSet<_> = local.map(|(_, file)| &file.etag).collect();
         let mut files = Vec::new();
         for (url, file) in urls(listed) {
             match self.files.get(&url) {
-                None => files.extend((file.bytes > 0).then(|| file.clone())),
+                None => files
+                    .extend((file.bytes > 0 && !linked.contains(&file.etag)).then(|| file.clone())),
                 Some(mark) if mark.is_of(&url, file).await? => {}
                 Some(_) => {
                     return Err(ErrorKind::Input.error(format!(

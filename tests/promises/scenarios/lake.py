@@ -40,13 +40,15 @@ class Feed:
         self.rows += rows
         return f"{first}.jsonl"
 
-    def start(self, *options: str, trap: Trap | None = None, rewrite: Rewrite | None = None) -> subprocess.Popen[str]:
-        """Starts an append, and waits for it to reach any `trap`."""
+    def start(
+        self, *options: str, verb: str = "append", trap: Trap | None = None, rewrite: Rewrite | None = None
+    ) -> subprocess.Popen[str]:
+        """Starts a command, and waits for it to reach any `trap`."""
         trial, cloud = self.trial, self.trial.cloud
         gate = Gate(cloud.env["AWS_ENDPOINT_URL"], cloud.tasks, trap, rewrite)
         env = {"PATH": os.environ["PATH"], "HOME": str(trial.folder), **cloud.env, "AWS_ENDPOINT_URL": gate.url}
-        paths = [self.bucket.address("raw/"), self.bucket.address(TABLE)]
-        command = [str(trial.binary), "append", *paths, "--by", "user", "--json", *options]
+        paths = map(self.bucket.address, ["raw/", TABLE] if verb == "append" else [TABLE])
+        command = [str(trial.binary), verb, *paths, "--by", "user", "--json", *options]
         process = subprocess.Popen(command, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         trial.cleanup.callback(gate.close)
         trial.cleanup.callback(process.kill)
@@ -68,6 +70,12 @@ class Feed:
 
     def check(self) -> None:
         """The table must hold the input, and nothing else may be left under it."""
+        files = self.check_rows()
+        left = [key for key in self.bucket.versions(TABLE) if re.search(r"\.parquet$|_skysort/open-", key)]
+        assert sorted(map(self.bucket.address, left)) == sorted(files), "files are left that the table does not list"
+
+    def check_rows(self) -> list[str]:
+        """The table must hold the input. Returns its files."""
         number = self._read(f"{TABLE}metadata/version-hint.text").read().decode()
         metadata = json.load(self._read(f"{TABLE}metadata/v{number}.metadata.json"))
         (snapshot,) = (it for it in metadata["snapshots"] if it["snapshot-id"] == metadata["current-snapshot-id"])
@@ -80,8 +88,7 @@ class Feed:
             named = table.rename_columns([names[int(it.metadata[b"PARQUET:field_id"])] for it in table.schema])
             rows += [{name: it for name, it in row.items() if it is not None} for row in named.to_pylist()]
         assert sorted(rows, key=lambda row: row["id"]) == self.rows, "the table is not the input, each row once"
-        left = [key for key in self.bucket.versions(TABLE) if re.search(r"\.parquet$|_skysort/open-", key)]
-        assert sorted(map(self.bucket.address, left)) == sorted(files), "files are left that the table does not list"
+        return files
 
     def _read(self, url: str) -> io.BytesIO:
         contents = self.bucket.get(url.removeprefix(self.bucket.address("")))
@@ -153,3 +160,21 @@ def append_commits_what_its_cloud_driver_finished(trial: Trial) -> None:
     assert feed.finish(feed.start("--driver", "cloud")) == 2000
     assert feed.parts_written() == parts, "a finished sort was done again"
     feed.check()
+
+
+@scenario(repeats=2, needs="table-commit", quick_turns=(0, 1))
+def append_passes_a_compaction_that_dies_at_its_commit(trial: Trial) -> None:
+    feed = Feed(trial)
+    feed.arrive()
+    feed.finish(feed.start())
+    trap = _trap(("before", "after")[trial.seed % 2], COMMIT)
+    run = feed.start(verb="compact", trap=trap)
+    run.kill()
+    run.communicate()
+    trap.drop()
+    feed.arrive("later")
+    assert feed.finish(feed.start()) == 2000
+    feed.finish(feed.start(verb="compact"))
+    assert feed.finish(feed.start(verb="compact")) == feed.finish(feed.start()) == 0
+    feed.check_rows()
+    assert feed.parts_written() <= set(feed.bucket.versions(TABLE)), "a file that a snapshot lists was deleted"

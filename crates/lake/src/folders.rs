@@ -1,0 +1,55 @@
+//! Giving the values of folders such as `month=01/` the types of a table's columns.
+//!
+//! One week's folders are too few to guess from: `12` would be a number, and `01` text.
+
+use std::collections::BTreeSet;
+
+use iceberg::spec::{PrimitiveType, Schema};
+use percent_encoding::percent_decode_str;
+use skysort_core::input::Roster;
+use skysort_core::table::is_same_name;
+use skysort_engine::spec::{ColumnType, GivenType, Transform};
+
+/// Gives a type in `transform` to each column of `schema` that a folder of `roster` has, even above its INPUT.
+pub fn add_types(transform: &mut Transform, schema: &Schema, roster: &Roster) {
+    let parents = (roster.files.iter()).filter_map(|it| Some(it.path.rsplit_once('/')?.0));
+    let folders = parents
+        .chain([&*roster.folder])
+        .flat_map(|it| it.split('/'));
+    let names = folders
+        .filter_map(|it| Some(percent_decode_str(it.split_once('=')?.0).decode_utf8_lossy()));
+    let names = BTreeSet::from_iter(names.filter(|_| !transform.no_folder_columns));
+    for field in schema.as_struct().fields() {
+        let is_it = |name: &String| is_same_name(name, &field.name);
+        let Transform {
+            select,
+            drop,
+            types,
+            ..
+        } = transform;
+        let is_kept = (select.is_empty() || select.iter().any(is_it)) && !drop.iter().any(is_it);
+        if let Some(name) = names.iter().map(|it| it.to_string()).find(is_it)
+            && let Some(column_type) = field.field_type.as_primitive_type().and_then(column_type)
+            && is_kept
+            && !types.iter().any(|it| is_it(&it.name))
+        {
+            types.push(GivenType { name, column_type });
+        }
+    }
+}
+
+fn column_type(primitive: &PrimitiveType) -> Option<ColumnType> {
+    Some(match *primitive {
+        PrimitiveType::String => ColumnType::Text,
+        PrimitiveType::Int | PrimitiveType::Long => ColumnType::Int64,
+        PrimitiveType::Double => ColumnType::Double,
+        PrimitiveType::Boolean => ColumnType::Boolean,
+        PrimitiveType::Date => ColumnType::Date,
+        PrimitiveType::Timestamp | PrimitiveType::Timestamptz => ColumnType::Timestamp,
+        PrimitiveType::Decimal { precision, scale } => ColumnType::Decimal {
+            precision: precision.try_into().ok()?,
+            scale: scale.try_into().ok()?,
+        },
+        _ => return None,
+    })
+}
