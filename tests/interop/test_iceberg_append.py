@@ -278,3 +278,15 @@ def test_a_finished_sort_that_was_removed_as_orphans_is_restarted(lake):
     assert "--restart" in lake.refusal()
     lake.append("--restart")
     assert lake.rows() == clicks(0)
+
+
+def test_text_fits_narrow_columns_if_no_value_changes(cataloged):
+    schema = pa.schema([("id", pa.int32()), ("price", pa.decimal128(10, 2)), ("ratio", pa.float32())])
+    cataloged.catalog().create_table(NAME, schema)
+    cataloged.put("1.csv", "id,price,ratio\n1,-2.25,0.1\n2,3,7\n")
+    cataloged.append(by="price,ratio")
+    rows = [(1, Decimal("-2.25"), pytest.approx(0.1)), (2, 3, 7)]
+    assert [tuple(row.values()) for row in cataloged.rows()] == rows
+    for column, value in (("id", 2**31), ("price", 2.255), ("ratio", 0.123456789), ("ratio", 2**24 + 1)):
+        cataloged.put("2.jsonl", [{"id": 3, column: value}])
+        assert f"`{column}`" in cataloged.refusal()

@@ -150,6 +150,9 @@ impl<'a> Session<'a> {
         let (manifest, addition) = match sorted {
             // It may have failed on a column that the table has changed since.
             Err(error) if batch.is_inherited && !error.is_resumable() => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::Damaged && error.remedies().is_empty() => {
+                return Err(error.with_remedy(Remedy::Restart));
+            }
             sorted => sorted?,
         };
         if client
@@ -189,12 +192,7 @@ impl<'a> Session<'a> {
             let folder = join(self.version.metadata.location(), &batch.folder());
             Addition::read(&self.objects, batch, &folder, &manifest).await
         };
-        match self.client.interruptible(describe).await {
-            Err(error) if error.kind() == ErrorKind::Damaged => {
-                Err(error.with_remedy(Remedy::Restart))
-            }
-            addition => Ok((sorted.manifest, addition?)),
-        }
+        Ok((sorted.manifest, self.client.interruptible(describe).await?))
     }
 
     /// Says whether the commit of `batch` is this command's.

@@ -171,7 +171,8 @@ pub(super) enum Cast {
         from: Meaning,
         size: Option<usize>,
     },
-    /// An integer or a decimal is multiplied by `factor`, and must then be below `limit`.
+    /// An integer or a decimal is multiplied by `factor`, and must then be below `limit`. A negative
+    /// factor divides it by that much, which must leave no remainder.
     Exact {
         from: Meaning,
         to: Meaning,
@@ -180,6 +181,10 @@ pub(super) enum Cast {
         size: usize,
     },
     Double {
+        from: Meaning,
+    },
+    /// An integer or a double becomes the float of 32 bits that prints as it does.
+    Single {
         from: Meaning,
     },
     Time {
@@ -200,6 +205,9 @@ impl Cast {
             }
             (Timestamp { .. }, Timestamp { .. }) if is_utc(field) != is_utc(wide) => return None,
             (Date | Timestamp { .. } | Int96, Timestamp { .. } | Int96) => Self::Time { from, to },
+            (Float { bytes: 8 } | Meaning::Signed { scale: 0, .. }, Float { bytes: 4 }) => {
+                Numbers::of(field).map(|_| Self::Single { from })?
+            }
             (_, Float { bytes: 8 }) => match Numbers::of(field)? {
                 Numbers::Decimals { .. } => return None,
                 _ => Self::Double { from },
@@ -207,7 +215,9 @@ impl Cast {
             _ => {
                 let (own, wide) = (Numbers::of(field)?, Numbers::of(wide)?);
                 let (whole, scale) = wide.digits()?;
-                let factor = 10i128.checked_pow((scale - own.digits()?.1).try_into().ok()?)?;
+                let places = scale - own.digits()?.1;
+                let factor =
+                    10i128.checked_pow(places.unsigned_abs())? * if places < 0 { -1 } else { 1 };
                 let limit = match wide {
                     Numbers::Integers { bits, .. } => 1 << bits,
                     _ => 10u128.checked_pow((whole + scale) as u32)?,
@@ -255,9 +265,11 @@ impl Cast {
             } => {
                 let own = unscaled(from, value).ok_or("a decimal of over 38 digits")?;
                 let keeps_sign = own >= 0 || to != Meaning::Unsigned;
-                let scaled = own
-                    .checked_mul(factor)
-                    .filter(|it| keeps_sign && it.unsigned_abs() < limit);
+                let scaled = match factor {
+                    ..0 => (own % -factor == 0).then(|| own / -factor),
+                    _ => own.checked_mul(factor),
+                };
+                let scaled = scaled.filter(|it| keeps_sign && it.unsigned_abs() < limit);
                 let scaled = scaled.ok_or_else(|| format!("the number with the digits {own}"))?;
                 match to {
                     Meaning::Decimal { .. } => {
@@ -276,6 +288,17 @@ impl Cast {
                     },
                 };
                 leaf.put_number(f64::to_bits(double), out);
+            }
+            Self::Single { from } => {
+                let printed = match from {
+                    Meaning::Float { .. } => f64::from_bits(number(value)).to_string(),
+                    _ => unscaled(from, value).unwrap_or_default().to_string(),
+                };
+                let single = printed
+                    .parse()
+                    .ok()
+                    .filter(|it: &f32| it.to_string() == printed);
+                leaf.put_number(single.ok_or(printed)?.to_bits().into(), out);
             }
             Self::Time { from, to } => {
                 let instant = match from {
