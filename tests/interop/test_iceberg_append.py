@@ -13,6 +13,7 @@ import pytest
 from lakes import NAME, Lake, by_id, clicks, outcome
 from pyiceberg.exceptions import RESTError
 from pyiceberg.transforms import BucketTransform
+from support import expect, known_issue
 
 FAULTS = ["--kill", "10%", "--lost-reply", "3%", "--internal-error", "2%", "--catalog-faults", "15%"]
 
@@ -155,6 +156,8 @@ def test_parquet_gets_icebergs_types_and_true_statistics(lake):
 
     lake.put("3.parquet", pa.table({"id": [7], "nanos": pa.array([1], pa.timestamp("ns", "UTC"))}))
     assert "`nanos`" in lake.refusal()
+    lake.put("3.parquet", pa.table({"id": [7], "waits": [[timedelta(1)]]}))
+    assert "`waits` has durations" in lake.refusal()
 
 
 @pytest.mark.parametrize(
@@ -290,3 +293,20 @@ def test_text_fits_narrow_columns_if_no_value_changes(cataloged):
     for column, value in (("id", 2**31), ("price", 2.255), ("ratio", 0.123456789), ("ratio", 2**24 + 1)):
         cataloged.put("2.jsonl", [{"id": 3, column: value}])
         assert f"`{column}`" in cataloged.refusal()
+
+
+def test_a_condition_compares_the_tables_strings_as_text(lake):
+    for week, rows in enumerate(["1,010\n2,x\n", "3,10\n4,NA\n"]):
+        lake.put(f"{week}.csv", f"id,z\n{rows}")
+        lake.append("--where", "z = '010' OR z = 'NA'")
+    assert lake.rows() == [{"id": 1, "z": "010"}, {"id": 4, "z": "NA"}]
+
+
+@known_issue
+def test_a_week_may_lack_a_column_that_is_to_be_dropped(lake):
+    lake.put("1.jsonl", [{"id": 1, "secret": "x"}])
+    lake.append("--drop", "secret")
+    lake.put("2.jsonl", [{"id": 2}])
+    run = lake.start_append("--drop", "secret")
+    run.communicate()
+    expect(run.returncode == 0)

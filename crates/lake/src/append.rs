@@ -11,7 +11,7 @@ use crate::batch::Batch;
 use crate::layout::job_for;
 use crate::session::{Changed, Session};
 use crate::snapshot::{self, Draft};
-use crate::{Lake, folders};
+use crate::{Lake, typing};
 
 impl Lake<'_> {
     /// Sorts those files of `spec` that the table has not taken, and commits them. The spec's OUTPUT is ignored.
@@ -98,25 +98,26 @@ async fn next_batch(
     asked: &JobSpec,
 ) -> Result<Option<Batch>> {
     let table = &session.version.metadata;
-    let job = job_for(table, asked)?;
-    let batch_of = |roster: Roster| {
-        let mut job = job.clone();
-        folders::add_types(&mut job.transform, table.current_schema(), &roster);
+    let mut job = job_for(table, asked)?;
+    let batch_of = |mut job: JobSpec, roster: Roster| {
+        typing::type_folders(&mut job.transform, table.current_schema(), &roster);
         Batch::new(asked, job, roster, &session.version, session.restart)
     };
     let mut new = session.taken.rest_of(listed).await?;
-    // A job does not read the files whose folders its condition rules out, so those are not taken.
-    if asked.transform.condition.is_some() && new.files.iter().any(|it| it.path.contains('=')) {
-        let all = Some((batch_of(new.clone()), asked.clone()));
+    if asked.transform.condition.is_some() && !new.files.is_empty() {
+        let all = Some((batch_of(job.clone(), new.clone()), asked.clone()));
         let planned = session.preview(all, SortOptions::default()).await?;
-        if let Some(mut pruner) = planned.and_then(|(_, it)| it.form.table().map(Pruner::new)) {
+        if let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) {
+            typing::type_compared(&mut job.transform, table.current_schema(), sampled);
+            // A job does not read the files whose folders its condition rules out, so those are not taken.
+            let mut pruner = Pruner::new(sampled);
             new.files.retain(|it| !pruner.skips(&it.path));
         }
     }
     if new.files.is_empty() {
         return Ok(None);
     }
-    session.choose(asked, batch_of(new)).await
+    session.choose(asked, batch_of(job, new)).await
 }
 
 async fn add_snapshot(session: &Session<'_>, room: Room, id: i64) -> Result<TableMetadataBuilder> {

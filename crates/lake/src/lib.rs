@@ -10,7 +10,6 @@ mod batch;
 mod catalog;
 mod compact;
 mod data_file;
-mod folders;
 mod layout;
 mod objects;
 mod schema;
@@ -18,6 +17,7 @@ mod session;
 mod snapshot;
 mod source;
 mod taken;
+mod typing;
 
 pub use catalog::{Address, Authorization, RestAddress};
 pub use compact::Compaction;

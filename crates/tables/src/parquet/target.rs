@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use arrow_schema::{DataType, Field};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::file::metadata::KeyValue;
 use parquet::schema::types::{Type, TypePtr};
@@ -16,7 +17,7 @@ use super::fault::{Fault, Result};
 use super::field_ids::field_id;
 use super::keys::natural_type;
 use super::meaning::{Meaning, describe, logical};
-use super::notes::has_legacy_calendar;
+use super::notes::{arrow_fields, has_legacy_calendar};
 use super::profile::{Seen, of_input};
 use super::projection::project;
 use super::schema::{Schema, physical, repetition};
@@ -99,6 +100,13 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
             leaf.path().string()
         )));
     }
+    if let Some(field) = arrow_fields(&union.schema)?.iter().find(|it| has_unit(it)) {
+        return Err(Fault::Refused(format!(
+            "column `{}` has durations or periods, and Iceberg would lose their unit. Leave it out with \
+             --drop, or write it again as numbers",
+            field.name()
+        )));
+    }
     let mut columns = columns_of(target)?;
     if target.is_source {
         columns = project(&columns, 0, &Projection::of(table), &mut Vec::new())?;
@@ -160,6 +168,17 @@ fn check_partitions(table: &Table, schema: &Schema, needed: &Schema) -> Result<(
         )));
     }
     Ok(())
+}
+
+/// Whether `field` has integers whose unit only Arrow's note gives.
+fn has_unit(field: &Field) -> bool {
+    use DataType::{Duration, FixedSizeList, LargeList, List, Map, Struct};
+    match field.data_type() {
+        Duration(_) => true,
+        Struct(fields) => fields.iter().any(|it| has_unit(it)),
+        List(inner) | LargeList(inner) | FixedSizeList(inner, _) | Map(inner, _) => has_unit(inner),
+        _ => field.extension_type_name() == Some("pandas.period"),
+    }
 }
 
 fn has_values(needed: &Type) -> bool {

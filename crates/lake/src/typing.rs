@@ -1,17 +1,17 @@
-//! Giving the values of folders such as `month=01/` the types of a table's columns.
+//! Giving a job the types of a table's columns, where it would otherwise guess them.
 //!
-//! One week's folders are too few to guess from: `12` would be a number, and `01` text.
+//! One week is too little to guess from: the folder `month=12/` would be a number, and `month=01/` text.
 
 use std::collections::BTreeSet;
 
 use iceberg::spec::{PrimitiveType, Schema};
 use percent_encoding::percent_decode_str;
 use skysort_core::input::Roster;
-use skysort_core::table::is_same_name;
+use skysort_core::table::{Format, Table, is_same_name};
 use skysort_engine::spec::{ColumnType, GivenType, Transform};
 
 /// Gives a type in `transform` to each column of `schema` that a folder of `roster` has, even above its INPUT.
-pub fn add_types(transform: &mut Transform, schema: &Schema, roster: &Roster) {
+pub fn type_folders(transform: &mut Transform, schema: &Schema, roster: &Roster) {
     let parents = (roster.files.iter()).filter_map(|it| Some(it.path.rsplit_once('/')?.0));
     let folders = parents
         .chain([&*roster.folder])
@@ -35,6 +35,23 @@ pub fn add_types(transform: &mut Transform, schema: &Schema, roster: &Roster) {
         {
             types.push(GivenType { name, column_type });
         }
+    }
+}
+
+/// Has the condition compare the strings of `schema` as text, though the `sampled` ones were all figures.
+pub fn type_compared(transform: &mut Transform, schema: &Schema, sampled: &Table) {
+    let is_string = |name: &&String| {
+        let field = schema.field_by_name_case_insensitive(name);
+        field.is_some_and(|it| *it.field_type == PrimitiveType::String.into())
+    };
+    let guessed = sampled.guesses.compared_figures.iter().filter(is_string);
+    for name in guessed.filter(|it| {
+        matches!(sampled.format, Format::Csv | Format::Tsv) && sampled.given_type(it).is_none()
+    }) {
+        transform.types.push(GivenType {
+            name: name.clone(),
+            column_type: ColumnType::Text,
+        });
     }
 }
 
