@@ -45,3 +45,5 @@ for each 1,000 files, and the list of taken files.
 
 - That a job reads all its batch. `--where` skips files by their folders, and those were marked as taken, so a backfill by days lost all but the first.
 - That a week's folders show their type. A table that began at `month=12/` refused `month=01/`.
+- That a manifest lists each file's columns. It need not, and a file may leave a column to its partition, which `compact` then made null. The footer decides now.
+- That a folder with `v1.metadata.json` has no catalog. It may have been registered in one since, and `append` then forked the table.

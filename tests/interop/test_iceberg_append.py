@@ -310,3 +310,10 @@ def test_a_week_may_lack_a_column_that_is_to_be_dropped(lake):
     run = lake.start_append("--drop", "secret")
     run.communicate()
     expect(run.returncode == 0)
+
+
+def test_a_table_that_a_catalog_has_taken_over_is_refused(lake):
+    lake.put("1.jsonl", clicks(0))
+    lake.append()
+    Path(lake.location, "metadata/00000-a.metadata.json").write_text("{}")
+    assert "--catalog" in lake.refusal()

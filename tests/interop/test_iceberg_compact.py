@@ -8,8 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from lakes import NAME, Lake, clicks, outcome
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.sorting import NullOrder
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.typedef import Record
 from pyiceberg.types import DoubleType, LongType, StringType
 from support import serving
 
@@ -126,3 +128,24 @@ def test_files_without_field_ids_are_refused(stand_in, tmp_path):
     lake.put("1.parquet", rows)
     lake.catalog().create_table(NAME, rows.schema).add_files([f"{lake.raw}1.parquet"])
     assert "name mapping" in compact(lake, "--by", "id", fails=True)
+
+
+def test_a_file_that_leaves_a_column_to_its_partition_is_refused(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path, has_catalog=True)
+    table = lake.catalog().create_table(NAME, pa.schema([("id", pa.int64()), ("part", pa.string())]))
+    table.update_spec().add_identity("part").commit()
+    lake.put(
+        "1.parquet", pa.table([[1]], schema=pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})]))
+    )
+    file = DataFile.from_args(
+        content=DataFileContent.DATA,
+        file_path=f"{lake.raw}1.parquet",
+        file_format=FileFormat.PARQUET,
+        partition=Record("a"),
+        record_count=1,
+        file_size_in_bytes=lake.s3.head_object(Bucket="lake", Key="raw/1.parquet")["ContentLength"],
+    )
+    file.spec_id = table.spec().spec_id
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    assert "`part` only as its partition" in compact(lake, "--by", "id", fails=True)

@@ -58,7 +58,7 @@ impl<'a> Footers<'a> {
         Ok(described)
     }
 
-    async fn read(&self, url: &str, file_bytes: u64) -> Result<ParquetMetaData> {
+    pub async fn read(&self, url: &str, file_bytes: u64) -> Result<ParquetMetaData> {
         loop {
             let start = file_bytes.saturating_sub(self.likely_bytes.load(Relaxed));
             let end = self.objects.read_range(url, start..file_bytes).await?;

@@ -14,6 +14,7 @@ use skysort_engine::store::READS_AT_ONCE;
 use skysort_engine::{Client, Error, ErrorKind, Location, Result};
 
 use crate::catalog::is_table;
+use crate::data_file::Footers;
 use crate::objects::{Objects, join};
 use crate::snapshot::{self, Listed};
 use crate::{Lake, schema};
@@ -108,7 +109,7 @@ pub async fn roster(
     files.sort_by_key(|it| (it.1.sequence_number, it.1.file_path()));
     let mut urls = Vec::new();
     for &file in &files {
-        check_readable(table, file)?;
+        check_readable(objects, table, file).await?;
         urls.push(objects.locate(file.1.file_path())?.to_string());
     }
     let list = async |folder: String| {
@@ -179,7 +180,11 @@ pub fn check_no_deletes(contents: &[Listed], files: &[Entry]) -> Result<()> {
     }
 }
 
-fn check_readable(table: &TableMetadata, Entry(spec_id, entry): Entry) -> Result<()> {
+async fn check_readable(
+    objects: &Objects,
+    table: &TableMetadata,
+    Entry(spec_id, entry): Entry<'_>,
+) -> Result<()> {
     let (file, url) = (&entry.data_file, entry.file_path());
     let refuse = |what| Err(ErrorKind::Input.error(format!("the table's file {url} {what}")));
     if file.file_format() != DataFileFormat::Parquet {
@@ -192,14 +197,27 @@ fn check_readable(table: &TableMetadata, Entry(spec_id, entry): Entry) -> Result
         .partition_spec_by_id(spec_id)
         .into_iter()
         .flat_map(|it| it.fields());
-    let lacks = |id| !file.column_sizes().is_empty() && !file.column_sizes().contains_key(id);
-    match (fields.zip(file.partition().iter())).find(|(it, value)| {
-        it.transform == Transform::Identity && value.is_some() && lacks(&it.source_id)
-    }) {
-        Some((field, _)) => refuse(format!(
-            "has `{}` only as its partition, which is not supported",
-            field.name
-        )),
-        None => Ok(()),
+    for (field, value) in fields.zip(file.partition().iter()) {
+        let id = field.source_id;
+        if field.transform != Transform::Identity
+            || value.is_none()
+            || file.column_sizes().contains_key(&id)
+        {
+            continue;
+        }
+        let footer = Footers::new(objects, table.current_schema())
+            .read(url, file.file_size_in_bytes())
+            .await?;
+        let leaves = footer.file_metadata().schema_descr().columns().iter();
+        if !leaves
+            .map(|it| it.self_type().get_basic_info())
+            .any(|it| it.has_id() && it.id() == id)
+        {
+            return refuse(format!(
+                "has `{}` only as its partition or without a field id, which is not supported",
+                field.name
+            ));
+        }
     }
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! A table with no catalog. Whoever creates `metadata/vN.metadata.json` has committed version N.
 
 use iceberg::spec::TableMetadata;
-use skysort_core::input::{InputFile, LOG_FOLDERS, TableLogs, is_hidden};
+use skysort_core::input::{InputFile, LOG_FOLDERS, TableLogs};
 use skysort_engine::store::{Condition, END, Store, StoreError, optional};
 use skysort_engine::{Error, ErrorKind, Location, Result};
 
@@ -11,6 +11,8 @@ use crate::objects::{Objects, damaged};
 
 const METADATA: &str = "metadata/";
 const PREFIX: &str = "metadata/v";
+/// What the names of the versions that a catalog commits start with.
+const OF_CATALOGS: &str = "metadata/0";
 const SUFFIX: &str = ".metadata.json";
 /// Has the current version's number, for readers that do not list.
 const HINT: &str = "metadata/version-hint.text";
@@ -77,7 +79,15 @@ impl Folder {
 
     async fn latest(&self) -> Result<Option<u64>> {
         let mut latest = None;
-        for object in self.store.objects(PREFIX).await? {
+        let (own, others) =
+            tokio::try_join!(self.store.objects(PREFIX), self.store.objects(OF_CATALOGS))?;
+        // A table that began here may have been registered in one since.
+        if others.iter().any(|it| it.path.contains(SUFFIX)) {
+            return Err(self.refusal(
+                "is a table whose catalog alone knows its current version; name it with --catalog",
+            ));
+        }
+        for object in own {
             let name = object.path;
             if name.ends_with(".gz.metadata.json") || name.ends_with(".metadata.json.gz") {
                 return Err(self.refusal("has metadata in gzip, which is not supported"));
@@ -93,19 +103,14 @@ impl Folder {
         let Some(file) = self.store.find(counts).await? else {
             return Ok(());
         };
-        for (log, _) in LOG_FOLDERS {
+        for (log, _) in LOG_FOLDERS.iter().filter(|it| it.0 != METADATA) {
             let names = self.store.objects(log).await?;
-            let mut names = names.iter().map(|it| it.path.as_str());
-            if log != METADATA {
-                if let Some(format) = TableLogs::find(String::new(), names).format() {
-                    return Err(self.refusal(&format!(
-                        "is a table of {format}, and only Iceberg is supported"
-                    )));
-                }
-            } else if names
-                .any(|it| it.contains(SUFFIX) && !it.starts_with(PREFIX) && !is_hidden(it))
+            if let Some(format) =
+                TableLogs::find(String::new(), names.iter().map(|it| &*it.path)).format()
             {
-                return Err(self.refusal("is a table whose catalog alone knows its current version; name it with --catalog"));
+                return Err(self.refusal(&format!(
+                    "is a table of {format}, and only Iceberg is supported"
+                )));
             }
         }
         match file.path.starts_with(RECORDS) || !self.store.objects(RECORDS).await?.is_empty() {
