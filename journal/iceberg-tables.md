@@ -38,7 +38,7 @@ A catalog tells a new table's location only by creating it, and only the sort fi
 
 ## Measured
 
-Weeks of 20,000 rows on the stand-in, driven from the laptop: week 1 cost $0.000380, week 2 $0.000341 and week 52 $0.000344, with the same requests from week 2 on. What grows is the listing, by a request
+Weeks of 20,000 rows on the stand-in, driven from the laptop: week 1 cost $0.000398, week 2 $0.000368 and week 52 $0.000361, with the same requests from week 2 on. What grows is the listing, by a request
 for each 1,000 files, and the list of taken files.
 
 ## Wrong guesses
@@ -47,3 +47,5 @@ for each 1,000 files, and the list of taken files.
 - That a week's folders show their type. A table that began at `month=12/` refused `month=01/`.
 - That a manifest lists each file's columns. It need not, and a file may leave a column to its partition, which `compact` then made null. The footer decides now.
 - That a folder with `v1.metadata.json` has no catalog. It may have been registered in one since, and `append` then forked the table.
+
+`scripts/test-spark` runs a year of appends, and `compact`, against Spark 3.5 with Iceberg 1.10. CI does so against pyiceberg and DuckDB.
