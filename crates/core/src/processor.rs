@@ -41,9 +41,9 @@ const READ_PARQUET_S: f64 = 1.3;
 /// To make typed rows of text, and find the types of its columns.
 const TYPE_S: f64 = 0.9;
 /// JSON is half as large again as its typed rows, and this includes expanding and scanning that half.
-const TYPE_JSON_S: f64 = 3.2;
-/// To give typed rows the result's types, with what their blocks take to read beyond others.
-const CONVERT_S: f64 = 1.5;
+const TYPE_JSON_S: f64 = 1.1;
+/// To give typed rows the result's types. This and the last are fitted to real workers (journal/one-pass-over-json.md).
+const CONVERT_S: f64 = 0.6;
 const WRITE_TEXT_S: f64 = 0.2;
 const WRITE_GZIP_S: f64 = 3.5;
 const WRITE_PARQUET_S: f64 = 3.7;
