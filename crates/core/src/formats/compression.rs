@@ -52,7 +52,9 @@ impl Compressor {
 
     fn lz4(&mut self, records: &[u8]) -> usize {
         let most_bytes = lz4_flex::block::get_maximum_output_size(records.len());
-        lz4_flex::block::compress_into(records, room(&mut self.payload, 0, most_bytes))
+        let room = room(&mut self.payload, 0, most_bytes);
+        (super::token_lz4::compress(records, room))
+            .or_else(|| lz4_flex::block::compress_into(records, room).ok())
             .expect("there is room for the worst case")
     }
 

@@ -14,6 +14,7 @@ pub mod packed_block;
 pub mod sealed;
 pub mod session;
 mod sheet;
+mod token_lz4;
 
 use serde::{Deserialize, Serialize};
 

@@ -14,7 +14,7 @@ mod tests;
 mod writer;
 
 pub use reader::Reader;
-pub use writer::Writer;
+pub use writer::{Writer, shared_bytes};
 
 use crate::records::Token;
 
