@@ -52,9 +52,7 @@ impl Compressor {
 
     fn lz4(&mut self, records: &[u8]) -> usize {
         let most_bytes = lz4_flex::block::get_maximum_output_size(records.len());
-        let room = room(&mut self.payload, 0, most_bytes);
-        (super::token_lz4::compress(records, room))
-            .or_else(|| lz4_flex::block::compress_into(records, room).ok())
+        lz4_flex::block::compress_into(records, room(&mut self.payload, 0, most_bytes))
             .expect("there is room for the worst case")
     }
 

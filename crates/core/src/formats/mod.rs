@@ -14,7 +14,6 @@ pub mod packed_block;
 pub mod sealed;
 pub mod session;
 mod sheet;
-mod token_lz4;
 
 use serde::{Deserialize, Serialize};
 

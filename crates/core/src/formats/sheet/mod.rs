@@ -14,7 +14,7 @@ mod tests;
 mod writer;
 
 pub use reader::Reader;
-pub use writer::{Writer, shared_bytes};
+pub use writer::Writer;
 
 use crate::records::Token;
 

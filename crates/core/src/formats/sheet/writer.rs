@@ -193,7 +193,7 @@ fn code(values: &[Value], rows: &[u8], steps: &mut [u8], literals: &mut [u8]) ->
 
 /// How many of their first `most` bytes `a` and `b` start with in common.
 #[inline(always)]
-pub fn shared_bytes(a: &[u8], b: &[u8], most: usize) -> usize {
+fn shared_bytes(a: &[u8], b: &[u8], most: usize) -> usize {
     let mut same = 0;
     while let Some((a, b)) = a.get(same..same + 16).zip(b.get(same..same + 16)) {
         let [a, b] = [a, b].map(|it| u8x16::from_array(it.try_into().expect("it has 16 bytes")));
