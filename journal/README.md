@@ -18,6 +18,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [One encoding of keys for every format](key-encoding.md)
 - [One transform between decoder and sorter](one-transform.md)
 - [Typed rows: parsing text once on its way to Parquet](typed-rows.md)
+- [One pass over JSON](one-pass-over-json.md)
 - [A growing Iceberg table](iceberg-tables.md)
 - [Partitions: a cell with many files](partitions.md)
 - [Taking an earlier result as ready runs](sorted-input.md)
@@ -106,6 +107,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [Parquet: the form of a row, and how much of the library to use](parquet-rows.md)
 - [Blocks by column](blocks-by-column.md)
 - [The result's pages, short rows and wide ones](result-pages.md)
+- [Parquet in batches, wide files, and even cells](parquet-in-batches.md)
 - [The size of Parquet files](the-size-of-parquet-files.md)
 - [Results that other engines refused or misread](results-in-other-engines.md)
 
