@@ -47,13 +47,3 @@ pub fn copy_pieces(bytes: u64) -> u32 {
 pub fn stream_lag_bytes(streams: u64, span_bytes: u64) -> u64 {
     (streams.saturating_sub(1) * (14 << 10)).min(span_bytes / 20 * 9)
 }
-
-/// The number in the variable `name`, for an experiment.
-#[macro_export]
-macro_rules! x {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<Option<f64>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok()?.parse().ok());
-        VALUE.unwrap_or($usual)
-    }};
-}

@@ -330,7 +330,7 @@ impl Search<'_> {
         let slow_s = Forecast::new(self.problem, &slow_platform, plan).seconds;
         let seconds = seconds * (slow_s / seconds).powf(SLOW_LINK_WEIGHT);
         let thinning = f64::from(Lanes::ALL.get()) / f64::from(plan.lanes.get());
-        let seconds = seconds * crate::x!("X_LANE", ONE_LANE_FACTOR).powf((thinning - 1.0) / 2.0);
+        let seconds = seconds * ONE_LANE_FACTOR.powf((thinning - 1.0) / 2.0);
         let dollars = Prices::lambda(self.platform.architecture).dollars(&usage);
         match self.problem.prefer {
             Prefer::Time => {

@@ -74,17 +74,6 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
 
 /// The plan of two or more passes that follows from `choice`, if it fits.
 pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<Plan> {
-    let forced = [
-        (crate::x!("X_SORT", 0.0), choice.sort_memory >> 20),
-        (crate::x!("X_MID", 0.0), choice.middle_memory >> 20),
-        (crate::x!("X_LAST", 0.0), choice.last_memory >> 20),
-    ];
-    if forced
-        .iter()
-        .any(|&(x, mib)| x > 0.0 && x as u64 != mib && mib != 2048)
-    {
-        return None;
-    }
     let budget = Budget::new(problem.layout, choice.sort_memory);
     let largest_run = match choice.codec {
         Codec::Packed => budget.packed_spill_bytes(),
@@ -400,7 +389,7 @@ fn merges(
 
 /// The size of cell of which two leave a merge the memory to keep its waiting streams open.
 fn room_beside_sips(budget: Budget, fan_in: u32, block_bytes: u64) -> u64 {
-    let sips = (f64::from(fan_in) * crate::x!("X_SIPS", SIPS_PER_STREAM as f64)) as u64;
+    let sips = u64::from(fan_in) * SIPS_PER_STREAM;
     let sip_bytes = sips * budget.merge_buffers(fan_in).held_bytes();
     let pool_bytes = budget.merge_pool_bytes(fan_in, block_bytes);
     pool_bytes.saturating_sub(sip_bytes) / 2 / 16 * 15
