@@ -32,6 +32,8 @@ const PART_MEMORY_BYTES: u64 = 4000;
 const DELEGATION_S: f64 = 0.4;
 /// The most parts in a range. They cross a worker's link in about the time of one request.
 const MOST_RANGE_PARTS: u32 = 4000;
+/// On a slow link they are as few as cross it in this time, if there are the workers for that.
+const RANGE_S: f64 = 2.0;
 /// However fast its link is, a driver that has functions leaves them more parts than this. It would need
 /// longer to parse them than an invocation takes.
 const MOST_DRIVER_PARTS: u32 = 20_000;
@@ -115,8 +117,8 @@ impl Committer<'_> {
     /// The tally of every range, while the parts of the `unread` cells are being read.
     pub(super) fn ranges(&self, publish: Option<Publishing>, unread: &[u32]) -> Round {
         let parts = self.parts.expected.parts;
-        let room = (self.fleet.platform.memory_bytes).saturating_sub(IDLE_MEMORY_BYTES);
-        let most = (room / self.part_memory_bytes()).clamp(1, MOST_RANGE_PARTS.into()) as u32;
+        let share = parts.div_ceil(self.most_workers().max(1));
+        let most = range_parts(&self.fleet.platform, self.part_memory_bytes(), share);
         let each = parts.div_ceil(parts.div_ceil(most));
         let expected = Expected {
             skipped: Vec::new(),
@@ -276,6 +278,15 @@ impl Committer<'_> {
     }
 }
 
+/// The most parts in a range, if each takes `part_bytes` of memory and each worker has a `share` of them.
+fn range_parts(platform: &Platform, part_bytes: u64, share: u32) -> u32 {
+    // A third is for the worker's reads.
+    let room = platform.memory_bytes.saturating_sub(IDLE_MEMORY_BYTES) / 3 * 2;
+    let timely = RANGE_S * platform.link_bytes_per_s / (LISTED_PART_BYTES + RECEIPT_TRAFFIC_BYTES);
+    let most = (room / part_bytes).min((timely as u64).max(share.into()));
+    most.clamp(1, MOST_RANGE_PARTS.into()) as u32
+}
+
 /// What two ranges that are wanting come to. Damage goes first, since mending it may settle the rest.
 fn together(first: Finding, second: Finding) -> Finding {
     use Finding::{Damaged, Unread};
@@ -317,4 +328,22 @@ pub(in crate::driver) fn is_sooner_on_a_worker(platform: &Platform, parts: u32) 
     let driver_s = count * LISTED_PART_BYTES / platform.driver_bytes_per_s;
     let worker_s = count * (LISTED_PART_BYTES + RECEIPT_TRAFFIC_BYTES) / platform.link_bytes_per_s;
     driver_s > worker_s + DELEGATION_S || are_too_many_for_a_driver(platform, parts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_suits_its_workers_memory_and_link() {
+        let usual = Platform::lambda(2000, 2 << 30, 900.0);
+        let small = Platform::lambda(2000, 32 << 20, 900.0);
+        let slow = Platform {
+            link_bytes_per_s: 90_000.0,
+            ..usual
+        };
+        let cases = [(usual, 10), (small, 10), (slow, 10), (slow, 500)];
+        let parts = cases.map(|(platform, share)| range_parts(&platform, 4096, share));
+        assert_eq!(parts, [4000, 1365, 200, 500]);
+    }
 }
