@@ -37,4 +37,9 @@ Three more guesses were wrong:
 | 10 TB in files of 10 MB | 340.3 s, $8.08 | **358.2 s**, $5.87 |
 
 The dollars are the window's gain, since a survey costs a few cents. Two rows are slower. Waiting sorters take up a rival's reads the moment that it leaves, and a window needs
-several rounds. With files of 10 MB a cell has only 50 reads, so rounds are noisy; that is the likely cause there, and it was not confirmed.
+several rounds.
+
+## A flaw of the model
+
+Noisy rounds were blamed for the row with files of 10 MB, wrongly. Sorters had shrunk to 640 MiB, and three such files no longer fitted their buffers. The simulator then opened all of a split's files
+at its start, so the bucket was overloaded and idle by turns. The real worker opens each when it has the memory. With the model mended (f22c374a), the same window and plan take 300 s for 360. That is no gain of the product.
