@@ -49,6 +49,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [Several worker functions, and one for drivers](several-functions.md)
 - [A queue for the quota](a-queue-for-the-quota.md)
 - [Admitting sorters at the rate of the input's bucket](admitting-readers.md)
+- [100 TB on 10,000 workers](a-hundred-terabytes.md)
 - [Stragglers](stragglers.md)
 - [Slow workers that were never replaced](slow-workers.md)
 - [Stopping a worker that nobody needs](stopping-a-worker.md)

@@ -1,6 +1,6 @@
 # 100 TB on 10,000 workers
 
-Every figure is simulated, with seed 0 and `--kill 1% --slow 1%`. The job is `--size 100TB --concurrency 10000 --scratch-buckets 64`, and its aim was 500 s and $80.
+Figures are simulated unless they say otherwise, with seed 0 and `--kill 1% --slow 1%`. The job is `--size 100TB --concurrency 10000 --scratch-buckets 64`, and its aim was 500 s and $80.
 
 ## The problem
 
@@ -16,7 +16,7 @@ The cells of slow sorters were then held back for two minutes, and the middle pa
 
 | build | workers (MiB) | lanes | seconds | dollars | the simulator's CPU seconds, and GB |
 | --- | --- | --- | --- | --- | --- |
-| b471d274 | 1,280, 512, 1,024 | 3 | 544 | 87.94 | 748, 4.3 |
+| 4d13f5b1 | 1,280, 512, 1,024 | 3 | 544 | 87.94 | 748, 4.3 |
 | the first three, 3f09ce34 | 1,024, 512, 1,024 | 2 | 465 | 74.65 | 581, 3.6 |
 | **all four, 6ed98ed2** | the same | 2 | **463** | **74.63** | 607, 3.5 |
 | that, with `X_SORT=640` | 640, 512, 1,024 | 1 | 483 | 68.55 | 698, 4.3 |
@@ -53,7 +53,7 @@ Both tables are from the log of the second row.
 
 ## Elsewhere
 
-| job | b471d274 | after |
+| job | 4d13f5b1 | after |
 | --- | --- | --- |
 | 10 TB of clicks, quota 10,000 | 121 s, $8.74; on one function 102 s, $6.78 | 80 s, $7.42 |
 | 10 TB of random records, quota 10,000 | 148 s, $11.24 | 98 s, $10.83; with `--workers 7000`, 100 s and $8.42 |
@@ -62,7 +62,15 @@ Both tables are from the log of the second row.
 | 1 TB of clicks, seed 1 | 28.8 s, $1.06 | 28.5 s, $1.03 |
 | 100 GB of clicks, seeds 1 and 2 | 10.6 and 10.5 s | 10.9 and 10.9 s |
 
+Without the pacing of starts (`--tune input_burst=1000`), the first row takes 97 s and $8.15.
 The old figures for 10 TB of clicks are from a slightly earlier build. In the second row the planner takes too many workers: it forecasts 88 s.
+
+## 4,000 real workers
+
+Measured at 56fc005e on 32 idle cores, with a cloud driver: `SKYSORT_DRIVER=cloud benches/two_thousand.py --dir /dev/shm --workers 4000 --size 7GB`.
+Of three runs, two were cut off after 280 s, which included making and verifying the data, and left no figures. The other committed in 202 s, twice its forecast, and was verified.
+It had 3,999 workers at once. Its drivers took 47 CPU seconds, or 2.4 ms for each invocation, and 319 MB, or 80 kB for each worker.
+The machine was 70% busy on average, and 1,700 workers were replaced or copied as slow, silent or overdue. No real run has shown the gain of the changes above.
 
 ## Wrong guesses
 

@@ -69,7 +69,7 @@ From the third on they have `--tune start_bytes=1` too.
 
 The forecast counted one read for a split, but a sorter makes nearly four. Cheaper sorters therefore asked too much of the input's bucket, and the sort took 317 s.
 
-I guessed that the third row was still too near that limit. The fourth showed otherwise. These causes are left, and none is mended:
+I guessed that the third row was still too near that limit. The fourth showed otherwise. These causes were left, and [were mended later](a-hundred-terabytes.md):
 
 - **9,900 sorters start within one second,** and open 30,000 streams on the input's one bucket. Nearly nine reads in ten are refused, and the sorters end 10 s late.
 - **That lowers the one rate by which all reads are paced,** from 352,000 a second to 1,700. It was 3,300 when the sort ended, though the merges read 64 other buckets.

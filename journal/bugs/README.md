@@ -224,6 +224,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A Parquet file of 101 columns failed on Lambda, and no `--memory` helped](decoder-memory.md)
 - [A forged Parquet page could exhaust a worker's memory](forged-page-exhausts-memory.md)
 - [After a hung upload, a warm worker passed its memory](hung-upload-keeps-memory.md)
+- [A worker of 32 MiB ran out of memory as it tallied](tally-runs-out-of-memory.md)
 - [One large note overflowed every invocation, and the job was called resumable](large-note-overflows-a-task.md)
 - [Keys longer than the sampled ones killed every worker of a later cut](long-keys-after-the-sample.md)
 - [Long keys in Parquet killed every worker of the first pass](long-keys-kill-the-first-pass.md)
