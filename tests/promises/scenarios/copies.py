@@ -27,7 +27,6 @@ def copies_outlast_their_workers(trial: Trial) -> None:
         job.snapshot("cleaned")
     else:
         job.finish(run)
-    opened, closed = (
-        {it["worker"] for it in job.requests() if it["op"] == op} for op in ("create-multipart", "abort-multipart")
-    )
-    trial.struck["upload-left-open"] += len(opened - closed)
+    history = job.history()
+    openers = (history.invocation_of(it) for it in history.requests if it["op"] == "create-multipart")
+    trial.struck["upload-left-open"] += sum(it["fate"] == "killed" for it in openers if it)
