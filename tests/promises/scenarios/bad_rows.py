@@ -1,6 +1,7 @@
 """Text with malformed lines, each of which must be set aside exactly once whatever fails."""
 
 import signal
+from dataclasses import replace
 
 from ..relay import ON_DUTY, audit, relayed_job, strike
 from ..steps import reaches, redoes_nothing
@@ -56,6 +57,20 @@ def bad_rows_pass_a_raised_limit(trial: Trial) -> None:
         run.kill()
         job.finish(job.start("resume"))
     redoes_nothing(job)
+
+
+@scenario(repeats=4, quick_turns=())
+def bad_rows_get_their_limit_late(trial: Trial) -> None:
+    """Only the last tenth of the input has any. Workers that know of no limit may wake beside those that do."""
+    trial.start_cloud(f"--link 4MiB --pause 15% --pause-for 8s {TWINS_AND_KILLS}")
+    drawn = trial.draw_table(DIRTY)
+    dirty = replace(drawn, bad_lines={at: it for at, it in drawn.bad_lines.items() if at > 0.9 * len(drawn.rows)})
+    job = trial.job(dirty, trial.options(trial.rng.choice("23")))
+    job.env["SKYSORT_DRIVER"] = ("laptop", "cloud")[trial.seed % 2]
+    job.data = replace(dirty, bad_lines={})
+    job.fails(job.run("sort"), "--max-bad-rows")
+    job.data = dirty
+    job.finish()
 
 
 @scenario(repeats=4, quick_turns=())

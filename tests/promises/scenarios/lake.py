@@ -5,6 +5,7 @@ import json
 import os
 import re
 import subprocess
+import time
 
 import pyarrow.parquet as pq
 
@@ -12,6 +13,7 @@ from ..gate import Exchange, Gate, Rewrite, Trap
 from ..processes import PATIENCE_SECONDS, wait_until
 from ..record import Json
 from ..trial import Trial, Unavailable, scenario
+from .store import MILD_MIX
 
 TABLE = "table/"
 COMMIT = r"metadata/v\d+\.metadata\.json$"
@@ -178,3 +180,26 @@ def append_passes_a_compaction_that_dies_at_its_commit(trial: Trial) -> None:
     assert feed.finish(feed.start(verb="compact")) == feed.finish(feed.start()) == 0
     feed.check_rows()
     assert feed.parts_written() <= set(feed.bucket.versions(TABLE)), "a file that a snapshot lists was deleted"
+
+
+@scenario(repeats=6, needs="driver-killed", quick_turns=())
+def append_free_for_all(trial: Trial) -> None:
+    """Files arrive, commands overlap and are killed, and workers and the store fail. Any that lives must succeed."""
+    trial.start_cloud("--kill 10% --invoke-twice 20% --double-event 50%")
+    feed, runs = Feed(trial), []
+    trial.cloud.set_faults(MILD_MIX)
+    for _ in range(6):
+        feed.arrive(trial.rng.choice(("value", "other", "third")))
+        runs.append(feed.start("--driver", ("laptop", "cloud")[trial.seed % 2]))
+        time.sleep(trial.rng.uniform(0, 4))
+        if trial.rng.random() < 0.4:
+            with runs.pop(trial.rng.randrange(len(runs))) as run:
+                trial.struck["driver-killed"] += run.poll() is None
+                run.kill()
+    for run in runs:
+        feed.finish(run)
+    trial.cloud.wait_for_workers()
+    trial.cloud.set_faults("")
+    feed.finish(feed.start())
+    trial.cloud.wait_for_workers()
+    feed.check()
