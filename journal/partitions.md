@@ -33,5 +33,6 @@ the encoder does not look. `verify` appends it from the folder's name. Text keep
 
 ## Left undone
 
+- The goal was twice DuckDB's speed. [On a busy machine](../docs/partitions.md#speed) it is 0.9 to 1.2 times with few partitions, and 1.5 to 1.8 times with 10,000. No quiet machine has timed it, and no profile was taken.
 - Files in folders are read back by their worker, and not [checked by the store](the-store-checks-its-parts.md). So the result crosses the link once more. A cell with one large file could use the copy.
 - Neither the planner nor the simulator knows of partitions. No figure for 10 TB exists.
