@@ -14,8 +14,9 @@ def copies_outlast_their_workers(trial: Trial) -> None:
     job.record.damaged = True
     faults = "--kill-keys part- --corrupt-object 15% --damage-keys part-"
     trial.cloud.set_faults(faults)
-    run = job.start("sort", "--file-size 1MB")
-    reaches(job, run, "part-", 12)
+    # Smaller parts are read back, and never copied.
+    run = job.start("sort", "--file-size 2MB --workers 3")
+    reaches(job, run, "part-", 6)
     strike = (None, *STRIKES.values())[trial.seed % 4]
     if strike:
         heal = strike(trial, job)
