@@ -5,7 +5,7 @@ mod folders;
 
 use futures::{StreamExt, stream};
 use skysort_core::commit::{CheckedFile, Destination};
-use skysort_core::facts::SplitFacts;
+use skysort_core::facts::{Rejected, SplitFacts};
 use skysort_core::names::{JobId, Series, first_edition, next_edition};
 use skysort_core::records::Summary;
 use skysort_core::task::Stop;
@@ -86,6 +86,22 @@ impl Invocation {
                 self.store_unchecked(number, summary, payload, checks).await
             }
             Upload::Cell(cell, facts) => self.store_cell(cell, facts.map(|it| *it)).await,
+            // Rows that are set aside outlast the job, so they are checked as a part is.
+            Upload::Spill { name, object, .. } if Rejected::is_name(&name) => {
+                self.check_rehearsed(&object)?;
+                self.note_written(name.clone());
+                let occupant = None;
+                let destination = Destination { name, occupant };
+                let stored = Box::pin(mend(&self.output, &destination, object)).await;
+                match stored.map_err(store_stop)? {
+                    (_, Kept::Whole(_)) => Ok(()),
+                    _ if self.output.is_local() => Ok(()),
+                    _ => Err(Stop::Retry(format!(
+                        "the store does not keep {} as it is written",
+                        self.output.url(&destination.name)
+                    ))),
+                }
+            }
             Upload::Spill { cell, name, object } => {
                 tracing::trace!(cell, name, "storing a spill");
                 self.write(&name, object).await.map(drop)
