@@ -6,8 +6,9 @@ use serde_json::Value;
 use crate::evidence::delete_all;
 use crate::world::{Running, World, until};
 
-/// Each invocation lasts a second or two, as its link allows.
-const CLOUD: &str = "--invocation-log invocations --link 512KiB";
+/// Each invocation lasts a second or two, as its link allows. Drivers in functions would dwarf these
+/// workers in the bill, and hide any error in their share.
+const CLOUD: &str = "--invocation-log invocations --link 512KiB --no-driver-function";
 const SORT: &str =
     "sort @in/ @out/ --workers 8 --worker-link 512KiB --memory 32MiB --passes 2 --json";
 const RECORDS: usize = 100_000;

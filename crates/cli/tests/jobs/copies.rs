@@ -161,7 +161,11 @@ fn a_part_that_is_kept_damaged_is_found_however_the_store_copies() {
 
 #[test]
 fn the_clean_up_aborts_the_uploads_of_workers_that_were_killed() {
-    for (options, bucket) in [("--scratch-buckets 2", "skysort-scratch-0"), ("", "bucket")] {
+    for (options, bucket) in [
+        ("--scratch-buckets 2", "skysort-scratch-0"),
+        ("--scratch-buckets 2", "skysort-scratch-1"),
+        ("", "bucket"),
+    ] {
         let mut world = World::cloud(options);
         let expected = world.input(RECORDS);
         world.run_until_upload(SORT, "outcome");

@@ -221,7 +221,9 @@ impl<'a> Play<'a> {
         };
         // Nothing tells a function that has not woken from one that was killed.
         let freezes = self.tenant.freezes.lock();
-        let untold = freezes.iter().filter(|(_, wakes_at)| wakes_at > at);
+        let untold = freezes
+            .iter()
+            .filter(|(_, wakes_at)| reported.is_estimate && wakes_at > at);
         let untold_gb_seconds = untold.map(|(gb_seconds, _)| gb_seconds).sum();
         let check = |what, untold: f64, figure: fn(&Usage) -> f64| {
             let (said, used) = (figure(&reported.usage), figure(&self.tenant.bill.lock()));
