@@ -86,21 +86,10 @@ impl Invocation {
                 self.store_unchecked(number, summary, payload, checks).await
             }
             Upload::Cell(cell, facts) => self.store_cell(cell, facts.map(|it| *it)).await,
-            // Rows that are set aside outlast the job, so they are checked as a part is.
-            Upload::Spill { name, object, .. } if Rejected::is_name(&name) => {
-                self.check_rehearsed(&object)?;
-                self.note_written(name.clone());
-                let occupant = None;
-                let destination = Destination { name, occupant };
-                let stored = Box::pin(mend(&self.output, &destination, object)).await;
-                match stored.map_err(store_stop)? {
-                    (_, Kept::Whole(_)) => Ok(()),
-                    _ if self.output.is_local() => Ok(()),
-                    _ => Err(Stop::Retry(format!(
-                        "the store does not keep {} as it is written",
-                        self.output.url(&destination.name)
-                    ))),
-                }
+            Upload::Spill { name, object, .. }
+                if Rejected::is_name(&name) && !self.output.is_local() =>
+            {
+                Box::pin(self.store_bad_rows(name, object)).await
             }
             Upload::Spill { cell, name, object } => {
                 tracing::trace!(cell, name, "storing a spill");
@@ -111,6 +100,34 @@ impl Invocation {
                 Ok(())
             }
             Upload::List(cell, list) => Box::pin(self.store_list(cell, list, held)).await,
+        }
+    }
+
+    /// Stores a file of rows that were set aside. It outlasts the job, so it is read back as a part is.
+    async fn store_bad_rows(&self, name: String, payload: Payload) -> Result<(), Stop> {
+        self.check_rehearsed(&payload)?;
+        self.note_written(name.clone());
+        let is_kept = async |occupant| {
+            let name = name.clone();
+            let stored = mend(
+                &self.output,
+                &Destination { name, occupant },
+                payload.clone(),
+            )
+            .await;
+            Ok::<_, Stop>(matches!(stored.map_err(store_stop)?, (_, Kept::Whole(_))))
+        };
+        if is_kept(None).await? {
+            return Ok(());
+        }
+        // The worker that came first may have been killed before it could look.
+        let head = self.output.head(&name).await.map_err(store_stop)?;
+        match is_kept(head.map(|it| it.etag)).await? {
+            true => Ok(()),
+            false => Err(Stop::Retry(format!(
+                "the store does not keep {} as it is written",
+                self.output.url(&name)
+            ))),
         }
     }
 
