@@ -67,7 +67,7 @@ def test_a_lone_function_gains_the_others_and_undeploy_removes_all(deploy, skyso
 
     of_workers, of_drivers = grants(moto, ROLE), grants(moto, DRIVER_ROLE)
     assert of_workers < of_drivers and all(action.startswith("s3:") for action, _ in of_workers)
-    of_jobs = [f"{below}{name}*" for below in ["", "*/"] for name in ["_job/", "part-", "_rejected/"]]
+    of_jobs = [f"{below}{name}*" for below in ["", "*/"] for name in ["_job/", "part-", "*=*/part-", "_rejected/"]]
     assert of_drivers - of_workers == {
         *(("lambda:InvokeFunction", FIRST + ending) for ending in ["", ":*", "-extra-*", "-driver"]),
         ("lambda:GetFunctionConfiguration", FIRST),

@@ -125,7 +125,7 @@ impl<'a> Adviser<'a> {
                 let wait = self.command(&["wait", output]);
                 format!("to follow the job again, run {wait}")
             }
-            Remedy::BadRowLimit => "with a higher --max-bad-rows no work is done again, and any other change needs --restart".to_owned(),
+            Remedy::BadRowLimit => "with a higher --max-bad-rows no work is done again. Or else put that right, and pass --restart".to_owned(),
             Remedy::KeyType => {
                 "with :text no work is done again, and any other change needs --restart".to_owned()
             }

@@ -110,7 +110,10 @@ fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
     let world = World::cloud("--reads-per-second 50000 --writes-per-second 50000");
     let expected = world.input(60_000);
     let line = "sort @in/ @out/ --passes 2 --file-size 1kB";
+    let started = std::time::Instant::now();
     let driver = world.asleep_before(line, "outcome.json");
+    // A driver tallies again only if it has slept for longer than its tally took.
+    std::thread::sleep(started.elapsed());
     // A spare worker looks up each part that another has stored first.
     world.settle();
     let parts = world.names("out/part-");

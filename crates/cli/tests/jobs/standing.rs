@@ -95,10 +95,16 @@ fn a_job_at_its_cost_limit_is_not_joined_again() {
     world.run_until_parts(&sort());
     let dollars = || world.run("status @out/ --json").ok().json()["dollars"].clone();
     let (spent, records) = (dollars(), world.names("out/_job/"));
+    let contents = || Vec::from_iter(records.iter().map(|name| world.get(name)));
+    let before = contents();
     let refused = world.run(&format!("{} --max-cost {spent}", sort()));
     let refused = refused.fails(1, &["--max-cost"]).json();
     assert_eq!(refused["error"]["resumable"], true);
-    assert_eq!(world.names("out/_job/"), records);
+    // It adds only the bill of its own requests, and leaves the lease alone.
+    assert_eq!(contents(), before);
+    let mut added = world.names("out/_job/");
+    added.retain(|name| !records.contains(name));
+    assert!(matches!(&added[..], [page] if page.contains(".session-")));
     world.run(&sort()).ok();
     world.assert_result("out", &expected);
 }
