@@ -261,7 +261,9 @@ fn a_table_with_a_bad_row_is_sorted_once_that_is_put_right() {
     world.run(line).fails(1, &advice);
     world.put("in/a.csv", sound.as_bytes());
     world.run(line).fails(1, &["--restart"]);
-    follow_command(&world, &text(world.run("status out"))).ok();
+    // The job is only stopped, and `status` does not look at its input.
+    follow_command(&world, &text(world.run("status out"))).fails(1, &["a.csv", "--restart"]);
+    world.run(&format!("{line} --restart")).ok();
     assert_eq!(world.manifest("out").records, 200_000);
 }
 
