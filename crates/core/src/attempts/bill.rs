@@ -157,7 +157,7 @@ impl AttemptTable {
     /// Takes in what this driver, which runs in a function, knows of its `relay`.
     pub fn set_relay(&mut self, relay: &Roster) {
         self.is_in_function = true;
-        self.drivers.merge(relay);
+        self.replay_drivers(relay);
     }
 
     /// What silent drivers in functions have cost beyond the bill, if they are only frozen.

@@ -110,6 +110,7 @@ impl AttemptTable {
     /// Takes in the stored lines of `drivers` in functions.
     pub fn replay_drivers(&mut self, drivers: &Roster) {
         self.drivers.merge(drivers);
+        self.drivers.rule_out_outages(&self.written_s);
     }
 
     /// Takes in that there has been a session `id`. Unless its record follows, nobody has counted its
@@ -148,6 +149,9 @@ impl AttemptTable {
             return;
         };
         let written = self.now.saturating_sub(age);
+        if self.written_s.insert(written.as_secs()) {
+            self.drivers.rule_out_outages(&self.written_s);
+        }
         if let Some(known) = self.closed.get(&ticket) {
             let mut latest = reported(known, report);
             let has_outlasted = report.phase != Phase::Ended && latest.billed_s > known.billed_s;

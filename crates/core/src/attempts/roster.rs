@@ -3,7 +3,7 @@
 //! A line is its driver's own count so far. Lines travel in the relay's records, in sessions and in the
 //! page that a driver stores as it leaves. The latest counts, so each is billed once however it came.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,13 @@ pub enum Sequel {
         pause: Duration,
         /// The time until its limit.
         time_left: Duration,
+    },
+    /// It is taken to have been cut off from the store, and those figures go on to its time limit.
+    CutOff {
+        /// Had it been alive, it would have spoken if the store had answered between these Unix times.
+        silence: (Duration, Duration),
+        /// What it has used if it was killed instead.
+        gb_seconds_if_killed: f64,
     },
     /// It is taken to have ended with those figures.
     Presumed,
@@ -100,6 +107,7 @@ impl DriverLine {
                 it.sequel == Sequel::Left,
                 it.at,
                 it.sequel == Sequel::Presumed,
+                matches!(it.sequel, Sequel::CutOff { .. }),
             )
         };
         rank(self) > rank(known)
@@ -144,12 +152,37 @@ impl Roster {
     /// just then were cut off, and any whose time has run out since had no way to say so.
     pub fn note_outage(&mut self, start: Duration, now: Duration) {
         for line in self.0.values_mut() {
-            if let Sequel::Runs { time_left, .. } = line.sequel
+            if let Sequel::Runs {
+                pause, time_left, ..
+            } = line.sequel
                 && line.is_fresh(start)
                 && line.at.saturating_add(time_left) <= now
             {
                 // Any later line of its own still counts for more.
-                *line = DriverLine::presumed(line.after(time_left), line.at);
+                let sequel = Sequel::CutOff {
+                    silence: (
+                        line.at.saturating_add(pause).saturating_add(SLACK),
+                        (line.at + time_left).saturating_sub(2 * SLACK),
+                    ),
+                    gb_seconds_if_killed: line.after(pause / 2).gb_seconds,
+                };
+                (line.usage, line.sequel) = (line.after(time_left), sequel);
+            }
+        }
+    }
+
+    /// Takes in the Unix `seconds` in which workers have reached the store. A driver that stayed silent
+    /// through one of those was not cut off, but killed.
+    pub fn rule_out_outages(&mut self, seconds: &BTreeSet<u64>) {
+        for line in self.0.values_mut() {
+            if let Sequel::CutOff {
+                silence: (start, end),
+                gb_seconds_if_killed,
+            } = line.sequel
+                && let Some(&first) = seconds.range(start.as_secs().saturating_add(1)..).next()
+                && first < end.as_secs()
+            {
+                (line.usage.gb_seconds, line.sequel) = (gb_seconds_if_killed, Sequel::Presumed);
             }
         }
     }
@@ -198,6 +231,18 @@ mod tests {
         for (now, likely, most) in [(12, 12.0, 12.0), (40, 11.0, 40.0), (900, 11.0, 60.0)] {
             assert_eq!(roster().likely(now * SECOND).gb_seconds, likely);
             assert_eq!(roster().most(now * SECOND).gb_seconds, most);
+        }
+    }
+
+    #[test]
+    fn a_workers_record_from_amid_its_silence_shows_that_it_was_killed() {
+        for (written, billed) in [(12, 60.0), (20, 11.0), (65, 60.0)] {
+            let mut lines = roster();
+            lines.note_outage(11 * SECOND, 70 * SECOND);
+            let earlier = lines.clone();
+            lines.rule_out_outages(&[written].into());
+            lines.merge(&earlier);
+            assert_eq!(lines.likely(100 * SECOND).gb_seconds, billed);
         }
     }
 

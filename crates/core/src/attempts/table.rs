@@ -83,6 +83,8 @@ pub struct AttemptTable {
     pub(super) first_usage: Usage,
     /// The job's drivers in functions.
     pub(super) drivers: Roster,
+    /// The Unix seconds in which the workers' records that it has replayed were written.
+    pub(super) written_s: BTreeSet<u64>,
     /// Whether this command's driver is one of them.
     pub(super) is_in_function: bool,
     /// The most that the job may cost.
@@ -119,6 +121,7 @@ impl AttemptTable {
             accounts: BTreeMap::from([(session, Account::new(prices))]),
             first_usage: Usage::default(),
             drivers: Roster::default(),
+            written_s: BTreeSet::new(),
             is_in_function: false,
             limit: None,
             replies: 0,
