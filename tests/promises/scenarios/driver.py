@@ -47,7 +47,7 @@ def _kill_at_every_step(trial: Trial, verb: str) -> None:
             return
         run.kill()
         trial.struck["driver-killed"] += 1
-        stored = job.keys(r"^(?!.*(session|/attempts/|\.probe))")
+        stored = job.keys(r"^(?!.*(session|/attempts/|\.probe|_queue/))")
         steps, known = steps + 1 if stored == known else 1, stored
     job.expect(False, "300 drivers should have finished the job between them")
 
