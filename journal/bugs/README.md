@@ -220,6 +220,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Memory and size
 
+- [Counting the lines of bad rows outlasted the workers, and a damaged file of them was committed](bad-rows-outlast-workers.md)
 - [The planner chose cells that no worker could finish in time](cells-outlast-the-timeout.md)
 - [A Parquet file of 101 columns failed on Lambda, and no `--memory` helped](decoder-memory.md)
 - [A forged Parquet page could exhaust a worker's memory](forged-page-exhausts-memory.md)

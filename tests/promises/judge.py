@@ -158,7 +158,7 @@ def files_lie_in_their_partitions(record: Record, history: History) -> Iterator[
 def bad_rows_are_set_aside_once(record: Record, history: History) -> Iterator[str]:
     """Holds beside any manifest that was ever seen."""
 
-    def count(rows: list[Json]) -> Counter[tuple[object, ...]]:
+    def count(rows: list[Json]) -> Counter[tuple[str, int | None, int, str]]:
         return Counter((it["file"].split(record.input)[-1], it["line"], it["offset"], it["text"]) for it in rows)
 
     for snapshot in record.snapshots:
@@ -166,6 +166,10 @@ def bad_rows_are_set_aside_once(record: Record, history: History) -> Iterator[st
             continue
         yield from _differences(snapshot.manifest, snapshot.expected, ("rejected",))
         found, bad = count(snapshot.bad_rows), count(snapshot.expected.get("bad_rows", []))
+        bad = Counter(
+            (file, None if offset > record.counted_bytes and found[file, None, offset, text] else line, offset, text)
+            for file, line, offset, text in bad.elements()
+        )
         for rows, word in ((bad - found, "few"), (found - bad, "many")):
             if rows:
                 yield f"at {snapshot.moment}, _rejected/ has {rows.total()} rows too {word}, such as {next(iter(rows))}"

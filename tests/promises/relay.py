@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -23,11 +24,15 @@ STOP_SECONDS = 10.0
 
 def relayed_job(trial: Trial, cloud: str = "", seconds: int = 30) -> Job:
     """A job with a cloud driver and a judged bill, which lasts about so many `seconds` when calm."""
-    link = f"{30_000 // seconds}KiB"
+    link_kib = 30_000 // seconds
+    link = f"{link_kib}KiB"
     trial.start_cloud(f"--link {link} {cloud}")
     job = trial.job(trial.dataset(45, STANDARD), f"--workers 4 --passes 2 --file-size 1MB --worker-link {link}")
     job.env["SKYSORT_DRIVER"] = "cloud"
     job.record.tariff = Tariff("x86_64", "STANDARD")
+    if timeout := re.search(r"--timeout (\d+)s", cloud):
+        # What the link reads twice in a tenth of that time.
+        job.record.counted_bytes = (link_kib << 10) * int(timeout[1]) // 20
     return job
 
 

@@ -40,7 +40,14 @@ pub struct Plan {
     /// How the spans of each pass are expected to start and end.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub edges: Vec<Edges>,
+    /// How far into a file lines are counted for bad rows, if time allows less than [`MAX_COUNTED_BYTES`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted_bytes: Option<u64>,
 }
+
+/// A stretch that starts further into a file than this gives its bad rows no number of a line, since all
+/// that precedes it must be read to count those.
+pub const MAX_COUNTED_BYTES: u64 = 256 << 20;
 
 /// One pass that merges groups of what the pass before it made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

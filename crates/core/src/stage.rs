@@ -482,6 +482,7 @@ mod tests {
             ties: Ties::default(),
             speeds: Vec::new(),
             edges: Vec::new(),
+            counted_bytes: None,
             lanes: Default::default(),
             contour: Default::default(),
         }

@@ -116,6 +116,9 @@ pub struct Context {
     /// bytes depend on that.
     #[serde(default, skip_serializing_if = "crate::group::is_zero")]
     pub spare_bytes: u64,
+    /// The job's [`Plan::counted_bytes`](crate::plan::Plan::counted_bytes).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted_bytes: Option<u64>,
     /// How long a worker may run, if that is limited.
     pub timeout: Option<Duration>,
     /// How long to keep trying a store that fails.

@@ -46,7 +46,7 @@ impl Command {
         let first_plan = planned.clone();
         let observer = move |event| {
             if let skysort_engine::Event::Planned { plan, forecast, .. } = event {
-                first_plan.lock().get_or_insert((plan, forecast));
+                first_plan.lock().get_or_insert((*plan, forecast));
             }
         };
         let interrupt = CancellationToken::new();

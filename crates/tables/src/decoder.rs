@@ -65,6 +65,15 @@ impl Decoder {
         }
     }
 
+    /// The same, but the bad rows of a stretch that starts over `bytes` into a file get no number of a line.
+    #[must_use]
+    pub fn counting_lines_to(mut self, bytes: u64) -> Self {
+        if let Some(text) = &mut self.text {
+            text.count_lines_to(bytes);
+        }
+        self
+    }
+
     /// Gives `rows` the rows in `range` of `file`, whose ends are [aligned](align). `body` has
     /// exactly the bytes of `range`, and is read to its end.
     pub fn decode(

@@ -27,7 +27,7 @@ use self::pass::Pass;
 use crate::budget::Budget;
 use crate::form::Form;
 use crate::input::Input;
-use crate::plan::Plan;
+use crate::plan::{MAX_COUNTED_BYTES, Plan};
 use crate::platform::Platform;
 use crate::records::RowEstimate;
 use crate::records::{Layout, Ties};
@@ -46,6 +46,9 @@ const FILE_END_READS: u32 = 2;
 /// A file is refused if it is estimated to take this many times a worker's life. Files differ much
 /// in how well they are compressed, so one that is nearer the limit is tried.
 const HOPELESS_TIMEOUTS: f64 = 3.0;
+
+/// The share of its time limit that a worker may spend on counting the lines before a split.
+const COUNTING_SHARE: f64 = 0.1;
 
 /// A sort to plan, and what the user has fixed.
 #[derive(Clone, Copy, Debug)]
@@ -235,8 +238,16 @@ pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
     Ok(Plan {
         speeds,
         edges,
+        counted_bytes: counted_bytes(problem, platform, plan.memory_bytes),
         ..plan
     })
+}
+
+/// See [`Plan::counted_bytes`]. What a sorter with `memory_bytes` counts, it reads twice.
+fn counted_bytes(problem: &Problem, platform: &Platform, memory_bytes: u64) -> Option<u64> {
+    let seconds = COUNTING_SHARE * platform.timeout_s;
+    let bytes = (seconds * platform.link(memory_bytes).download / 2.0) as u64;
+    (!problem.layout.is_fixed() && bytes < MAX_COUNTED_BYTES).then_some(bytes)
 }
 
 /// Fails if a file of `file_bytes` cannot be divided, and would take a worker far too long.

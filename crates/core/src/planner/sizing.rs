@@ -69,6 +69,7 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
         ties: problem.ties,
         speeds: Vec::new(),
         edges: Vec::new(),
+        counted_bytes: None,
     })
 }
 
@@ -99,6 +100,7 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
         ties: problem.ties,
         speeds: Vec::new(),
         edges: Vec::new(),
+        counted_bytes: None,
     };
     plan.contour = fitting_contour(problem, platform, choice, &plan);
     for pass in 1..plan.passes() {

@@ -139,6 +139,26 @@ proptest! {
     }
 }
 
+#[test]
+fn fewer_lines_are_counted_only_where_workers_lack_the_time() {
+    let rows = RowEstimate {
+        row_bytes: 100,
+        key_bytes: 20,
+        expansion_percent: 120,
+        whole_files: false,
+    };
+    let files = [InputFile::new("f", 1 << 24, "e")];
+    let problem = Problem::new(rows.into(), &Input::new(&files));
+    let counted = |platform| planner::plan(&problem, &platform).unwrap().counted_bytes;
+    assert_eq!(counted(Platform::lambda(4, 1 << 30, 900.0)), None);
+    assert_eq!(counted(Platform::files(4, 1 << 30)), None);
+    let hurried = Platform {
+        link_bytes_per_s: 2e6,
+        ..Platform::lambda(4, 1 << 30, 12.0)
+    };
+    assert_eq!(counted(hurried), Some(1_200_000));
+}
+
 fn json_to_parquet() -> Table {
     Table {
         output: Format::Parquet,

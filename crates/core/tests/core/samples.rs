@@ -82,6 +82,7 @@ pub fn job() -> Job {
             ties: Default::default(),
             speeds: Vec::new(),
             edges: Vec::new(),
+            counted_bytes: None,
             lanes: Default::default(),
             contour: Default::default(),
             run_bytes: None,

@@ -498,6 +498,7 @@ impl<'a> Committer<'a> {
                 .setting_aside(spec.is_some_and(|it| it.transform.max_bad_rows.is_some())),
             waivers: self.waivers,
             memory_bytes: self.job.plan.most_memory_bytes(),
+            counted_bytes: self.job.plan.counted_bytes,
             workers: self.most_workers(),
             steps,
             stored: Vec::new(),

@@ -150,7 +150,7 @@ pub enum Event {
     /// A sort is about to start or resume.
     Planned {
         /// Its plan.
-        plan: Plan,
+        plan: Box<Plan>,
         /// What the whole of it is expected to take.
         forecast: Forecast,
         /// What that is expected to cost.

@@ -39,6 +39,8 @@ pub(super) struct Run<'a> {
     pub form: Form,
     pub waivers: Waivers,
     pub memory_bytes: u64,
+    /// That of the job's plan.
+    pub counted_bytes: Option<u64>,
     pub workers: u32,
     pub steps: &'a [Step],
     /// The cells that are done already.
@@ -94,6 +96,7 @@ impl Client {
             form,
             waivers: Waivers::default(),
             memory_bytes: fleet.platform.memory_bytes,
+            counted_bytes: None,
             workers: self.most_workers(&fleet.platform),
             steps,
             stored: Vec::new(),

@@ -356,7 +356,7 @@ impl Client {
         if let Some((outline, Estimate { forecast, bill })) = outline.zip(estimate)
             && stored.outcome.is_none()
         {
-            let plan = job.plan.clone();
+            let plan = Box::new(job.plan.clone());
             (self.observer)(Event::Planned {
                 plan,
                 forecast,

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
+use skysort_core::plan::MAX_COUNTED_BYTES;
 use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
@@ -28,10 +29,6 @@ use crate::{Error, File, MAX_RECORD_BYTES, Rows};
 /// again takes a function about half a minute.
 const MAX_DIAGNOSED_BYTES: u64 = 2 << 30;
 
-/// A stretch that starts further into a file than this gives its bad rows no number of a line, since each
-/// must read all that precedes it again to count those.
-const MAX_COUNTED_BYTES: u64 = 256 << 20;
-
 /// How much of the end of a record is searched for backslashes.
 const LOOKBACK_BYTES: u64 = 4 << 10;
 
@@ -46,6 +43,7 @@ pub struct Decoder {
     shortcut: Option<Shortcut>,
     /// On the lines that the last read left out, other than those that the table names.
     notes: Vec<String>,
+    prefix: Prefix,
 }
 
 impl Decoder {
@@ -58,7 +56,12 @@ impl Decoder {
             profiler: (table.output == Format::Parquet).then(|| Profiler::new(table)),
             shortcut: Shortcut::new(table),
             notes: Vec::new(),
+            prefix: Prefix::within(MAX_COUNTED_BYTES),
         }
+    }
+
+    pub fn count_lines_to(&mut self, bytes: u64) {
+        self.prefix = Prefix::within(bytes);
     }
 
     pub fn decode(
@@ -118,6 +121,7 @@ impl Decoder {
             profiler,
             shortcut,
             notes,
+            prefix,
             ..
         } = self;
         let (name, path) = (file.name(), file.path());
@@ -130,7 +134,7 @@ impl Decoder {
         let mut aside = Aside {
             file,
             offset,
-            lines_before: None,
+            prefix,
         };
         let mut open = |own: &Table| {
             let names = own.dialect.iter().flat_map(|it| &it.names);
@@ -262,13 +266,49 @@ fn unconvertible(table: &Table, record: &Record<'_>, what: String) -> Stop {
     }
 }
 
+/// The start of a file, as far as its lines have been counted.
+///
+/// A stretch's own bytes add nothing to it. They are checked only later, and a misread of them must not
+/// change the bad rows of the next split.
+#[derive(Default)]
+struct Prefix {
+    most_bytes: u64,
+    file: String,
+    bytes: u64,
+    lines: u64,
+}
+
+impl Prefix {
+    fn within(most_bytes: u64) -> Self {
+        Self {
+            most_bytes,
+            ..Self::default()
+        }
+    }
+
+    /// How many lines precede `offset` in `file`, unless that is too far. Earlier calls change only the cost.
+    fn lines_before(&mut self, file: &dyn File, offset: u64) -> io::Result<Option<u64>> {
+        if offset > self.most_bytes {
+            return Ok(None);
+        }
+        if self.file != file.name() || self.bytes > offset {
+            (self.file, self.bytes, self.lines) = (file.name().to_owned(), 0, 0);
+        }
+        while self.bytes < offset {
+            let end = offset.min(self.bytes + MAX_RECORD_BYTES as u64);
+            self.lines += count_lines(&file.read(self.bytes..end)?);
+            self.bytes = end;
+        }
+        Ok(Some(self.lines))
+    }
+}
+
 /// Sets aside the bad rows of a stretch of a file.
 struct Aside<'a> {
     file: &'a dyn File,
     /// Where the stretch starts.
     offset: u64,
-    /// How many lines precede that, once they have been counted.
-    lines_before: Option<u64>,
+    prefix: &'a mut Prefix,
 }
 
 impl Aside<'_> {
@@ -283,20 +323,14 @@ impl Aside<'_> {
         if bad.is_empty() && cut.is_none() {
             return Ok(());
         }
-        if self.lines_before.is_none() && self.offset <= MAX_COUNTED_BYTES {
-            let mut starts = (0..self.offset).step_by(MAX_RECORD_BYTES);
-            self.lines_before = Some(starts.try_fold(0, |lines, start| {
-                let end = self.offset.min(start + MAX_RECORD_BYTES as u64);
-                io::Result::Ok(lines + count_lines(&self.file.read(start..end)?))
-            })?);
-        }
+        let lines_before = self.prefix.lines_before(self.file, self.offset)?;
         let text = window.text();
         let (mut counted, mut lines) = (0, window.lines_before);
         let mut row = |range: Range<usize>, reason| {
             lines += count_lines(&text[std::mem::replace(&mut counted, range.start)..range.start]);
             BadRow {
                 file: self.file.name(),
-                line: self.lines_before.map(|before| before + lines + 1),
+                line: lines_before.map(|before| before + lines + 1),
                 offset: Some(self.offset + window.bytes_before + range.start as u64),
                 reason,
                 bytes: Some(&text[range]),

@@ -1,12 +1,18 @@
 //! Bad rows that are set aside are the same wherever a file is divided, and no byte goes unaccounted for.
 
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use serde_json::Value;
 use skysort_core::records::Row;
 use skysort_core::table::{Format, Table};
-use skysort_tables::{Decoder, Rows, align};
+use skysort_tables::{Decoder, File, Rows, align};
 
 use crate::reading::{MEMORY_BYTES, file, table};
 use crate::seeded;
@@ -112,6 +118,50 @@ fn the_same_lines_of_csv_pair_up_either_way_after_different_starts() {
     assert_eq!(even, [",,\"\n1,,\""; 3]);
     assert_eq!(odd, ["1,,\"\n,,\""; 3]);
     assert_eq!((none.len(), last.len()), (0, 1));
+}
+
+/// A file, and how many bytes of it have been read.
+struct Metered((String, Bytes), AtomicU64);
+
+impl File for Metered {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn bytes(&self) -> u64 {
+        self.0.bytes()
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        self.1.fetch_add(range.end - range.start, Ordering::Relaxed);
+        self.0.read(range)
+    }
+}
+
+#[test]
+fn lines_are_counted_once_and_only_as_far_as_the_job_says() {
+    let table = tolerant(Format::Jsonl);
+    let mut decoder = Decoder::new(&table, MEMORY_BYTES).counting_lines_to(50);
+    // The line of the bad row in the ten bytes at `start`, and what was read to find that.
+    let mut find = |name: &str, piece: &str, start: u64| {
+        let file = Arc::new(Metered((name.into(), piece.repeat(9).into()), 0.into()));
+        let mut discard = |chunk: &mut Vec<u8>| {
+            chunk.clear();
+            Ok(())
+        };
+        let (mut rows, mut body) = (Rows::new(1000, &mut discard), piece.as_bytes());
+        let range = start..start + 10;
+        (decoder.decode(&(file.clone() as _), range, &mut body, &mut rows)).unwrap();
+        let row: Value = serde_json::from_slice(&decoder.take_sifted().1).unwrap();
+        (row["line"].as_u64(), file.1.load(Ordering::Relaxed))
+    };
+    let (two_lines, one_line) = ("{\"a\":1}\nx\n", "{\"a\":1,,}\n");
+    assert_eq!(find("f", two_lines, 20), (Some(6), 20));
+    assert_eq!(find("f", two_lines, 30), (Some(8), 10));
+    assert_eq!(find("f", two_lines, 50), (Some(12), 20));
+    assert_eq!(find("f", two_lines, 60), (None, 0));
+    assert_eq!(find("f", two_lines, 10), (Some(4), 10));
+    assert_eq!(find("g", one_line, 30), (Some(4), 30));
 }
 
 proptest! {

@@ -96,6 +96,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             waivers: run.waivers,
             memory_bytes: run.memory_bytes,
             spare_bytes: 0,
+            counted_bytes: run.counted_bytes,
             patience_s: patience.as_secs_f64().min(WORKER_PATIENCE_S),
         };
         let config = Config {

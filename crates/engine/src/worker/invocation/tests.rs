@@ -41,6 +41,7 @@ fn task(allowance: Allowance) -> Task {
             waivers: Waivers::default(),
             memory_bytes: allowance.billed_bytes,
             spare_bytes: 0,
+            counted_bytes: None,
             timeout: None,
             patience_s: 75.0,
         },

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use skysort_core::facts::{Census, Sifted};
 use skysort_core::input::{Evidence, Selection};
+use skysort_core::plan::MAX_COUNTED_BYTES;
 use skysort_core::report::MAX_NOTICES;
 use skysort_core::table::{FileProfile, Format, Profile, Table};
 use skysort_core::task::{Stop, Work};
@@ -79,8 +80,13 @@ impl TableReader {
         let (downloading, chunks) =
             pieces::read_in_turn(invocation, outbox, &selection.folder, aligned, u64::MAX).await?;
         let decoder_bytes = invocation.budget.decoder_bytes();
+        // A scan stores no bad rows.
+        let counted_bytes = match is_scan {
+            true => 0,
+            false => (invocation.task.context.counted_bytes).unwrap_or(MAX_COUNTED_BYTES),
+        };
         let reader = Self {
-            decoder: Decoder::new(&table, decoder_bytes),
+            decoder: Decoder::new(&table, decoder_bytes).counting_lines_to(counted_bytes),
             table,
             decoder_bytes,
             chunk_bytes: invocation.budget.chunk_bytes() as usize,
@@ -174,7 +180,7 @@ impl TableReader {
     /// Tells bad input from a misread, after `range` of `file` could not be decoded. Its bytes had
     /// not been checked yet, so it is decoded again from reads that can be trusted.
     fn blame(&mut self, file: &Arc<dyn File>, range: Range<u64>) -> Stop {
-        self.decoder = Decoder::new(&self.table, self.decoder_bytes);
+        self.decoder = Decoder::new(&self.table, self.decoder_bytes).counting_lines_to(0);
         let mut body = BufReader::new(Reread::new(file.as_ref(), range.clone()));
         let mut discard = |chunk: &mut Vec<u8>| {
             chunk.clear();
