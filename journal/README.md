@@ -145,6 +145,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [Two known limits that break no promise](bugs/one-name-or-no-queue.md)
 - [Checking the changed tests](checking-the-changed-tests.md)
 - [The new commit protocol, checked from outside](auditing-the-commit.md)
+- [Relays, bad rows, partitions and appends, checked from outside](auditing-relays-and-feeds.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-fixes.md)
 - [Five limits, checked against other tools](limits-that-peers-share.md)
 - [Limits that stay](limits-that-stay.md)
