@@ -1,6 +1,6 @@
 # Relays, bad rows, partitions and appends, checked from outside
 
-An auditor (a model) that wrote none of this code read the tests that changed from b08e47df to 79066893, and some from just before. It then ran the checker from seed 81000 up,
+An auditor (a model) that wrote none of this code read the tests that changed from b08e47df to 963fcf29, and some from just before. It then ran the checker from seed 81000 up,
 on builds from b9ad52be to 74d07432, under a load of 150 to 200 on 32 cores. All figures are measured. It ran no Rust test and no simulated history.
 
 ## The promises, and what judges them
@@ -25,8 +25,8 @@ Twelve more tried the new scenarios on an earlier build. All failed for its lack
 | trial | cause | now |
 | --- | --- | --- |
 | `bad-rows-are-lost-or-corrupted`, 81001 | A file of bad rows that the store kept damaged was committed, with exit 0. Only its size was compared. | Fixed by ce778eb6. That seed and four more pass. |
-| `bad-rows-outlast-their-drivers`, 81001 | Each split read its file from the start to count lines: 1.2 GB for 45 MB. No worker of 12 s got through. | [Fixed](bugs/bad-rows-outlast-workers.md) by 463f4f7e, which the auditor has not run. |
-| `bad-rows-get-their-limit-late`, 81040 and 81041 | A resume with `--max-bad-rows` adopts a worker that has no limit, and fails with its error. | Open at 79066893. |
+| `bad-rows-outlast-their-drivers`, 81001 | Each split read its file from the start to count lines: 1.2 GB for 45 MB. No worker of 12 s got through. | [Fixed](bugs/bad-rows-outlast-workers.md) by 963fcf29, which the auditor has not run. |
+| `bad-rows-get-their-limit-late`, 81040 and 81041 | A resume with `--max-bad-rows` adopts a worker that has no limit, and fails with its error. | Open at 963fcf29. |
 | `worker-kill-after-put@partitioned --driver cloud`, 81070 and 81071 | 15% of the drivers' own uploads kill them, so each lives under 5 s, and the next comes 10 s later. The job crawls past the checker's 150 s. | Open. It is slow, and was not seen to end. |
 | `driver-killed-at-every-step@dirty`, 81020, stopped after 224 drivers | The scenario took the queue's ticket for progress, and so never let a driver past `_SUCCESS`. | The scenario is mended, and passes on 2 MB. |
 
@@ -44,7 +44,7 @@ The other passed nine times with parts that were too small to be copied. Mended,
 | `drivers_that_only_wait_end_at_the_cost_limit` | $0.003 for $0.002. | Fair: $0.002 is now kept back. The bill must still keep to the limit. |
 | The checker: an index, relays' records, a watcher's reads, `_SUCCESS`, and partitions' folders | Allowed. | Fair: each is narrow and documented. The 12 excused bills are judged again. |
 | The checker: a partition's file counts as finished once its cell's list is stored | An exception to `resume-redoes-nothing`. | Fair: the cell is what is committed. |
-| The checker: `line` may be null under a short time limit | With 463f4f7e. | Weaker, as that promise now is. File, offset, text and count are judged as before. |
+| The checker: `line` may be null under a short time limit | With 963fcf29. | Weaker, as that promise now is. File, offset, text and count are judged as before. |
 | `jobs/memory.rs` | 80 columns for 16. | Fair. But the Parquet half of its neighbour may no longer need a larger worker. |
 | `text/syntax.rs`, a false boundary | Other ends. | Fair, but its ends no longer cross, so that case is not played. |
 | `jobs/{report,standing,commit,automation,partitions,text_doubts,text_signs,world}.rs`, `golden.rs`, `test_feeds.py`, `test_deploy_functions.py`, and the fleet's default driver | They follow changed behaviour, or wait for what they assumed. | As strict or stricter. |
