@@ -28,6 +28,7 @@ Twelve more tried the new scenarios on an earlier build. All failed for its lack
 | `bad-rows-outlast-their-drivers`, 81001 | Each split read its file from the start to count lines: 1.2 GB for 45 MB. No worker of 12 s got through. | [Fixed](bugs/bad-rows-outlast-workers.md) by 963fcf29, which the auditor has not run. |
 | `bad-rows-get-their-limit-late`, 81040 and 81041 | A resume with `--max-bad-rows` adopts a worker that has no limit, and fails with its error. | Open at 963fcf29. |
 | `worker-kill-after-put@partitioned --driver cloud`, 81070 and 81071 | 15% of the drivers' own uploads kill them, so each lives under 5 s, and the next comes 10 s later. The job crawls past the checker's 150 s. | Open. It is slow, and was not seen to end. |
+| `bad-rows-outlast-their-drivers`, 81003, in a run by the author of that fix, beside the 202 | `status` gave 94% of the true bill, under handovers, doubled events and killed workers. | Open. The cause is unknown. |
 | `driver-killed-at-every-step@dirty`, 81020, stopped after 224 drivers | The scenario took the queue's ticket for progress, and so never let a driver past `_SUCCESS`. | The scenario is mended, and passes on 2 MB. |
 
 Two of the auditor's own scenarios were wrong at first. One aimed its kills at all uploads, since a change of faults resets `--kill-keys`.
