@@ -237,13 +237,16 @@ def test_a_folder_that_holds_something_else_is_refused(lake, name, cause):
     assert cause in lake.refusal()
 
 
+def one_row(number, kind):
+    return {"parquet": pa.table({"id": [number]}), "jsonl": [{"id": number}], "csv": f"id\n{number}\n"}[kind]
+
+
 @pytest.mark.parametrize("months", [["12", "01", "02"], ["09", "10", "11"]])
 @pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
 def test_folders_give_the_tables_columns_in_its_types(lake, kind, months):
     raw = lake.raw
     for n, month in enumerate(months):
-        content = {"parquet": pa.table({"id": [n]}), "jsonl": [{"id": n}], "csv": f"id\n{n}\n"}[kind]
-        lake.put(f"month={month}/1.{kind}", content)
+        lake.put(f"month={month}/1.{kind}", one_row(n, kind))
         lake.raw = f"{raw}month={month}/" if n == 2 else raw
         lake.append()
     as_first = int if months[0] == "12" else str
@@ -255,6 +258,99 @@ def test_files_that_a_condition_rules_out_by_their_folders_stay_new(lake):
         lake.put(f"day={day}/1.jsonl", clicks(40 * day))
     added = [lake.append(*options)["records"] for options in (["--where=day<1"], ["--where=day<1"], [])]
     assert added == [40, 0, 80]
+
+
+@pytest.mark.parametrize(
+    ("values", "options", "kept"),
+    [
+        (["8", "9", "10"], ["--where=k<='8'"], 1),
+        (["8", "9", "10"], ["--where=k<='8'", "--type=k=text"], 2),
+        (["x", "9", "10"], ["--where=k<='8'"], 1),
+        (["x", "9", "10"], ["--where=k<='8'", "--drop=k"], 1),
+        (["8", "9", "10"], ["--where=k<=8", "--drop=k"], 1),
+        (["x", "9", "10"], ["--where=K<='8'"], 1),
+        (["x", "10", "010"], ["--where=k='10'"], 1),
+        (["x", "4.1", "4.10"], ["--where=k='4.1'"], 1),
+        (["DE", "NA", "__HIVE_DEFAULT_PARTITION__"], ["--where=k is null or k='DE'"], 2),
+        (["1", "2", "NULL"], ["--where=k is not null"], 2),
+    ],
+)
+@pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
+def test_a_folder_is_ruled_out_in_its_columns_type(lake, kind, values, options, kept):
+    for n, value in enumerate(values):
+        lake.put(f"k={value}/1.{kind}", one_row(n, kind))
+    assert [lake.append(*options)["records"], lake.append()["records"]] == [kept, 3 - kept]
+    assert [row["id"] for row in lake.rows()] == [0, 1, 2]
+
+
+@pytest.mark.parametrize("link", [Path.symlink_to, Path.hardlink_to])
+@pytest.mark.parametrize("inputs", [["raw", "links"], ["links", "raw"]])
+def test_a_file_is_taken_once_through_links_in_other_inputs(lake, link, inputs):
+    lake.put("1.jsonl", clicks(0))
+    (lake.folder / "links").mkdir()
+    link(lake.folder / "links/2.jsonl", Path(lake.raw, "1.jsonl"))
+    for folder in inputs:
+        lake.raw = lake.folder / folder
+        lake.append()
+    assert lake.rows() == clicks(0)
+    (lake.folder / "raw/1.jsonl").write_text('{"id": 0}\n')
+    assert "has changed" in lake.refusal()
+
+
+def test_a_condition_compares_floats_as_the_doubles_that_the_table_has(lake):
+    for n, width in enumerate([pa.float64(), pa.float32()]):
+        lake.put(f"{n}.parquet", pa.table({"id": [2 * n, 2 * n + 1], "f": pa.array([0.1, 0.5], width)}))
+        lake.append("--where=f>0.1")
+    assert [row["id"] for row in lake.rows()] == [1, 2, 3]
+
+
+@pytest.mark.parametrize(("condition", "records"), [("f=0.1", 0), ("f>0.1", 1)])
+def test_a_column_that_was_widened_is_compared_as_doubles(lake, condition, records):
+    lake.put("1.parquet", pa.table({"id": [1], "f": pa.array([0.1], pa.float32())}))
+    lake.append()
+    metadata = max(Path(lake.location).glob("metadata/v*.metadata.json"))
+    metadata.write_text(metadata.read_text().replace('"float"', '"double"'))
+    outcome(lake.start("sort", lake.location, lake.folder / "out", "--by=id", "--where", condition))
+    assert sum(pq.read_metadata(part).num_rows for part in lake.folder.glob("out/part-*")) == records
+
+
+def put_floats_and_one_double(lake, files):
+    for n in range(files):
+        lake.put(f"{n:02}.parquet", pa.table({"id": [n], "f": pa.array([0.1], "double" if n == 1 else "float")}))
+
+
+@known_issue
+def test_a_dropped_column_is_widened_by_files_that_the_sample_misses(lake):
+    put_floats_and_one_double(lake, 20)
+    run = lake.start("sort", lake.raw, lake.folder / "out", "--by=id", "--where=f=0.1", "--drop=f")
+    run.communicate()
+    expect(run.returncode != 0 or pq.read_table(lake.folder / "out")["id"].to_pylist() == [1])
+
+
+@pytest.mark.parametrize(("condition", "ids"), [("f=0.1", [1]), ("f>0.1", [0])])
+@pytest.mark.parametrize(("files", "options"), [(2, []), (2, ["--drop=f"]), (20, ["--to=parquet", "--type=f=double"])])
+def test_plain_floats_beside_doubles_are_compared_as_doubles(lake, files, options, condition, ids):
+    put_floats_and_one_double(lake, files)
+    command = ["--by=id", f"--where={condition} and id<2"]
+    if files > 2:
+        # The sample misses the doubles.
+        assert "--type 'f=double'" in outcome(lake.start("sort", lake.raw, lake.folder / "no", *command), fails=True)
+    outcome(lake.start("sort", lake.raw, lake.folder / "out", *command, *options))
+    assert pq.read_table(lake.folder / "out")["id"].to_pylist() == ids
+
+
+def test_plain_floats_beside_text_are_compared_as_doubles(lake):
+    lake.put("1.parquet", pa.table({"id": [1], "f": pa.array([0.1], "float")}))
+    lake.put("2.csv", "id,f\n2,0.1\n")
+    outcome(lake.start("sort", lake.raw, lake.folder / "out", "--by=id", "--where=f>0.1", "--to=parquet"))
+    assert pq.read_table(lake.folder / "out").to_pylist() == [{"id": 1, "f": 0.10000000149011612}]
+
+
+def test_files_may_have_their_folders_column_too(lake):
+    for n in (8, 9, 10):
+        lake.put(f"k={n}/1.parquet", pa.table({"id": [n], "k": [n]}))
+    assert [lake.append("--where=k<='8'")["records"], lake.append()["records"]] == [1, 2]
+    assert lake.rows() == [{"id": n, "k": n} for n in (8, 9, 10)]
 
 
 def test_a_link_to_a_taken_file_is_not_new(lake):

@@ -9,6 +9,8 @@ import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
+from lakes import Lake
+from support import expect, known_issue
 
 VALUES = {
     "text": pa.array(["a", "..", "../../up", "a b+c", "100%41", "São=1\\", "", "NULL", "_x", "\n", None]),
@@ -109,3 +111,24 @@ def test_a_new_week_joins_a_partitioned_result(run, tmp_path, partition):
     run("verify two --input one --input raw2")
     assert run("cat two").stdout == run("cat both").stdout
     assert len(pq.read_table("two")) == 8
+
+
+@known_issue
+def test_a_partition_of_uuids_works_or_is_refused_before_the_job(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.parquet", pa.table({"id": [1], "k": pa.array([b"\xff" * 16], pa.uuid())}))
+    expect("cannot be given the folder" not in "".join(lake.start_append("--partition-by=k").communicate()))
+
+
+@known_issue
+def test_advice_on_a_partitions_type_names_its_option(run):
+    write(pa.array([[1]]))
+    expect("Give --by" not in run("sort in.parquet out --by n --partition-by k", status=1).stderr)
+
+
+@known_issue
+def test_a_number_and_a_string_of_json_come_back_apart(run, tmp_path):
+    (tmp_path / "in.jsonl").write_text('{"n":1,"k":1}\n{"n":2,"k":"1"}\n')
+    run("sort in.jsonl out --by n --partition-by k --to parquet")
+    run("sort out back --by n")
+    expect(len(pq.read_table("back")["k"].unique()) == 2)

@@ -104,14 +104,23 @@ async fn next_batch(
         Batch::new(asked, job, roster, &session.version, session.restart)
     };
     let mut new = session.taken.rest_of(listed).await?;
-    if asked.transform.condition.is_some() && !new.files.is_empty() {
-        let all = Some((batch_of(job.clone(), new.clone()), asked.clone()));
-        let planned = session.preview(all, SortOptions::default()).await?;
-        if let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) {
-            typing::type_compared(&mut job.transform, table.current_schema(), sampled);
-            // A job does not read the files whose folders its condition rules out, so those are not taken.
-            let mut pruner = Pruner::new(sampled);
-            new.files.retain(|it| !pruner.skips(&it.path));
+    // Files that the condition rules out by their folders stay new. The batch is narrowed until its very own
+    // job rules out none, so its files are those that the job reads and those that are taken.
+    let mut texts = Vec::new();
+    while asked.transform.condition.is_some() && !new.files.is_empty() {
+        let batch = Some((batch_of(job.clone(), new.clone()), asked.clone()));
+        let planned = session.preview(batch, SortOptions::default()).await?;
+        let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) else {
+            break;
+        };
+        if typing::type_compared(&mut job.transform, table.current_schema(), sampled, &texts) {
+            continue;
+        }
+        texts.clone_from(&sampled.guesses.compared_text);
+        let (mut pruner, count) = (Pruner::exact(sampled), new.files.len());
+        new.files.retain(|it| !pruner.skips(&it.table_path()));
+        if new.files.len() == count {
+            break;
         }
     }
     if new.files.is_empty() {

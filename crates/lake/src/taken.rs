@@ -3,7 +3,9 @@
 //! A property of the table names their list. Properties outlive snapshots, so neither the expiry of those
 //! nor a compaction makes the table forget.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use iceberg::spec::TableMetadataBuilder;
 use serde::{Deserialize, Serialize};
@@ -112,19 +114,21 @@ impl Taken {
                 && urls(&batch.roster).any(|(url, _)| self.files.contains_key(&url))
     }
 
-    /// The files of `listed` that hold bytes, and that it lacks. Fails if one that it has is not as it was.
+    /// The files of `listed` that hold bytes, and that it lacks by any link. Fails if one that it has is not as it was.
     pub async fn rest_of(&self, listed: &Roster) -> Result<Roster> {
-        // Two local paths have the same ETag if one is a link.
-        let local = urls(listed)
-            .filter(|(url, _)| self.files.get(url).is_some_and(|it| it.crc64.is_some()));
-        let linked: HashSet<_> = local.map(|(_, file)| &file.etag).collect();
+        let local = self.files.iter().filter(|(_, mark)| mark.crc64.is_some());
+        let by_inode: HashMap<_, _> = local.filter_map(|it| Some((inode(it.0)?, it))).collect();
         let mut files = Vec::new();
         for (url, file) in urls(listed) {
-            match self.files.get(&url) {
-                None => files
-                    .extend((file.bytes > 0 && !linked.contains(&file.etag)).then(|| file.clone())),
-                Some(mark) if mark.is_of(&url, file).await? => {}
-                Some(_) => {
+            let linked = || by_inode.get(&inode(&url)?).copied();
+            match self.files.get_key_value(&url).or_else(linked) {
+                None => files.extend((file.bytes > 0).then(|| file.clone())),
+                Some((_, mark)) if mark.is_of(&url, file).await? => {}
+                Some((taken, _)) => {
+                    let url = match *taken == url {
+                        true => url,
+                        false => format!("{url}, which is the same file as {taken},"),
+                    };
                     return Err(ErrorKind::Input.error(format!(
                         "{url} has changed since the table took its rows. Put it back as it was, or leave \
                          it out with --exclude, and put any new rows in a file of their own"
@@ -151,6 +155,12 @@ impl Mark {
             _ => self.etag == file.etag,
         })
     }
+}
+
+/// What all links to the file at `url` have in common, if it is a local one and exists.
+fn inode(url: &str) -> Option<(u64, u64)> {
+    let path = Some(Path::new(url)).filter(|it| it.is_absolute())?;
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
 }
 
 /// The files of `roster`, each with its URL.

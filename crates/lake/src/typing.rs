@@ -21,37 +21,48 @@ pub fn type_folders(transform: &mut Transform, schema: &Schema, roster: &Roster)
     let names = BTreeSet::from_iter(names.filter(|_| !transform.no_folder_columns));
     for field in schema.as_struct().fields() {
         let is_it = |name: &String| is_same_name(name, &field.name);
-        let Transform {
-            select,
-            drop,
-            types,
-            ..
-        } = transform;
+        let Transform { select, drop, .. } = &*transform;
         let is_kept = (select.is_empty() || select.iter().any(is_it)) && !drop.iter().any(is_it);
         if let Some(name) = names.iter().map(|it| it.to_string()).find(is_it)
             && let Some(column_type) = field.field_type.as_primitive_type().and_then(column_type)
             && is_kept
-            && !types.iter().any(|it| is_it(&it.name))
         {
-            types.push(GivenType { name, column_type });
+            give(transform, name, column_type);
         }
     }
 }
 
-/// Has the condition compare the strings of `schema` as text, though the `sampled` ones were all figures.
-pub fn type_compared(transform: &mut Transform, schema: &Schema, sampled: &Table) {
-    let is_string = |name: &&String| {
+/// Has the condition compare columns as text, though the `sampled` values were all figures: the strings of `schema`,
+/// and the folders that were `texts` among more files. Says whether it has given any a type.
+pub fn type_compared(
+    transform: &mut Transform,
+    schema: &Schema,
+    sampled: &Table,
+    texts: &[String],
+) -> bool {
+    let is_text = |name: &&String| {
         let field = schema.field_by_name_case_insensitive(name);
-        field.is_some_and(|it| *it.field_type == PrimitiveType::String.into())
+        let is_string = field.is_some_and(|it| *it.field_type == PrimitiveType::String.into());
+        is_string && matches!(sampled.format, Format::Csv | Format::Tsv)
+            || texts.contains(name)
+                && sampled
+                    .guesses
+                    .pruning
+                    .iter()
+                    .any(|it| is_same_name(it, name))
     };
-    let guessed = sampled.guesses.compared_figures.iter().filter(is_string);
-    for name in guessed.filter(|it| {
-        matches!(sampled.format, Format::Csv | Format::Tsv) && sampled.given_type(it).is_none()
-    }) {
-        transform.types.push(GivenType {
-            name: name.clone(),
-            column_type: ColumnType::Text,
-        });
+    let count = transform.types.len();
+    for name in sampled.guesses.compared_figures.iter().filter(is_text) {
+        give(transform, name.clone(), ColumnType::Text);
+    }
+    transform.types.len() > count
+}
+
+/// Gives the column `name` this type, unless it has one.
+fn give(transform: &mut Transform, name: String, column_type: ColumnType) {
+    let types = &mut transform.types;
+    if !types.iter().any(|it| is_same_name(&it.name, &name)) {
+        types.push(GivenType { name, column_type });
     }
 }
 

@@ -153,11 +153,12 @@ fn infer_as_asked(
             "--null is for text, and the input is Parquet. Leave it out".to_owned(),
         ));
     }
-    let is_key_of_doubles = |given: &GivenType| {
-        inferred.table.guesses.doubles.contains(&given.name)
+    let guesses = &inferred.table.guesses;
+    let is_widened = |given: &GivenType| {
+        (guesses.doubles.contains(&given.name) || guesses.compared_doubles.contains(&given.name))
             && given.column_type == ColumnType::Double
     };
-    let can_be_typed = |given: &GivenType| folders.has(&given.name) || is_key_of_doubles(given);
+    let can_be_typed = |given: &GivenType| folders.has(&given.name) || is_widened(given);
     if *format == Format::Parquet && !request.types.iter().all(can_be_typed) {
         let what =
             "--type is for text and the values of folders, and the input is Parquet. Leave it out";
@@ -280,6 +281,12 @@ fn infer_mixed(
     let mut text = infer_text(&typed, listing, &of_text)?;
     let table = &mut text.table;
     table.has_parquet = true;
+    table.guesses.compared_doubles = stored.table.guesses.compared_doubles;
+    // Numbers in text make doubles of floats, unless a table has its own types.
+    if request.target.iter().all(|it| it.columns.is_none()) {
+        let figures = table.guesses.compared_figures.clone();
+        table.guesses.compared_doubles.extend(figures);
+    }
     table
         .guesses
         .unseen

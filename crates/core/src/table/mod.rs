@@ -286,6 +286,9 @@ pub struct Guesses {
     /// Those of them that version 0.6.0 took for times. Its manifests are made again with these.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub times: Vec<String>,
+    /// The columns of the condition that become doubles. A narrower float is compared as the double that it equals.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub compared_doubles: Vec<String>,
     /// The columns of a Parquet input that are strings only because an earlier job found no other
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]

@@ -111,7 +111,9 @@ pub(super) fn columns<'a>(
         }
         let is_text_key =
             |key: &KeyRequest| key.key_type == Some(KeyType::Text) && is_same_name(&key.name, name);
-        let column = match (own, given) {
+        // A table gives its own types to folders, and the files' columns are fitted to those later.
+        let is_fitted = request.target.iter().any(|it| it.columns.is_some());
+        let column = match (own, given.filter(|_| own.is_none() || !is_fitted)) {
             (Some(own), None) => column_beside(own, folder),
             (Some(_), Some(_)) => Err(Error::Input(format!(
                 "the files have a column `{name}`, which keeps its type. Leave out its --type"

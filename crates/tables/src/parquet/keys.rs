@@ -9,6 +9,7 @@ use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
 use super::schema::{Schema, physical, repetition};
+use crate::transform::Condition;
 use crate::types::value::{boolean_as_text, is_null_word};
 
 /// Far more than the 76 digits that any engine has.
@@ -58,9 +59,32 @@ pub(super) fn sorting_columns(table: &Table, schema: &Schema) -> Option<Vec<Sort
     Some(columns.collect::<Vec<_>>()).filter(|columns| !columns.is_empty())
 }
 
-/// Refuses a file with this `own` schema if its keys would not read back from the `result` as they were
-/// sorted.
+/// The size of the floats that `schema` has at `path`, if it has any.
+pub(super) fn float_bytes(schema: &Schema, path: &[String]) -> Option<usize> {
+    match Meaning::of(schema.find(path)?.field) {
+        Meaning::Float { bytes } => Some(bytes),
+        _ => None,
+    }
+}
+
+fn is_compared_as_double(table: &Table, name: &String) -> bool {
+    table.guesses.compared_doubles.contains(name)
+        || table.given_type(name) == Some(ColumnType::Double)
+}
+
+/// Refuses a file with this `own` schema if its columns would not read back from the `result` as they were
+/// sorted and compared.
 pub(super) fn check_widened(table: &Table, own: &Schema, result: &Schema) -> Result<()> {
+    let mut condition = Condition::of(table).map_err(Fault::Refused)?;
+    for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
+        let sizes = [own, result].map(|it| float_bytes(it, table.path(name)));
+        if matches!(sizes, [Some(..8), Some(8)]) && !is_compared_as_double(table, name) {
+            return Err(Fault::Refused(format!(
+                "--where compared `{name}` as floats, and other files make doubles of it. Pass \
+                 --to parquet --type '{name}=double'"
+            )));
+        }
+    }
     for (own_key, wide) in KeyColumn::all(table, own)
         .iter()
         .zip(KeyColumn::all(table, result))
@@ -98,6 +122,14 @@ impl KeyColumn {
             }
         });
         keys.collect()
+    }
+
+    /// The column of the condition of `table` that `key` names.
+    pub fn compared(table: &Table, key: &Key, schema: &Schema) -> Self {
+        Self {
+            is_double: is_compared_as_double(table, &key.name),
+            ..Self::new(key, table.path(&key.name), schema)
+        }
     }
 
     /// The `key` that `schema` has at `path`.

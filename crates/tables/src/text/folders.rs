@@ -51,7 +51,10 @@ pub fn with_columns(
             (name, own_type) = (own, Some(found));
         }
         let known = own_type.filter(|&it| folder.may_be(it));
-        let known = known.or(folder.is_text.then_some(ColumnType::Text));
+        let is_told_text = (listing.request.types.iter())
+            .any(|it| is_same_name(&it.name, &name) && it.column_type == ColumnType::Text);
+        let is_text = folder.is_text || is_told_text && table.format == Format::Jsonl;
+        let known = known.or(is_text.then_some(ColumnType::Text));
         let mut column = column(&name, &folder.values, known)?;
         column.has_null_word = folder.has_null_word;
         column.constant = folder.constant();

@@ -3,7 +3,7 @@
 //! Only its path decides that. A row that is read and has another value of its own is
 //! [bad](Condition::of_file).
 
-use skysort_core::table::{Edits, Table, is_same_name};
+use skysort_core::table::{Edits, Format, Table, is_same_name};
 
 use super::{Condition, Kind};
 use crate::Listing;
@@ -20,6 +20,8 @@ pub struct Pruner {
     folders: Vec<String>,
     /// The user's words for null.
     nulls: Vec<String>,
+    /// The table whose decoders' reading of a folder is the only one that counts, if not all do.
+    exact: Option<Box<Table>>,
     /// The last file's folder, and the answer for it.
     last: Option<(String, bool)>,
 }
@@ -28,6 +30,15 @@ impl Pruner {
     /// For the files of `table`.
     pub fn new(table: &Table) -> Self {
         Self::by(&table.edits, table.guesses.pruning.clone())
+    }
+
+    /// The same, but it also skips the files that are read only for their folders to rule out each row, as
+    /// `k=10/` does under `k <= '8'` once `k` has turned out to be a number.
+    pub fn exact(table: &Table) -> Self {
+        Self {
+            exact: Some(Box::new(table.clone())),
+            ..Self::new(table)
+        }
     }
 
     /// For those of `listing`.
@@ -69,6 +80,7 @@ impl Pruner {
             condition,
             folders,
             nulls: edits.nulls.clone(),
+            exact: None,
             last: None,
         }
     }
@@ -89,8 +101,14 @@ impl Pruner {
         }
         let values = Values::in_path(path).unwrap_or_default();
         let readings = Vec::from_iter(condition.columns().map(|(name, _)| {
-            readings(&values, name, &self.folders, &self.nulls)
-                .unwrap_or(vec![(Kind::Open, String::new())])
+            let all = readings(&values, name, &self.folders, &self.nulls);
+            match (all, self.exact.as_ref().zip(values.get(name))) {
+                (None, _) => vec![(Kind::Open, String::new())],
+                (Some(_), Some((table, text))) => {
+                    vec![(kind_in(table, name, text), text.to_owned())]
+                }
+                (Some(all), None) => all,
+            }
         }));
         let skips = !may_hold(condition, &readings);
         self.last = Some((parent.to_owned(), skips));
@@ -127,6 +145,25 @@ pub(super) fn readings(
             .map(|it| (Kind::Untyped, it)),
     );
     Some(all)
+}
+
+/// What the decoders of `table` take a folder's `text` for, in the column `name`.
+fn kind_in(table: &Table, name: &String, text: &str) -> Kind {
+    let has_null_word =
+        (table.folders.iter()).any(|it| is_same_name(&it.name, name) && it.has_null_word);
+    let is_null =
+        table.edits.is_null(text.as_bytes()) || has_null_word && text.eq_ignore_ascii_case("null");
+    let guesses = &table.guesses;
+    let is_figure = guesses.compared_figures.contains(name);
+    match guesses.compared_text.contains(name) {
+        _ if is_null => Kind::Null,
+        true if table.format == Format::Parquet => Kind::Text,
+        true => Kind::String,
+        false if !is_figure && value::is_null_word(text.as_bytes()) => Kind::NullWord,
+        false if !is_figure => Kind::Untyped,
+        false if text.is_empty() => Kind::Null,
+        false => Kind::of_figure(text.as_bytes()),
+    }
 }
 
 /// Whether `condition` may hold, or cannot be told, with any of these `readings` of its first columns.

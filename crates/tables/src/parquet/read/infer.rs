@@ -7,7 +7,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaD
 use parquet::schema::types::TypePtr;
 use skysort_core::records::Row;
 use skysort_core::table::{
-    ColumnType, Compression, FolderColumn, Format, Key, KeyType, Request, Table,
+    ColumnType, Compression, FolderColumn, Format, Key, KeyType, Request, Table, is_same_name,
 };
 
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
@@ -20,11 +20,11 @@ use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
 use crate::parquet::hints::are_null_words;
-use crate::parquet::keys::{KeyColumn, natural_type};
+use crate::parquet::keys::{KeyColumn, float_bytes, natural_type};
 use crate::parquet::meaning::Meaning;
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, members, physical};
-use crate::parquet::target::fit;
+use crate::parquet::target::{columns_of, fit};
 use crate::parquet::union::{Member, Union};
 use crate::transform::{Account, Condition, Pruner, names};
 use crate::{Error, Inferred, Listing, Rows, Sample};
@@ -219,9 +219,32 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
     }
     let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;
     let mut condition = Condition::of(table).map_err(Fault::Refused)?;
+    let of_target = table.target.as_deref().map(columns_of).transpose()?;
+    let of_target = of_target
+        .filter(|it| !it.is_empty())
+        .map(|it| Schema::new(it, Vec::new()))
+        .transpose()?;
     for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
-        match needed
-            .find(table.path(name))
+        let mut schemas = of_target.iter().chain([&needed]);
+        let bytes = schemas.find_map(|it| float_bytes(it, table.path(name)));
+        let is_told = table.given_type(name) == Some(ColumnType::Double);
+        let has_doubles = |it: &Known<'_>| float_bytes(&it.schema, table.path(name)) == Some(8);
+        // A column that is not kept is in neither schema.
+        if bytes.map_or_else(|| files.iter().any(has_doubles), |it| it == 8 || is_told) {
+            table.guesses.compared_doubles.push(name.clone());
+        }
+        let with_folder = files.iter().filter(|_| {
+            table
+                .guesses
+                .pruning
+                .iter()
+                .any(|it| is_same_name(it, name))
+        });
+        let mut schemas = [&needed]
+            .into_iter()
+            .chain(with_folder.map(|it| &it.schema));
+        match schemas
+            .find_map(|it| it.find(table.path(name)))
             .filter(|it| !are_null_words(it.field))
             .and_then(|it| natural_type(Meaning::of(it.field)))
         {

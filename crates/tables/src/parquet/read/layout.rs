@@ -112,7 +112,7 @@ impl Compared {
             descending: false,
         };
         Self {
-            column: KeyColumn::new(&key, path, schema),
+            column: KeyColumn::compared(table, &key, schema),
             leaf: (found.as_ref()).map_or(Leaf::TOP_LEVEL, |it| {
                 Leaf::of(&schema.descriptor.column(it.leaf))
             }),
