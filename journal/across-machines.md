@@ -1,5 +1,7 @@
 # Across machines
 
+[The last section](#with-a-cloud-driver-two-copies-and-tls) has the runs of 0.7.0.
+
 ## The first runs, of 11ae44f
 
 All are measured, once at each size, with `benches/across_machines.py`: one core and two workers of 1 GiB on each machine,
@@ -39,7 +41,23 @@ looked at had counted no `TCPRcvQDrop`; in a later run, 99 machines counted 22 b
 
 ## The ladder again
 
-[The manual](../docs/scale.md#across-machines) has the figures. The goals were 1.25 times the simulated seconds at every size, and at
+Each machine had one core, two workers with links of 4 MiB/s, and 1 GB of the input. The fleets kept one copy.
+
+| at commit 5f98262 | 16 machines | 100 | 300 |
+| --- | --- | --- | --- |
+| input | 16 GB | 100 GB | 300 GB |
+| seconds to the manifest | **398** | **441** | **445** |
+| seconds, simulated (median of 5 seeds) | 398 | 408 | 425 |
+| MB a second for each machine | 2.51 | 2.27 | 2.25 |
+| reads; simulated | 16,500; 14,200 | 120,000; 99,700 | 336,000; 297,000 |
+| 503s; simulated | 2; 3 | 114; 8,000 | 26,200; 21,500 |
+| bytes read, over passes × input | 1.01 | 1.02 | 1.02 |
+| peak storage, over input | 3.0 | 3.0 | 3.0 |
+| driver's peak memory | 41 MB | 70 MB | 122 MB |
+| CPU: the median machine; the busiest | 48%; 60% | 48%; 86% | 50%; 77% |
+| seconds of `verify --input`, which passed; its links need 238 | 240 | 291 | 305 |
+
+The goals were 1.25 times the simulated seconds at every size, and at
 1 TB a throughput for each machine of 75% of that on 16. The first was met on 16, 100 and 300 machines (1.00, 1.08 and 1.05), where
 throughput for each machine fell to 90%. **Both were missed on 1,000.**
 
@@ -56,7 +74,7 @@ too, the link first fills the sockets of sources that are not being read, which 
 | the model counts downloads | 412; 51 | 437; 347 | 551; 1,006 |
 | and the scheduler allows for the sockets | 412; 44 | 437; 217 | 546; 823 |
 
-With both as a patch on 2d4dffc, 100 machines took 409 s. The run in the manual, a few commits later, took 441 s. We do not know
+With both as a patch on 2d4dffc, 100 machines took 409 s. The run in the table, a few commits later, took 441 s. We do not know
 whether the code or the machines made the difference. In the first of the two, `gen` took 203 s for a floor of 119: a slow worker had
 made its whole span in memory, so it looked finished.
 
@@ -90,7 +108,15 @@ the loss of a machine.
 
 ## Losing stores on sixteen machines
 
-[The manual](../docs/scale.md#members-that-fail) has the figures, of one run each with new data. The driver's machine had three cores. Members ran with
+| faults | commit | seconds | dollars |
+| --- | --- | --- | --- |
+| none, beyond killed and slow workers | f5402c9 | 201 | 0.043 |
+| the leading store cut off for 45 s in the first merge | 0f20b47 | 232 | 0.057 |
+| it is destroyed then, and an empty machine takes its place a minute later | 0f20b47 | 247 | 0.063 |
+| a store destroyed for good in each pass, the leading one first | 0f20b47 | 460 | 0.112 |
+| compressible records: three stores destroyed, one emptied, and one cut off for 30 s | f5402c9 | 238 | 0.055 |
+
+These are of one run each, with new data and two copies, and the checker passed each. The driver's machine had three cores. Members ran with
 `--memory 256MiB --concurrency 32 --link 640KiB --kill 1% --slow 1%`, and the job was `python3 -m tests.promises.fleet run --megabytes 1000 --tries 1` with
 `--workers 32 --passes 3 --worker-link 640KiB --file-size 10MB`. The links were slow so that a fault could be placed within a pass.
 
@@ -138,3 +164,108 @@ and half to two thirds of its core. Starting the machines, `gen`, the sort and `
 
 No more than 500 machines could be had, so **C as written stays open**. What is left of it is C2: does the same job, on 2,000 workers, commit and verify on 500 machines of one core?
 Each has four workers with links of 1.67 MiB/s, 12 GB on its disk and 3 GB in memory. That takes about 2,300 s, or 320 core-hours.
+
+### First, on one machine
+
+The checker's jobs on a fleet had all been driven from the laptop. With the cloud driver, six of its scenarios ran once each, and all passed. One is new: over TLS, the member with the driver on duty is killed twice.
+
+Three kinds of the stand-in's own traffic were cut before any machine was used (c1b26545). These are reasoned, and their gain was not measured:
+
+| traffic | before | after |
+| --- | --- | --- |
+| a part that the store checks by copying | crossed the network three times | once |
+| a bucket's settings, which each member renews twice a minute | asked of every group | of one |
+| probes of idle connections | every 10 s | every 25 s |
+
+### Every run
+
+All are measured, once each, with a 30% key, 1% killed, 1% slow, two copies and `--log`. A1 and A2 ran 4d13f5b1 with c1b26545 as a patch, B ran 605803e4, and C2 ran d33daf99 with 94909fef and b2b2e224.
+
+| run | machines | job | lost on purpose | outcome | simulated |
+| --- | --- | --- | --- | --- | --- |
+| A1 | 16 | 40 GB on 8 workers | | 242 s, verified | 200 s |
+| A1 | 16 | the same | the driver's machine at 120 s | 315 s, verified | |
+| A2 | 100 | 100 GB on 200 | | 707 s, verified | 642 s |
+| A2 | 100 | the same | a leader at 310 s, another store at 550 s | 968 s with a handover at 840 s, verified | |
+| B | 32 | 60 GB on 10,000 | | **failed**, and stopped at 185 s | failed too |
+| the machines' load | 6 × 16 | 2.4 GB on 32 | | five committed, and one was stopped; none was verified | |
+| C2 | 500 | 1 TB on 2,000 | a store at 170 s | **stalled** at 325 s, and stopped at 501 s | 1,052 s |
+| C2, resumed | 499 | the rest of it | a store at 600 s | committed after 1,388 s, **with help** | |
+
+**The goal of 1.25 times the simulator is met on 16 machines (1.21) and on 100 (1.10).**
+
+### A1: cells of real size
+
+The first two passes took 141 s, against 136 simulated. The last took 99 s, against 66. A part's PUT took 4.3 s in the median, where its link needs 1.3 s: the stand-in syncs the bytes, and only then has a second store fetch and sync them.
+
+The product makes that worse. It sends an upload again after half a second without an answer, whatever its size, and so sent 4.5 GB twice. B's `gen` made 1,400 PUTs for 970 files, and one slow store did three times the others' work.
+To wait as long as the upload itself took would bound the waste. That is reasoned, not built.
+
+When the driver's machine was destroyed, another driver had the duty after 7.2 s. Making that store's runs and merged cells again, a sixteenth of all, took most of the 73 s that the job lost.
+
+### A2: a lost store's neighbour
+
+Two lost machines of 100 cost 261 s, far more than their share. Repairs of 15 MB had all their input after 12 s, and then their PUTs took 44 to 53 s. Every name of the lost store had moved to one neighbour,
+whose core was full for 160 s. The scheduler copied the slow repairs, which added to that: 58 lost runs got about 160 repairs. A lost store's names now spread over its group (94909fef).
+That changes the stand-in, and is no gain of the product. The job was not run again.
+
+The machines were 62% busy, and 80% in the last pass, which left too little for C. The stand-in sizes its buffers by `--link`, and wakes each link every 2 ms. The same links can be set with `--link-per-gib` instead. Measured on fleets of 16, each on other machines:
+
+| members, with workers' links of 2.5 MiB/s | the median machine in the first two passes | in the last |
+| --- | --- | --- |
+| `--link 10MiB`, as in A2 | 57% | 70% |
+| `--link 75MiB` | 45% | 57% |
+| and 10 ms in `/proc/PID/timerslack_ns` | 37% | 52% |
+| and `chrt --batch` | 40% | 56% |
+| all those, with links of 2 MiB/s | 32% | 42% |
+| all those at 2.5 MiB/s, and `--plain-workers` | 28% | 38% |
+
+C2 took the larger buffers, the slack and plain workers.
+
+### B: 10,000 workers
+
+Members ran with `--concurrency 10080 --memory 64MiB --link 128KiB --timeout 240s --scratch-buckets 64 --plain-workers`, and the sort with `--passes 4 --file-size 2MB`. All 10,000 workers ran from 6 s to 55 s, at 0.96 GB/s of their links' 1.31.
+The driver had by 77 s used 31 s of processor time and 526 MB. Then two faults of the driver showed:
+
+| fault | evidence | fix |
+| --- | --- | --- |
+| **A busy driver looked dead.** Its event loop shares a task with the renewal of the lease and the bulletin, and never gave way while it had a backlog. | For 6 s it stored 1,100 stages, and sent no request of the relay's. The standby took over. | The loop gives way every 20 ms, and leaves tokio's budget to the others (b2b2e224). |
+| **A successor listed every step in every scratch bucket.** | 110,000 LISTs in 108 s, which was all of its shift. | It lists the job's folder once, if that spares a request for every ten cells (02e6c89f). |
+
+Simulated, the job failed at 605803e4 with "3 cloud drivers in a row died or ran out of time". With both fixes, and the commits between, it ends after 678 s and 4,006 LISTs, and a successor invokes workers after 5 to 14 s. **It has not run again on real workers.**
+
+My mistake was to start these machines before that simulation had ended. It would have shown the second fault, though not the first. An earlier one had found a third: a commit that was longer than a shift was begun again by each driver.
+I also gave up the driver's machine before its log was fetched, so the figures above are what was read from it during the run.
+
+### C2: 1 TB on 500 machines
+
+Members ran with `--concurrency 3000 --link 75MiB --link-per-gib 4660338 --tls --plain-workers`, and the sort with `--passes 3 --workers 2000 --memory 384MiB --worker-link 1747627`. The two machines with the drivers had four cores. `gen` took 264 s.
+
+| seconds of the first command | what happened |
+| --- | --- |
+| to 313 | The first pass reached 98%, as simulated. The median machine was 42% busy, and a group's leader 60%. |
+| 325 | The first 160 mergers opened 243 sources each. A fifth of the driver's reads then hung for seconds, and its standby took over. |
+| to 501 | Five drivers had the duty in all, and the job gained nearly nothing. A successor sent 12,700 LISTs, each of which asks all 16 leaders. Five of those were 90% busy, and three lost their leases. It was stopped. |
+
+Why the first reads hung is not known. No machine was over 86% busy in those two half minutes. These machines delay the first packets between two of them, by seconds if many begin at once, which may be the cause.
+
+**So the run as planned failed.** The whole fleet was then restarted under other conditions, and the same command resumed the job. The 174 voters of one core got no workers, and the buckets served 8,800 reads a second in all, a tenth of
+their default (`--rate-left 10% --writes-per-second 35000`). The sort was given `--reads-per-second 400`.
+
+| seconds of the second command | what happened |
+| --- | --- |
+| to 124 | It kept the first pass, made 22 lost runs again, and grew to 1,980 mergers. |
+| to 458 | The rest of the middle pass, at about 3 GB/s. In single readings the median machine was 61 to 77% busy, and a few were full. |
+| 600 | A machine was destroyed, at a fifth of the last pass. Audits and repairs took 150 s, while 1,400 workers went on. |
+| 844 | The driver handed over, at its time limit. |
+| 1,060 to 1,290 | At 99%, the uploads to two slow machines stalled again and again. Workers sent them twice, and the scheduler copied those workers, so both machines stayed full. The standby took over once. |
+| 1,205 | **I paused those two stores for 40 s.** That cost a round of repairs, and whether it helped is not known. |
+| 1,388 | The manifest was stored, with 77,220 parts. Its tally took 16 s, on 20 sheets. |
+
+Both commands together cost $19.70, with 5.3 million reads, against $16.55 and 4.1 million simulated.
+
+What to try next:
+
+- Slow down for a store that is slow but refuses nothing. Second uploads and copied workers added to its load in A1, A2, B and C2.
+- Give the stand-in's voters two cores or no workers from the start, and open its connections before the job.
+- Run B again, and C on 1,000 machines.
