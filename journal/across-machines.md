@@ -168,6 +168,7 @@ Each has four workers with links of 1.67 MiB/s, 12 GB on its disk and 3 GB in me
 ### First, on one machine
 
 The checker's jobs on a fleet had all been driven from the laptop. With the cloud driver, six of its scenarios ran once each, and all passed. One is new: over TLS, the member with the driver on duty is killed twice.
+After the fixes below, nine ran once each and passed; seven of those had not run before. Nine of the 22 were not run with the cloud driver.
 
 Three kinds of the stand-in's own traffic were cut before any machine was used (c1b26545). These are reasoned, and their gain was not measured:
 
@@ -190,7 +191,7 @@ All are measured, once each, with a 30% key, 1% killed, 1% slow, two copies and 
 | B | 32 | 60 GB on 10,000 | | **failed**, and stopped at 185 s | failed too |
 | the machines' load | 6 × 16 | 2.4 GB on 32 | | five committed, and one was stopped; none was verified | |
 | C2 | 500 | 1 TB on 2,000 | a store at 170 s | **stalled** at 325 s, and stopped at 501 s | 1,052 s |
-| C2, resumed | 499 | the rest of it | a store at 600 s | committed after 1,388 s, **with help** | |
+| C2, resumed | 499 | the rest of it | a store at 600 s | 1,388 s **with help**, verified | |
 
 **The goal of 1.25 times the simulator is met on 16 machines (1.21) and on 100 (1.10).**
 
@@ -262,7 +263,7 @@ their default (`--rate-left 10% --writes-per-second 35000`). The sort was given 
 | 1,205 | **I paused those two stores for 40 s.** That cost a round of repairs, and whether it helped is not known. |
 | 1,388 | The manifest was stored, with 77,220 parts. Its tally took 16 s, on 20 sheets. |
 
-Both commands together cost $19.70, with 5.3 million reads, against $16.55 and 4.1 million simulated.
+`verify --input` passed, in 456 s. Both sorts together cost $19.70, with 5.3 million reads, against $16.55 and 4.1 million simulated.
 
 What to try next:
 
