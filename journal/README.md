@@ -71,6 +71,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [How one client slows down when the store refuses its reads](read-window.md)
 - [Transfers that fall silent](silent-transfers.md)
 - [Many TLS streams on a slow link](crowded-links.md)
+- [Three jobs of real processes, against their links' floors](the-real-rows.md)
 - [Why a merge on a slow link starts to upload so late](slow-streams.md)
 - [Reading local files](local-files.md)
 
