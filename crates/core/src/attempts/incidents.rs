@@ -132,8 +132,13 @@ fn stored_after_s(attempt: &AttemptEntry, successors: &[&AttemptEntry]) -> f64 {
 
 /// The usual time to get as far as `attempt` did.
 fn usual_s(norm: Norm, attempt: &AttemptEntry) -> f64 {
-    // Workers report now and then, so one that stopped early had always begun another cell.
-    let taken_in = (attempt.record_bytes as f64 / norm.cell_bytes.max(1.0)).max(1.0);
+    let cells = |bytes: u64| bytes as f64 / norm.cell_bytes.max(1.0);
+    // Workers report now and then, so only a last report shows that one stopped within its first cell.
+    let begun = match attempt.estimated || !attempt.kind.is_bulk() {
+        true => 1.0,
+        false => cells(attempt.read_bytes).clamp(0.5, 1.0),
+    };
+    let taken_in = cells(attempt.record_bytes).max(begun);
     (norm.storing_s(attempt.done)).max(norm.opening_s + taken_in * norm.cell_s)
 }
 
