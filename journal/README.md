@@ -79,6 +79,7 @@ The bugs have [an index of their own](bugs/README.md).
 
 - [How summaries reach the commit](summaries-and-the-commit.md)
 - [Checking the parts around the commit](checking-the-parts.md)
+- [The parts are the evidence of a result](parts-as-evidence.md)
 - [The end of a large job: slim replies, and the tally beside the reading](the-end-of-a-job.md)
 - [A tally in ranges, and parts that are read while the last pass runs](a-tally-in-ranges.md)
 - [An index of the manifest](an-index-of-the-manifest.md)

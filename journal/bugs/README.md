@@ -291,6 +291,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 ## The bill and the limits
 
+- [Two drivers that were killed together were billed to their time limit](killed-drivers-billed-as-cut-off.md)
 - [A job took the sessions of an earlier one for its own](earlier-sessions-counted.md)
 - [The bill lacked a killed driver's first requests](first-requests-unbilled.md)
 - [Seven bills that missed by over 5%](bills-that-missed.md)
