@@ -134,7 +134,7 @@ fn stored_after_s(attempt: &AttemptEntry, successors: &[&AttemptEntry]) -> f64 {
 fn usual_s(norm: Norm, attempt: &AttemptEntry) -> f64 {
     let cells = |bytes: u64| bytes as f64 / norm.cell_bytes.max(1.0);
     // Workers report now and then, so only a last report shows that one stopped within its first cell.
-    let begun = match attempt.estimated || !attempt.kind.is_bulk() {
+    let begun = match attempt.estimated || attempt.read_bytes == 0 || !attempt.kind.is_bulk() {
         true => 1.0,
         false => cells(attempt.read_bytes).clamp(0.5, 1.0),
     };
