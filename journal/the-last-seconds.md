@@ -28,3 +28,22 @@ None changes the cost by a cent. With the first two, 99 mergers in 100 end withi
 - The third rule first counted from the invocation. On a laptop with 1 Mbit/s it then copied workers that were still waiting on the link.
 - In seed 2 both workers of one cut were late, which cost 3 s. A kill in a span's last cell costs up to 5 s, since its part is made and then sent with no overlap.
   Those two now set the worst seed. A backup of last cells would need slots that the quota lacks (reasoned, not built).
+
+## Against the aims
+
+At 74d07432, the worst of 10 seeds, with the mean where it was kept.
+
+| job | aim | result | the rest goes to |
+| --- | --- | --- | --- |
+| clicks | 167 s, $4.50 | 169 s, $4.62 | a late cut or a late kill; $0.34 of copies |
+| random records | 218 s, $5.60 | 221 s, $5.81 | the same, and 3 s in which the last pass's openings are paced |
+| a zstd result | 124 s, $4.50 | 121 s, $4.85 | [smaller parts, chosen for speed](where-the-cents-go.md) |
+| 40 MiB/s streams | 185 s, $5.00 | 192 s (186), $4.96 | not examined |
+| a shared link | 225 s, $5.30 | 229 s, $5.80 | workers that are sized for two links |
+| no scratch buckets | 212 s, $4.70 | 228 s, $5.01 | seeds 0 to 2 take 212 to 213 s; see below |
+| four jobs | 660 s | 690 s | each job's own 24 s above its floor, since they take turns (arithmetic) |
+| 1 TB | 28 s, $1 | 28.8 s (27.9), $1.04 | the barriers |
+| 100 GB | 12 s, $0.25 | 13.9 s (12.2), $0.30 | one late worker |
+
+With no scratch buckets, seed 0 of random records reported 306 s, though its log has the manifest stored at 274 s. The clean-up's deletions had kept the driver's bulletin out for 7 s,
+and the standby reported the moment at which it found the result. The worst seeds of that column probably all do so. It is not mended.
