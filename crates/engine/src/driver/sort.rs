@@ -254,6 +254,7 @@ impl Client {
         let seconds = ledger.seconds() - at.elapsed().as_secs_f64();
         if matches!(outcome, Outcome::Committed { .. }) {
             ledger.note_commit(seconds);
+            self.note_commit(at.elapsed());
         }
         let manifest = async {
             match (manifest, &outcome) {

@@ -94,6 +94,25 @@ fn a_successor_does_not_list_each_of_many_steps_in_each_bucket() {
 }
 
 #[test]
+fn a_driver_that_dies_in_the_clean_up_adds_nothing_to_the_seconds() {
+    let figures = |options: &str| {
+        let slow_sweep = "--stall 100% --fault-keys .sweep- --stall-time 5s";
+        simulate(&scenario(&format!("{slow_sweep} --timeout 15m {options}"))).unwrap()
+    };
+    let calm = figures("");
+    let after = calm.seconds as u64 + 3;
+    let rescued = figures(&format!(
+        "--kill-first-drivers 1 --strike-drivers-after {after}s"
+    ));
+    assert!(rescued.usage.invocations > calm.usage.invocations);
+    assert!(
+        (rescued.seconds - calm.seconds).abs() < 2.0,
+        "{}",
+        rescued.seconds
+    );
+}
+
+#[test]
 fn a_laptop_that_watches_moves_under_ten_kilobytes_a_second() {
     let figures = simulate(&scenario("")).unwrap();
     let bytes_per_s = figures.laptop_bytes as f64 / figures.seconds;

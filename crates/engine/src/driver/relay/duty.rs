@@ -364,6 +364,15 @@ impl Client {
         }
     }
 
+    /// Tells it that the manifest was stored so long `ago`.
+    pub(in crate::driver) fn note_commit(&self, ago: Duration) {
+        if let Some(shift) = &self.shift {
+            let mut state = shift.state();
+            let now_s = state.bulletin.seconds + state.dated.elapsed().as_secs_f64();
+            (state.bulletin.committed_s).get_or_insert(now_s - ago.as_secs_f64());
+        }
+    }
+
     /// Whether an earlier driver of the same command has worked on the job.
     pub(in crate::driver) fn is_successor(&self) -> bool {
         self.shift.as_ref().is_some_and(|it| it.continues)
@@ -400,7 +409,7 @@ impl Client {
             Some(job) => Box::pin(self.take_up(request, job.generation, job.id, compares)).await?,
             None => Box::pin(self.sort_here(request)).await?,
         };
-        sorted.seconds += bulletin.seconds;
+        sorted.seconds = (bulletin.committed_s).unwrap_or(bulletin.seconds + sorted.seconds);
         sorted.already &= bulletin.job.is_none();
         Ok(sorted)
     }

@@ -72,6 +72,9 @@ pub(super) struct Bulletin {
     pub begun_at: f64,
     /// The time since.
     pub seconds: f64,
+    /// What that was when the manifest was stored, since another driver may finish the clean-up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed_s: Option<f64>,
     /// Whether the driver has given up the duty.
     pub is_vacant: bool,
     pub has_standby: bool,
