@@ -319,12 +319,26 @@ def put_floats_and_one_double(lake, files):
         lake.put(f"{n:02}.parquet", pa.table({"id": [n], "f": pa.array([0.1], "double" if n == 1 else "float")}))
 
 
-@known_issue
-def test_a_dropped_column_is_widened_by_files_that_the_sample_misses(lake):
+@pytest.mark.parametrize("option", ["--drop=f", "--select=id"])
+def test_a_dropped_column_is_widened_by_files_that_the_sample_misses(lake, option):
     put_floats_and_one_double(lake, 20)
-    run = lake.start("sort", lake.raw, lake.folder / "out", "--by=id", "--where=f=0.1", "--drop=f")
-    run.communicate()
-    expect(run.returncode != 0 or pq.read_table(lake.folder / "out")["id"].to_pylist() == [1])
+    command = ["--by=id", "--where=f=0.1", option]
+    assert "--type 'f=double'" in outcome(lake.start("sort", lake.raw, lake.folder / "no", *command), fails=True)
+    outcome(lake.start("sort", lake.raw, lake.folder / "out", *command, "--to=parquet", "--type=f=double"))
+    assert pq.read_table(lake.folder / "out").to_pylist() == [{"id": 1}]
+
+
+def test_dropped_floats_stay_floats_until_text_outside_the_sample_widens_them(lake):
+    lake.put("a.parquet", pa.table({"id": [-1], "f": pa.array([0.1], "float")}))
+    command = ["--by=id", "--where=f=0.1", "--drop=f", "--to=parquet"]
+    rows = "".join(f'{{"id":{n}}}\n' for n in range(300_000))
+    lake.put("b.jsonl", rows)
+    outcome(lake.start("sort", lake.raw, lake.folder / "floats", *command))
+    assert pq.read_table(lake.folder / "floats").to_pylist() == [{"id": -1}]
+    lake.put("b.jsonl", rows + '{"id":-2,"f":0.1}\n' + rows)
+    assert "--type 'f=double'" in outcome(lake.start("sort", lake.raw, lake.folder / "no", *command), fails=True)
+    outcome(lake.start("sort", lake.raw, lake.folder / "doubles", *command, "--type=f=double"))
+    assert pq.read_table(lake.folder / "doubles")["id"].to_pylist() == [-2]
 
 
 @pytest.mark.parametrize(("condition", "ids"), [("f=0.1", [1]), ("f>0.1", [0])])

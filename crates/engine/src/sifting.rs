@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use skysort_core::facts::{REJECTED, Rejected, Sifted};
 use skysort_core::names::JobId;
 use skysort_core::stage::Stage;
-use skysort_core::table::{BadRowLimit, Table};
+use skysort_core::table::{BadRowLimit, Column, Table};
 use skysort_core::task::Stop;
 
 use crate::columns::Unread;
@@ -51,7 +51,7 @@ pub(crate) async fn settle_files(
 }
 
 /// Stops the job if its input, of which so many rows were `kept` and the others `sifted`, has more bad rows
-/// than the `limit`, or lacks a column that `table` names.
+/// than the `limit`, lacks a column that `table` names, or mixes kinds of values where it must not.
 pub(crate) fn judge(
     output: &Store,
     table: &Table,
@@ -65,6 +65,11 @@ pub(crate) fn judge(
             "{bad} of {all} rows are bad, and --max-bad-rows is {limit}. They are in {}, each with its reason",
             output.url(REJECTED)
         )));
+    }
+    let is_mixed =
+        |name: &&String| (table.guesses.kind_bits(name).iter()).all(|bit| sifted.found & bit != 0);
+    if let Some(name) = table.guesses.compared_floats.iter().find(is_mixed) {
+        return Err(Stop::Abort(Column::compared_as_floats(name)));
     }
     let mut unseen = table.guesses.unseen.iter().enumerate();
     match unseen.find(|(bit, _)| sifted.found & 1 << bit == 0) {

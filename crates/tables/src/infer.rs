@@ -287,6 +287,14 @@ fn infer_mixed(
         let figures = table.guesses.compared_figures.clone();
         table.guesses.compared_doubles.extend(figures);
     }
+    let mut floats = stored.table.guesses.compared_floats;
+    floats.retain(|name| {
+        table.given_type(name) != Some(ColumnType::Double)
+            && table.keys.iter().all(|key| key.name != *name)
+            && !table.guesses.compared_figures.contains(name)
+            && !table.guesses.compared_text.contains(name)
+    });
+    table.guesses.compared_floats = floats;
     table
         .guesses
         .unseen

@@ -16,7 +16,8 @@ pub struct Sifted {
     pub filtered: u64,
     /// Those that were set aside.
     pub rejected: Rejected,
-    /// A bit for each [unseen](crate::table::Guesses::unseen) column that one of them has.
+    /// A bit for each [unseen](crate::table::Guesses::unseen) column that one of them has, and for each
+    /// [kind](crate::table::Guesses::kind_bits) of values.
     pub found: u64,
 }
 

@@ -289,6 +289,10 @@ pub struct Guesses {
     /// The columns of the condition that become doubles. A narrower float is compared as the double that it equals.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub compared_doubles: Vec<String>,
+    /// Those that it has no type for in the result, and whose floats are compared as floats. The job fails if one
+    /// has [both kinds](Self::kind_bits): floats and doubles.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub compared_floats: Vec<String>,
     /// The columns of a Parquet input that are strings only because an earlier job found no other
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -346,6 +350,18 @@ pub struct Guesses {
 }
 
 impl Guesses {
+    /// The bits of [`found`](crate::facts::Sifted::found) for the two kinds of values that the column `name` must
+    /// not mix, or zeros if it may. They follow those of the unseen columns, and are shared if there are too few.
+    pub fn kind_bits(&self, name: &str) -> [u64; 2] {
+        let pairs = (u64::BITS as usize).saturating_sub(self.unseen.len()) / 2;
+        let mut watched = self.compared_floats.iter();
+        (watched.position(|it| it == name))
+            .and_then(|place| place.checked_rem(pairs))
+            .map_or([0; 2], |pair| {
+                [1, 2].map(|bit| bit << (self.unseen.len() + 2 * pair))
+            })
+    }
+
     /// Whether fields are taken to have quoting, but might have none.
     pub fn assume_quotes(&self) -> bool {
         self.quoting || self.quoting_of_all_text
@@ -373,6 +389,14 @@ pub struct Column {
 }
 
 impl Column {
+    /// The fault of a condition that took the column `name` for floats.
+    pub fn compared_as_floats(name: &str) -> String {
+        format!(
+            "--where compared `{name}` as floats, and other files make doubles of it. Pass \
+             --to parquet --type '{name}=double'"
+        )
+    }
+
     /// The [`drift`](Self::drift) of a field at `path` that some files lack.
     pub fn missing(path: impl std::fmt::Display) -> String {
         format!("`{path}` is missing from some files")

@@ -3,7 +3,7 @@
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
-use skysort_core::table::{ColumnType, Key, KeyType, Table, key};
+use skysort_core::table::{Column, ColumnType, Key, KeyType, Table, key};
 
 use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
@@ -79,10 +79,7 @@ pub(super) fn check_widened(table: &Table, own: &Schema, result: &Schema) -> Res
     for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
         let sizes = [own, result].map(|it| float_bytes(it, table.path(name)));
         if matches!(sizes, [Some(..8), Some(8)]) && !is_compared_as_double(table, name) {
-            return Err(Fault::Refused(format!(
-                "--where compared `{name}` as floats, and other files make doubles of it. Pass \
-                 --to parquet --type '{name}=double'"
-            )));
+            return Err(Fault::Refused(Column::compared_as_floats(name)));
         }
     }
     for (own_key, wide) in KeyColumn::all(table, own)

@@ -25,6 +25,8 @@ pub struct Editor {
     condition: Option<Condition>,
     /// Where each of its columns is, and whether that is text, if the sample has shown it.
     compared: Vec<(Place, Option<bool>)>,
+    /// Where those are that Parquet files compare as floats, and the bit that says a number makes doubles of each.
+    floats: Vec<(Place, u64)>,
     /// Where each column with a given type is, if a row that does not fit is set aside. It must then leave
     /// no trace in the types of the others.
     typed: Vec<Place>,
@@ -119,6 +121,9 @@ impl Editor {
         let mut editor = Self {
             width: 0,
             compared: compared.collect(),
+            floats: (table.guesses.compared_floats.iter())
+                .map(|name| (Place::new(&table, name), table.guesses.kind_bits(name)[1]))
+                .collect(),
             condition,
             typed: typed.map(|given| Place::new(&table, &given.name)).collect(),
             order: (projection.arrange(names.map(String::as_str)).iter())
@@ -152,6 +157,14 @@ impl Editor {
             account.look_for_unseen(table, |path| json::find(bytes, path).is_some());
         } else if !table.is_result && repeats_header(table, bytes) {
             return Err(REPEATED_HEADER.to_owned());
+        }
+        for (place, bit) in &self.floats {
+            let written = place.find(table, bytes).unwrap_or_default();
+            if let Value::Untyped(text) = Value::new(written, table, KeyType::Number)
+                && value::double(text.trim_ascii()).is_some()
+            {
+                account.sifted.found |= bit;
+            }
         }
         let is_rewritten = self.is_rewritten();
         if is_rewritten || self.condition.is_some() {

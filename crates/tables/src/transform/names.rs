@@ -5,8 +5,8 @@ use skysort_core::table::{KeyRequest, Request, Table, find_columns};
 use super::{Condition, Projection};
 use crate::text::fault::list;
 
-/// A split tells with one word which unseen columns it has found.
-const MAX_UNSEEN: usize = u64::BITS as usize;
+/// A split tells with one word which unseen columns it has found. At least two bits are left for kinds of values.
+const MAX_UNSEEN: usize = u64::BITS as usize - 2;
 
 /// The columns of a sample.
 pub struct Known {

@@ -229,9 +229,19 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
         let bytes = schemas.find_map(|it| float_bytes(it, table.path(name)));
         let is_told = table.given_type(name) == Some(ColumnType::Double);
         let has_doubles = |it: &Known<'_>| float_bytes(&it.schema, table.path(name)) == Some(8);
+        let may_be_floats = (files.iter())
+            .filter_map(|it| Some(Meaning::of(it.schema.find(table.path(name))?.field)))
+            .all(|it| it == Meaning::Null || natural_type(it) == Some(KeyType::Number));
         // A column that is not kept is in neither schema.
-        if bytes.map_or_else(|| files.iter().any(has_doubles), |it| it == 8 || is_told) {
+        let is_open = may_be_floats && needed.find(table.path(name)).is_none();
+        let is_double = match bytes {
+            Some(bytes) => bytes == 8 || is_told,
+            None => is_open && is_told || files.iter().any(has_doubles),
+        };
+        if is_double {
             table.guesses.compared_doubles.push(name.clone());
+        } else if is_open && bytes.is_none() {
+            table.guesses.compared_floats.push(name.clone());
         }
         let with_folder = files.iter().filter(|_| {
             table

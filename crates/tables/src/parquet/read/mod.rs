@@ -32,6 +32,7 @@ use self::source::{GroupBytes, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;
 use super::hints::Hints;
+use super::keys::float_bytes;
 use super::profile::{Seen, add_schema};
 use super::schema::Schema;
 use crate::census::Counter;
@@ -216,6 +217,11 @@ impl Decoder {
         *constants = missing.datums(source.path())?;
         add_schema(&mut self.schemas, text, layout.hints(&footer.hints));
         account.look_for_unseen(&self.table, |path| layout.own.find(path).is_some());
+        for name in &self.table.guesses.compared_floats {
+            if let Some(bytes) = float_bytes(&layout.own, self.table.path(name)) {
+                account.sifted.found |= self.table.guesses.kind_bits(name)[usize::from(bytes == 8)];
+            }
+        }
         Ok(GroupReader {
             table: &self.table,
             layout,
