@@ -126,9 +126,21 @@ def test_advice_on_a_partitions_type_names_its_option(run):
     expect("Give --by" not in run("sort in.parquet out --by n --partition-by k", status=1).stderr)
 
 
-@known_issue
-def test_a_number_and_a_string_of_json_come_back_apart(run, tmp_path):
-    (tmp_path / "in.jsonl").write_text('{"n":1,"k":1}\n{"n":2,"k":"1"}\n')
-    run("sort in.jsonl out --by n --partition-by k --to parquet")
+@pytest.mark.parametrize("option", ["", "--select n,k"])
+@pytest.mark.parametrize("value", ["1", "4.10", "true"])
+def test_a_number_and_a_string_of_json_share_a_folder_only_as_text(run, tmp_path, value, option):
+    (tmp_path / "in.jsonl").write_text(f'{{"n":1,"k":{value}}}\n{{"n":2,"k":"{value}"}}\n')
+    command = f"--by n --to parquet {option} --partition-by k"
+    assert "--partition-by k:text" in run(f"sort in.jsonl no {command}", status=1).stderr
+    run(f"sort in.jsonl out {command}:text")
     run("sort out back --by n")
-    expect(len(pq.read_table("back")["k"].unique()) == 2)
+    assert pq.read_table("back")["k"].to_pylist() == [value] * 2
+
+
+def test_a_number_and_its_string_are_found_in_different_files(run, tmp_path):
+    (tmp_path / "in").mkdir()
+    for n in range(20):
+        (tmp_path / f"in/{n:02}.jsonl").write_text(json.dumps({"n": n, "k": 1 if n == 1 else "a"}))
+    run("sort in out --by n --partition-by k --to parquet")
+    (tmp_path / "in/02.jsonl").write_text('{"n":2,"k":"1"}')
+    assert "--partition-by k:text" in run("sort in no --by n --partition-by k --to parquet", status=1).stderr

@@ -71,6 +71,13 @@ pub(crate) fn judge(
     if let Some(name) = table.guesses.compared_floats.iter().find(is_mixed) {
         return Err(Stop::Abort(Column::compared_as_floats(name)));
     }
+    if let Some(name) = table.guesses.unquoted.iter().find(is_mixed) {
+        return Err(Stop::Abort(format!(
+            "`{name}` has numbers or booleans both with quotes and without, like `\"1\"` and `1`, and its \
+             folders cannot tell those apart. To store them all as strings, pass --partition-by {name}:text. \
+             To keep them as they are, sort without --to parquet"
+        )));
+    }
     let mut unseen = table.guesses.unseen.iter().enumerate();
     match unseen.find(|(bit, _)| sifted.found & 1 << bit == 0) {
         Some((_, name)) => Err(Stop::Abort(format!(

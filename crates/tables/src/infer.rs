@@ -102,6 +102,7 @@ pub fn infer_in(
     if let Some(typed) = partitions::with_codes_as_text(request, &inferred.table, listing, infer) {
         inferred = infer(&typed)?;
     }
+    partitions::note_unquoted(&mut inferred.table, request);
     partitions::complete_sample(&mut inferred);
     Ok(inferred)
 }

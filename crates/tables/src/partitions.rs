@@ -139,6 +139,21 @@ pub(crate) fn settle(table: &mut Table, request: &Request) {
     }
 }
 
+/// Notes the partitions of `table` whose strings lose JSON's quotes, though `request` did not ask for text.
+pub(crate) fn note_unquoted(table: &mut Table, request: &Request) {
+    if (table.format, table.output) != (Format::Jsonl, Format::Parquet) {
+        return;
+    }
+    for (key, asked) in (table.keys.iter().zip(&request.keys)).take(table.partitions.len()) {
+        let has_type = asked.key_type.is_some()
+            || table.given_type(&key.name).is_some()
+            || table.guesses.booleans.contains(&key.name);
+        if key.key_type == KeyType::Text && !has_type {
+            table.guesses.unquoted.push(key.name.clone());
+        }
+    }
+}
+
 /// Completes the rows of a sample, whose table is [settled](settle).
 pub(crate) fn complete_sample(inferred: &mut Inferred) {
     if let Some(mut partitioner) = Partitioner::new(&inferred.table) {

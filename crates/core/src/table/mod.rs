@@ -293,6 +293,10 @@ pub struct Guesses {
     /// has [both kinds](Self::kind_bits): floats and doubles.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub compared_floats: Vec<String>,
+    /// The partitions of JSON that Parquet stores as strings by a guess. The job fails if one has
+    /// [both kinds](Self::kind_bits): numbers or booleans, and strings that read as such.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unquoted: Vec<String>,
     /// The columns of a Parquet input that are strings only because an earlier job found no other
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -354,7 +358,7 @@ impl Guesses {
     /// not mix, or zeros if it may. They follow those of the unseen columns, and are shared if there are too few.
     pub fn kind_bits(&self, name: &str) -> [u64; 2] {
         let pairs = (u64::BITS as usize).saturating_sub(self.unseen.len()) / 2;
-        let mut watched = self.compared_floats.iter();
+        let mut watched = self.compared_floats.iter().chain(&self.unquoted);
         (watched.position(|it| it == name))
             .and_then(|place| place.checked_rem(pairs))
             .map_or([0; 2], |pair| {

@@ -200,6 +200,7 @@ impl Decoder {
                 scanner.scan_counting(window.text(), start, window.is_last, account, visit)?;
             aside.note(window, &scanner.bad, window.is_cut.then_some(rest), account)?;
             if window.is_last || window.is_cut {
+                account.sifted.found |= maker.found;
                 return Ok(());
             }
             window.advance(rest, &mut source, allows_cut)?;

@@ -58,6 +58,20 @@ impl<'a> Value<'a> {
         matches!(self, Self::Untyped(text) | Self::String(text) if value::is_null_word(text))
     }
 
+    /// Which of the [bits](skysort_core::table::Guesses::unquoted) of its column it sets.
+    #[inline]
+    fn kind(&self, [bare, quoted]: [u64; 2]) -> u64 {
+        let is_literal = |text: &[u8]| {
+            matches!(text, b"true" | b"false")
+                || str::from_utf8(text).is_ok_and(|it| it.parse::<f64>().is_ok())
+        };
+        match self {
+            Self::Untyped(_) => bare,
+            Self::String(text) if quoted != 0 && is_literal(text) => quoted,
+            _ => 0,
+        }
+    }
+
     /// Those of `types` that it fits.
     pub fn fitting(&self, types: Types) -> Types {
         match self {
@@ -141,6 +155,10 @@ pub struct RowMaker {
     rules: Vec<Rule>,
     /// The keys whose folders must spell their numbers as the rows do.
     spelt: Vec<usize>,
+    /// The [bits](skysort_core::table::Guesses::kind_bits) of each key.
+    kinds: Vec<[u64; 2]>,
+    /// Those that the rows of the file have set.
+    pub found: u64,
     /// Whether the file is a result's, whose rows were accepted when they were sorted.
     is_part: bool,
     /// The quoting of that result, if it is not the table's.
@@ -165,6 +183,13 @@ impl RowMaker {
             spelt: Vec::from_iter(
                 guessed_numbers(table).filter(|_| table.output != Format::Parquet),
             ),
+            kinds: Vec::from_iter(
+                table
+                    .keys
+                    .iter()
+                    .map(|it| table.guesses.kind_bits(&it.name)),
+            ),
+            found: 0,
             is_part: table.is_result,
             own_quote: None,
             key: Vec::new(),
@@ -174,6 +199,7 @@ impl RowMaker {
     /// Prepares for the records of the file at `path`.
     pub fn start_file(&mut self, path: &str) {
         let job = job_of(path);
+        self.found = 0;
         self.is_part = self.table.is_result || job.is_some();
         self.own_quote = job.and_then(|job| self.table.parts.get(job)?.quote);
     }
@@ -212,8 +238,10 @@ impl RowMaker {
             return Err(Stop::fault(record.start(), what));
         }
         self.key.clear();
+        let mut found = 0;
         for (index, (key, written)) in self.table.keys.iter().zip(record.values()).enumerate() {
             let value = Value::new(written, &self.table, key.key_type);
+            found |= value.kind(self.kinds[index]);
             if let Value::Untyped(text) | Value::String(text) = &value {
                 counter.add(index, text);
                 if self.spelt.contains(&index)
@@ -235,6 +263,7 @@ impl RowMaker {
                 return Err(Stop::fault(record.start(), what));
             }
         }
+        self.found |= found;
         Ok(Row {
             key: &self.key,
             payload,
@@ -285,10 +314,11 @@ impl RowMaker {
             .zip(values)
             .enumerate()
         {
-            if let Some(Value::Untyped(text) | Value::String(text)) =
-                value.and_then(|it| value_at(it.1, key))
+            if let Some(value) = value.and_then(|it| value_at(it.1, key))
+                && let Value::Untyped(text) | Value::String(text) = &value
             {
-                counter.add(index, &text);
+                self.found |= value.kind(self.kinds[index]);
+                counter.add(index, text);
             }
         }
         Some(out)
