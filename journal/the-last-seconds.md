@@ -40,10 +40,11 @@ At 74d07432, the worst of 10 seeds, with the mean where it was kept.
 | a zstd result | 124 s, $4.50 | 121 s, $4.85 | [smaller parts, chosen for speed](where-the-cents-go.md) |
 | 40 MiB/s streams | 185 s, $5.00 | 192 s (186), $4.96 | not examined |
 | a shared link | 225 s, $5.30 | 229 s, $5.80 | workers that are sized for two links |
-| no scratch buckets | 212 s, $4.70 | 228 s, $5.01 | seeds 0 to 2 take 212 to 213 s; see below |
+| no scratch buckets | 212 s, $4.70 | 214 s, $5.01, at 3eaa649e | both merges' openings on one bucket |
 | four jobs | 660 s | 690 s | each job's own 24 s above its floor, since they take turns (arithmetic) |
 | 1 TB | 28 s, $1 | 28.8 s (27.9), $1.04 | the barriers |
 | 100 GB | 12 s, $0.25 | 13.9 s (12.2), $0.30 | one late worker |
 
 With no scratch buckets, seed 0 of random records reported 306 s, though its log has the manifest stored at 274 s. The clean-up's deletions had kept the driver's bulletin out for 7 s,
-and the standby reported the moment at which it found the result. The worst seeds of that column probably all do so. It is not mended.
+and the standby reported the moment at which it found the result. The bulletin now carries the manifest's time. That took the worst seed of clicks from 228 to 214 s, which is a truer report and no gain.
+Random records there still take 292 s and $6.68, against 269 s and $7.85 at c7bf1bab.
