@@ -37,12 +37,10 @@ def rewrite(tables: dict[str, str]) -> None:
     page.write_text(marked.sub(replace, page.read_text()))
 
 
-def lottery(program: Path, simulator: Simulator, at_once: int) -> str:
-    """Runs the lottery of random jobs, prints those that are late, and returns its summary."""
+def lottery(program: Path, simulator: Simulator, at_once: int) -> None:
+    """Runs the lottery of random jobs, which prints those that are late and a summary."""
     env = simulator.skysort.env | {"RAYON_NUM_THREADS": str(at_once)}
-    lines = subprocess.run([program, str(LOTTERY_JOBS)], env=env, stdout=subprocess.PIPE, text=True).stdout.splitlines()
-    print(*lines, sep="\n")
-    return "\n".join(lines[-2:])
+    subprocess.run([program, str(LOTTERY_JOBS)], env=env)
 
 
 def main() -> None:
@@ -82,7 +80,7 @@ def main() -> None:
         if plot:
             (DOCS / "exchange.svg").write_text(plot.svg())
     if "lottery" in names:
-        tables["lottery"] = lottery(args.binary.resolve().parent / "examples" / "lottery", simulator, args.at_once)
+        lottery(args.binary.resolve().parent / "examples" / "lottery", simulator, args.at_once)
     if args.write:
         rewrite({name: table for name, table in tables.items() if name in names})
 

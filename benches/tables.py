@@ -103,7 +103,7 @@ def main() -> None:
             )
             data.write_files(job.source, job.source_extension, job.shape, gigabytes, seed, job.cores)
             # The other two engines are not told nested types.
-            engines = [it for it in args.engines if shape != "nested" or it in ("skysort", "duckdb")]
+            engines = [it for it in args.engines if not job.shape.is_nested or it in ("skysort", "duckdb")]
             figures = compare(job, engines, args.repeats)
             print(case, json.dumps({"gigabytes": gigabytes, "seed": seed} | figures), flush=True)
 

@@ -12,21 +12,46 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import duckdb
 
 CONDITION = "duration_ms > 500 AND url LIKE '%1%'"
 FIRST_OF_EACH = "QUALIFY row_number() OVER (PARTITION BY user_id ORDER BY ts DESC) = 1"
-CASES = {
-    "none": ([], "*", ""),
-    "--where": (["--where", CONDITION], "*", f"WHERE {CONDITION}"),
-    "--select": (["--select", "user_id,ts,event"], "user_id, ts, event", ""),
-    "--drop": (["--drop", "url"], "* EXCLUDE url", ""),
-    "--unique-by": (["--unique-by", "user_id"], "*", FIRST_OF_EACH),
-    "--max-bad-rows": (["--max-bad-rows", "1%"], "*", ""),
-}
-"""For each option: its words, and the columns and the clause of DuckDB's query."""
+NAMES = "user_id,ts,event_id,event,url,referrer,duration_ms,query"
 READERS = {"csv": "read_csv", "jsonl": "read_ndjson", "parquet": "read_parquet"}
+TEXT = ("csv", "jsonl")
+#: DuckDB's options to read a file and to write it again, with its times spelled as they were.
+REWRITING = {
+    "csv": (", types = {ts: 'VARCHAR'}", "FORMAT csv"),
+    "jsonl": (", timestampformat = 'none'", "FORMAT json"),
+    "parquet": ("", "COMPRESSION zstd"),
+}
+
+
+class Case(NamedTuple):
+    """An option's values, the inputs that it is for, and the parts of DuckDB's query that do the same."""
+
+    values: list[str]
+    kinds: tuple[str, ...] = tuple(READERS)
+    columns: str = "*"
+    reading: str = ""
+    clause: str = ""
+
+
+CASES = {
+    "none": Case([]),
+    "--where": Case([CONDITION], clause=f"WHERE {CONDITION}"),
+    "--select": Case(["user_id,ts,event"], columns="user_id, ts, event"),
+    "--drop": Case(["url"], columns="* EXCLUDE url"),
+    "--unique-by": Case(["user_id"], clause=FIRST_OF_EACH),
+    "--type": Case(["duration_ms=double"], TEXT, columns="* REPLACE (duration_ms::DOUBLE AS duration_ms)"),
+    "--null": Case(["click"], TEXT, columns="* REPLACE (nullif(event, 'click') AS event)"),
+    "--names": Case([NAMES, "--skip-lines", "1"], ("csv",), reading=f", header = true, names = {NAMES.split(',')}"),
+    "drift": Case([], reading=", union_by_name = true"),
+    # It damages the input, so it comes last.
+    "--max-bad-rows": Case(["1%"], TEXT, reading=", ignore_errors = true", clause="WHERE user_id IS NOT NULL"),
+}
 ROWS_PER_BAD_ROW = 1000
 ENV = os.environ | {"AWS_EC2_METADATA_DISABLED": "true", "AWS_ACCESS_KEY_ID": "none", "AWS_SECRET_ACCESS_KEY": "none"}
 
@@ -54,15 +79,29 @@ def add_cut_lines(folder: Path) -> None:
         file.write_bytes(b"".join(lines))
 
 
+def write_drifted(folder: Path, kind: str, to: Path) -> None:
+    """Copies the input. Every other file has another order of columns, lacks one, gains one and has a wider type."""
+    shutil.copytree(folder, to)
+    columns = "ts, * EXCLUDE (ts, referrer) REPLACE (duration_ms::DOUBLE + 0.5 AS duration_ms), user_id % 7 AS variant"
+    for file in sorted(folder.iterdir())[1::2]:
+        reading, writing = REWRITING[kind]
+        duckdb.execute(
+            f"COPY (SELECT {columns} FROM {READERS[kind]}('{file}'{reading})) TO '{to / file.name}' ({writing})"
+        )
+
+
 def compare(program: str, folder: Path, kind: str, name: str, cores: int, repeats: int) -> str:
     """The medians of both engines for the case `name`, on the input of this `kind` in `folder`."""
-    options, columns, clause = CASES[name]
-    source = f"{READERS[kind]}('{folder}/in/*')"
+    case = CASES[name]
+    options = [name, *case.values] if case.values else []
+    files = folder / "in"
+    if name == "drift":
+        write_drifted(files, kind, files := folder / "drifted")
     if name == "--max-bad-rows":
-        add_cut_lines(folder / "in")
-        source, clause = f"{source[:-1]}, ignore_errors = true)", "WHERE user_id IS NOT NULL"
-    sort = [program, "sort", folder / "in", folder / "out", "--by", "user_id,ts:desc", "--to", "parquet"]
-    query = f"SELECT {columns} FROM {source} {clause} ORDER BY user_id, ts DESC"
+        add_cut_lines(files)
+    source = f"{READERS[kind]}('{files}/*'{case.reading})"
+    sort = [program, "sort", files, folder / "out", "--by", "user_id,ts:desc", "--to", "parquet"]
+    query = f"SELECT {case.columns} FROM {source} {case.clause} ORDER BY user_id, ts DESC"
     copy = f"COPY ({query}) TO '{folder}/peer.parquet' (COMPRESSION zstd, COMPRESSION_LEVEL 1)"
     peer, runs = duckdb.connect(config={"threads": cores}), []
     for _ in range(repeats):
@@ -87,7 +126,7 @@ def main() -> None:
     for size, kind in ((size, kind) for size in args.sizes for kind in args.formats):
         with tempfile.TemporaryDirectory() as folder:
             run(args.program, "gen", f"{folder}/in", "--format", kind, "--size", size, "--workers", args.cores)
-            for name in (name for name in CASES if (kind, name) != ("parquet", "--max-bad-rows")):
+            for name in (name for name, case in CASES.items() if kind in case.kinds):
                 figures = compare(args.program, Path(folder), kind, name, args.cores, args.repeats)
                 print(f"| {size} {kind} | {name} | {figures} |", flush=True)
 

@@ -3,6 +3,9 @@
 What was tried, what failed and why. A page tells of its own day: [the docs](../README.md#docs) say what is true now.
 The bugs have [an index of their own](bugs/README.md).
 
+The commits that followed 44907103 were lost, and only their last tree was saved, as afda834d. A hash that git does not know is one of those.
+The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be repeated, and lie between those two trees.
+
 ## The key decisions
 
 - [The exchange's roofline](exchange-roofline.md)
@@ -15,11 +18,13 @@ The bugs have [an index of their own](bugs/README.md).
 - [The store checks its parts, by copying them](the-store-checks-its-parts.md)
 - [A driver in a function](a-driver-in-a-function.md)
 - [A bill that does not depend on replies](the-bill.md)
+- [Billing workers that are silent when their job ends](silent-workers-at-the-end.md)
 - [One encoding of keys for every format](key-encoding.md)
 - [One transform between decoder and sorter](one-transform.md)
 - [Typed rows: parsing text once on its way to Parquet](typed-rows.md)
 - [One pass over JSON](one-pass-over-json.md)
 - [A growing Iceberg table](iceberg-tables.md)
+- [Appending to a year of files](appending-to-a-year.md)
 - [Partitions: a cell with many files](partitions.md)
 - [Taking an earlier result as ready runs](sorted-input.md)
 - [The simulator](simulator.md)
@@ -66,6 +71,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [Why small workers ran out of memory](a-workers-memory.md)
 - [The processor time of a request](cost-of-a-request.md)
 - [Hedged reads](hedged-reads.md)
+- [A store that is overloaded and refuses nothing](an-overloaded-store.md)
 - [When a worker's links are idle](idle-links.md)
 - [Keeping a merge's streams useful](idle-streams.md)
 - [How one client slows down when the store refuses its reads](read-window.md)
@@ -74,6 +80,7 @@ The bugs have [an index of their own](bugs/README.md).
 - [Three jobs of real processes, against their links' floors](the-real-rows.md)
 - [Why a merge on a slow link starts to upload so late](slow-streams.md)
 - [Reading local files](local-files.md)
+- [The timeline of a local sort](a-local-timeline.md)
 
 ## The proof and the commit
 
@@ -141,18 +148,20 @@ The bugs have [an index of their own](bugs/README.md).
 - [Measuring the new driver against 11ae44f](against-the-last-release.md)
 - [What broke with 2,000 live workers](two-thousand-workers.md)
 - [Across machines](across-machines.md)
+- [Measuring 0.7.0: each aim, met or missed](measuring-0.7.0.md)
 
 ## Tests and reviews
 
-- [Two known limits that break no promise](bugs/one-name-or-no-queue.md)
 - [Checking the changed tests](checking-the-changed-tests.md)
 - [The new commit protocol, checked from outside](auditing-the-commit.md)
 - [Relays, bad rows, partitions and appends, checked from outside](auditing-relays-and-feeds.md)
+- [Checking the promises of 0.7.0](checking-the-promises-of-0.7.0.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-fixes.md)
 - [Five limits, checked against other tools](limits-that-peers-share.md)
 - [Limits that stay](limits-that-stay.md)
 - [Where the documents disagreed](where-the-documents-disagreed.md)
 - [CI in minutes, not an hour](ci-in-minutes.md)
+- [Four tests that failed now and then](tests-that-failed-now-and-then.md)
 - [Judging handovers and limits from outside](judging-handovers-and-limits.md)
 - [Removing each safeguard](removing-safeguards.md)
 - [Judging tables from outside](tables-from-outside.md)

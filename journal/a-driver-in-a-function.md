@@ -63,7 +63,7 @@ Workers have the same gap once the driver that awaited their replies has left. S
 
 Of 300 new histories, 297 then passed. In two, a watcher that had slept gave the bill as it stood at the job's end; it now reads that again. In 9200000034 two drivers are killed within half a second, which passes for an outage, and the bill is 8% high.
 
-A watched relay that only follows another keeps no standby, since its laptop would start a driver. That is not enough for `second-driver-joins` with `--driver cloud`: two sorts of 10 s that start together still cost 1.21 and 1.24 times one, against 1.2 (measured).
+A watched relay that only follows another keeps no standby, since its laptop would start a driver. That was [not enough](bugs/second-sort-pays-for-a-follower.md), so one with the same command now ends.
 
 ## What failed, and wrong guesses
 

@@ -1,6 +1,6 @@
 # Across machines
 
-[The last section](#with-a-cloud-driver-two-copies-and-tls) has the runs of 0.7.0.
+[The last two sections](#with-a-cloud-driver-two-copies-and-tls) have the runs of 0.7.0.
 
 ## The first runs, of 11ae44f
 
@@ -233,7 +233,7 @@ The driver had by 77 s used 31 s of processor time and 526 MB. Then two faults o
 | **A busy driver looked dead.** Its event loop shares a task with the renewal of the lease and the bulletin, and never gave way while it had a backlog. | For 6 s it stored 1,100 stages, and sent no request of the relay's. The standby took over. | The loop gives way every 20 ms, and leaves tokio's budget to the others (b2b2e224). |
 | **A successor listed every step in every scratch bucket.** | 110,000 LISTs in 108 s, which was all of its shift. | It lists the job's folder once, if that spares a request for every ten cells (02e6c89f). |
 
-Simulated, the job failed at 605803e4 with "3 cloud drivers in a row died or ran out of time". With both fixes, and the commits between, it ends after 678 s and 4,006 LISTs, and a successor invokes workers after 5 to 14 s. **It has not run again on real workers.**
+Simulated, the job failed at 605803e4 with "3 cloud drivers in a row died or ran out of time". With both fixes, and the commits between, it ends after 678 s and 4,006 LISTs, and a successor invokes workers after 5 to 14 s. [It has since committed on real workers](#10000-workers-again).
 
 My mistake was to start these machines before that simulation had ended. It would have shown the second fault, though not the first. An earlier one had found a third: a commit that was longer than a shift was begun again by each driver.
 I also gave up the driver's machine before its log was fetched, so the figures above are what was read from it during the run.
@@ -267,6 +267,69 @@ their default (`--rate-left 10% --writes-per-second 35000`). The sort was given 
 
 What to try next:
 
-- Slow down for a store that is slow but refuses nothing. Second uploads and copied workers added to its load in A1, A2, B and C2.
+- Slow down for a store that is slow but refuses nothing. Second uploads and copied workers added to its load in A1, A2, B and C2. [That is done](an-overloaded-store.md).
 - Give the stand-in's voters two cores or no workers from the start, and open its connections before the job.
-- Run B again, and C on 1,000 machines.
+- Run C2 unattended, and C on 1,000 machines.
+
+## 10,000 workers again
+
+The question, written before any machine was used, is B's: **can one cloud driver keep 10,000 live workers busy through a handover, and does the job commit and pass `verify --input`?**
+The simulator cannot say, since its driver takes no processor time, and that hid one of B's two faults. One machine holds 4,000 workers at most.
+
+The fewest machines are B's 32 of 8 cores, for about 20 minutes, or 85 core-hours a run. They start only once the same job has committed in the simulator, and the scripts have passed on one machine.
+The question is of the driver, so the fleet keeps one copy of each object, in memory.
+
+### The first run
+
+At 952ff005, with B's options, the job committed in 471 s for $6.96, unattended, and `verify --input` passed. Two simulated seeds take 469 and 525 s.
+
+It showed one more fault. Twice the driver stored no bulletin for 10.1 s, and the first time its standby took over. Both times it was starting a pass's workers. In a profile of the second, the event loop was idle, and the
+runtime's threads were busy with invocations. Each is a task, and the bulletin's connection queued behind thousands of them. Now 16 start in one turn of the runtime.
+
+### The second question
+
+Does the bulletin now keep its beat while 10,000 workers are started? And does the job still commit with TLS everywhere? `--plain-workers` gave the driver a socket for each invocation, where Lambda gives it HTTP/2 and 1,024 descriptors.
+That takes the same machines and job, once.
+
+It committed in 524 s, through four handovers, and was verified. But the bulletin again stood for 10.6 s as the last pass began, so the diagnosis was at best half right.
+In two shorter gaps the lease was renewed on time, and the bulletin waited for a page of `--log`, which was stored before it. The log is now stored beside it.
+
+### The third question
+
+Is the gap gone now? A test shows that a slow page holds up no bulletin, but only 10,000 starts can show whether anything else does. That takes the same machines and job, once.
+
+It is: the longest gap was 2.7 s, although pages of the log were up to 8.6 s apart while the last pass began.
+
+### All three runs
+
+Each is measured once, on new data, with `--log`. **Each committed unattended, and passed `verify --input`.** They took 227 core-hours in all.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| build | 952ff005 | 978776f3, before a rebase | 08e88bc1 |
+| workers and drivers use | plain HTTP | TLS | TLS |
+| seconds; dollars | 471; 6.96 | 524; 7.12 | 524; 7.27 |
+| simulated | 525 and 469; 7.23 and 7.14 | | 517; 7.11, at a4e2101b |
+| planned handovers; takeovers from a sound driver | 1; 1 | 4; 0 | 4; 0 |
+| the longest gap between bulletins | 10.1 s | 10.6 s | 2.7 s |
+| the most workers that a successor adopted | 8,722 | 9,988 | 10,226, some of which had ended |
+| seconds with 9,000 workers or more; the mean number | 183; 5,560 | 182; 5,230 | 183; 5,300 |
+| drivers' processor seconds; peak memory | 202; 604 MB | 201; 417 MB | 190; 421 MB |
+| the median machine | 41% busy | 39% | 40% |
+
+The gain of starting 16 invocations at a time is not shown by itself. In the bursts that we looked at, the lease's longest gap fell from 4.4 s to 3.5 s, but HTTP/2 came with that change.
+
+**One driver keeps 10,000 workers busy within a pass, but not through a handover.** In the third run a successor started its first worker after 11, 8, 27 and 25 s. It first reads its workers' records and lists the intermediates.
+And a slot is free only once its adopted worker's last record has been read, at a laptop's pace. The third pass, which met a handover, took 123 s and 21,200 invocations, where the second took 100 s and 11,100.
+These drivers lived for 240 s. With Lambda's 900, this job would have had no handover.
+
+What to try next: more reads at once for a driver in a function, and a standby that reads ahead.
+
+### For comparison: 2,000 workers on one machine
+
+Measured with `benches/two_thousand.py --tls` on 32 idle cores. The two builds ran alternately. Their three passes need 57 s of the links. In each one's slowest run the machine's host was short of processors.
+
+| commit | seconds to the manifest | forecast | dollars | thousands of reads | thousands of writes | workers' CPU seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| near ddc8c2c0 | **145, 149, 161** | 113 | 1.01, 1.00, 1.02 | 709, 692, 663 | 83, 83, 84 | 1,113; 1,096; 1,200 |
+| 73652c9e | 206, 195, 171 | 140 | 1.20, 0.97, 0.96 | 767, 614, 589 | 109, 91, 92 | 2,080; 1,563; 1,528 |

@@ -7,7 +7,7 @@ on builds from b9ad52be to 74d07432, under a load of 150 to 200 on 32 cores. All
 
 | promise | judged by |
 | --- | --- |
-| The brief's four, stability, an end to every command, and the bill | the checker's [rules](../docs/checker.md#the-rules) |
+| The first four [promises](../docs/promises.md), stability, an end to every command, and the bill | the checker's [rules](../docs/checker.md#the-rules) |
 | A job outlives its laptop and its cloud drivers, which end with it, are billed, and keep to `--max-cost` | `cloud-driver*` and `watcher*`; new: `cloud-drivers-bill-their-workers` |
 | The clean-up aborts the uploads of killed workers, in every scratch bucket | new: `no-upload-stays-open` and `copies-outlast-their-workers` |
 | A divided tally gives the true manifest | `many-parts-*` |
@@ -26,7 +26,7 @@ Twelve more tried the new scenarios on an earlier build. All failed for its lack
 | --- | --- | --- |
 | `bad-rows-are-lost-or-corrupted`, 81001 | A file of bad rows that the store kept damaged was committed, with exit 0. Only its size was compared. | Fixed by ce778eb6. That seed and four more pass. |
 | `bad-rows-outlast-their-drivers`, 81001 | Each split read its file from the start to count lines: 1.2 GB for 45 MB. No worker of 12 s got through. | [Fixed](bugs/bad-rows-outlast-workers.md) by 963fcf29, which the auditor has not run. |
-| `bad-rows-get-their-limit-late`, 81040 and 81041 | A resume with `--max-bad-rows` adopts a worker that has no limit, and fails with its error. | Open at 963fcf29. |
+| `bad-rows-get-their-limit-late`, 81040 and 81041 | A resume with `--max-bad-rows` adopts a worker that has no limit, and fails with its error. | [Fixed](bugs/rerun-adopts-a-worker-without-a-limit.md) by 43ef6d5d. |
 | `worker-kill-after-put@partitioned --driver cloud`, 81070 and 81071 | 15% of the drivers' own uploads kill them, so each lives under 5 s, and the next comes 10 s later. The job crawls past the checker's 150 s. | Open. It is slow, and was not seen to end. |
 | `bad-rows-outlast-their-drivers`, 81003, in a run by the author of that fix, beside the 202 | `status` gave 94% of the true bill, under handovers, doubled events and killed workers. | Open. The cause is unknown. |
 | `driver-killed-at-every-step@dirty`, 81020, stopped after 224 drivers | The scenario took the queue's ticket for progress, and so never let a driver past `_SUCCESS`. | The scenario is mended, and passes on 2 MB. |

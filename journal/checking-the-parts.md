@@ -35,7 +35,7 @@ now carries the ETag that was found damaged, and replaces only that.
 
 ## Who does it
 
-The same code runs in the driver or on a worker. The driver keeps the outcome in both cases. Simulated under the mission's
+The same code runs in the driver or on a worker. The driver keeps the outcome in both cases. Simulated under the main job's
 conditions, one seed, from the last part to the manifest:
 
 | input | parts | in the driver | on a worker |

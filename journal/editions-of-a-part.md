@@ -54,6 +54,6 @@ A job with no damage makes the same requests as before. A store that damages eve
 
 ## What remains
 
-- After the commit a name is fixed, so a part that is harmed then is still mended in place. A mending write that is held up, and then damaged too, is noticed only by its own worker or by `verify`.
+- After the commit a name is fixed, so a part that is harmed then is still mended in place. A mending write that is held up, and then damaged too, is noticed only by its own worker or by `verify`. That was [mended later](bugs/late-mending-lands-on-a-sound-part.md).
 - A worker that is killed just after it has created a superseded name leaves it beside the result. `verify` names it, and `clean` or the same `sort` deletes it.
 - Receipts, the tally and the proof take several files for a cell, but no worker stores more than one. A cell with no receipt is sought as one file, so its label would have to name the others.

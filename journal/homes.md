@@ -77,3 +77,8 @@ No object moves, and no rate falls. The cost beyond the 45 s is the scheduler's,
 had waited set the usual speed, so speeds now leave such time out. By itself that gained nothing: 57 s before and after. All workers
 also seemed overdue when the store came back, and their copies used up the budget for replacing the slow ones.
 Leaving the outage out of their lateness too brought it to 52 s.
+
+## Several homes in one dead bucket
+
+With two scratch buckets, a dead one has half of a name's homes. A search proved each of them dead in turn, at 2.3 s each, and a real job with `--patience 20s` stopped (`bucket-dead-from-mid-job@dirty`, seed 911018).
+Once one home is proven dead, the others that have failed now need only a brief proof. Skipping them would be wrong where a part of a bucket is dead.

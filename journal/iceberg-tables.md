@@ -25,7 +25,25 @@ the user's token for the catalog, stored in the bucket. So **the laptop commits.
 For that the batch is stored before its job begins. Naming the job's folder by a hash of the new files was not enough: one late file would have thrown the finished sort away.
 `append` has no `--detach`, since its exit code 0 would not mean that rows were added.
 
-The laptop also lists the input and reads each new file's footer. Neither is measured at 10 TB. There 60,000 footers would take minutes on a slow link, and workers' receipts should carry the statistics instead.
+## What the commit costs the laptop
+
+10 TB of clicks sort in about 80 s, into some 18,000 files (simulated). The laptop read each one's footer, and uploaded one plain manifest.
+`benches/append.py --rows 1000000 --file-size 16kB` makes 16,900 files of 30 columns behind 20 Mbit/s. These are three runs each, on a machine with two to seven times as much work as cores. The first two rows ran alternately, and the last later, under less load.
+
+| commit | change | bytes a file: statistics, sort's manifest, table's manifest | seconds |
+| --- | --- | --- | --- |
+| before 22bd1665 | | 8,192, 403, 1,624 | 111, 95, 99 |
+| 7984f692 | workers read the footers (22bd1665), and manifests are deflated | 642, 403, 585 | 53, 36, 33 |
+| 1e2ea28c | manifests of 2,000 files are encoded side by side | the same | 27, 26, 25 |
+
+By their bytes, the workers save 51 s of the link and deflating 7 s. The link still needs 11 s, and the laptop's processor works for 9 s.
+Those files are tiny. With 400,000 rows, as under `--file-size 370MB`, a footer took 21 kB, so the old way would need over 150 s (extrapolated). A worker's reply has only one more number for each row group.
+
+Statistics in the receipts were the first plan (reasoned, not built). They would save the 18,000 reads, which cost under a cent, but lengthen every record, sheet and manifest, and parts without a receipt would need the footers anyway.
+The workers store nothing, so any share that they leave undone is just read by the laptop.
+
+Each run also listed all of INPUT from the laptop, and moved the whole list of taken files down and up. With `--taken 50000` those were 7.6 s and 4.2 MB. At 14,000 files a week, week 52 would spend 110 s and 25 s on them (extrapolated).
+[A list in pieces, and a listing by workers,](appending-to-a-year.md) have mended that.
 
 ## Columns
 
@@ -33,6 +51,9 @@ The table's columns go into the job as its *target*, and the last pass casts to 
 columns meanwhile, the batch is sorted again. Files without ids and a name mapping would have spared that, but break when a column is renamed.
 
 Iceberg has no type for JSON. A column of strings that meets one number becomes JSON in that week, and all its strings would have gained quotes. So a property lists the columns that are JSON, and the two kinds do not mix.
+
+A week alone made strings of `""` and `1e3`, and doubles of `7.0`, which the table refused. Now the table's type settles those. `7.0` becomes an integer by way of a decimal, so a digit that does not fit fails the job.
+The first trial (0e03615a) took any spelling for a number. It stored the versions `4.1` and `4.10` as one double, and the code `12E3` as 12000. Those are still refused.
 
 A catalog tells a new table's location only by creating it, and only the sort finds the columns. Not all catalogs can stage a creation, so the table is created with no columns.
 

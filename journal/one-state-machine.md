@@ -34,14 +34,33 @@ Those 17 are in seven histories. In each, one build reports a damaged record tha
 
 ## What it cost
 
-| lines | at 73652c9e | just before | after |
+Whole files are counted, with comments and blank lines. None of them holds a test. Code that moved out of the nine files counts where it now lies.
+
+| lines (measured) | at 73652c9e | at 73111321 | at 0cf0c7e9 |
 | --- | --- | --- | --- |
-| `fate`, `ending`, `opening`, `manage`, `output`, `sort`, `leading`, `late` and the command line's `state` | 3,287 | 3,006 | 2,620 |
-| the state machine, and the files that took other code from those | 0 | 533 | 1,545 |
-| together | 3,287 | 3,539 | 4,165 |
+| `fate`, `ending`, `opening`, `manage`, `output`, `sort`, `leading`, `late` and the command line's `state` | 3,287 | 2,837 | 2,799 |
+| five files that took code from those | 0 | 768 | 740 |
+| the state machine: `lifecycle`, its `facts` and `observing` | 0 | 691 | 691 |
+| `parts` and `shortfall`, which [prove that a part is missing](bugs/unnamed-cell-taken-for-unmade.md) | 0 | 357 | 348 |
+| together | 3,287 | 4,653 | 4,578 |
+| without comments and blank lines | 2,715 | 3,811 | 3,741 |
+
+```bash
+for file in engine/src/{fate,fate/legacy,worker/invocation/late} cli/src/state \
+    engine/src/driver/{ending,opening,manage,output,sort,leading,request,sweeping,observing} \
+    engine/src/driver/output/{result,parts,shortfall} \
+    core/src/{lifecycle,lifecycle/facts,formats/legacy/request}; do
+  git show "$COMMIT:crates/$file.rs" 2>/dev/null
+done | wc -l
+```
+
+When the state machine was new the count was given as 4,165, with no list of its files.
 
 The aim was fewer lines, and it was missed. I guessed that the nine files repeated each other. They mostly did not: each branch guarded a race of its own, and all are kept.
 Naming every question, fact and action takes 160 lines, and each now has an arm where it is decided and one where it is done.
+
+A second reading for repeated logic took out 79 lines (0cf0c7e9), after two fixes had added 4. The parts were sorted into cells twice, a result repeated the fields of its check, and several errors and callers spelled out the same steps.
+It left `decide` as it was. I saw no way to take out the other 1,291 that keeps every guard and feature.
 
 ## What failed
 

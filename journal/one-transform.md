@@ -34,6 +34,8 @@ That needs the same boundaries either way, so JSON lost its proof by two reading
 **The same rows under every plan.** The [proof of a boundary](text-boundaries.md) assumed well-formed text, and a wrong one was harmless only because some split then failed. Now none does.
 So a boundary must be a place that no well-formed record can span, and a malformed record must end at or before the next such place.
 In CSV that is a line ending whose sequel cannot be the rest of a quoted field. This replaced the two readings, which bare quotes would have let survive together for ever.
+By itself it divided no file whose quoted fields all begin with a line break, and each split then read on to the file's end: 27 CPU seconds for 250 MB, where 0.6.0 took 3.6 (measured).
+So a line ending also counts if the last quote before it follows an ordinary byte, since that quote opens no field.
 It divides no file whose every line could be inside quotes, such as `,,"`. In JSON it is `}`, and then `{` on another line, or `{"` and a byte that cannot follow a string.
 A property test divides random soup at every byte, and finds the same rows and every byte accounted for.
 
@@ -62,7 +64,7 @@ Processor seconds for a sort with no option, of 400 MB of clicks on two workers:
 
 Runs of one build differ by 20% and more, so this shows no slowing, and cannot rule out 5%.
 
-Processor seconds of skysort / DuckDB in `benches/transform.py`, at first. By the clock, `--where` and `--select` took 1.6 to 3.8 times as long. [The docs](../docs/transform.md#speed) have today's.
+Processor seconds of skysort / DuckDB in `benches/transform.py`, at first. By the clock, `--where` and `--select` took 1.6 to 3.8 times as long. [The docs](../docs/table-performance.md) have today's.
 
 | option | 20 MB CSV | 20 MB JSON | 20 MB Parquet | 400 MB CSV | 400 MB JSON | 400 MB Parquet |
 | --- | --- | --- | --- | --- | --- | --- |

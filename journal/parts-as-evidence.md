@@ -41,4 +41,4 @@ Reasoned: `cancel`, `clean`, `--restart`, and `status` of a job with no driver, 
 
 ## What remains
 
-A result with blanks (`--unique`, `--keep-together`) looks incomplete if a blank is lost or lies in a dead bucket while other intermediates stay. It can then be cancelled if its manifest, its outcome, its mark and its session's note are all missing too.
+A result with blanks (`--unique`, `--keep-together`) looks incomplete if a blank is lost or lies in a dead bucket while other intermediates stay. It can then be cancelled if its manifest, its outcome, its mark and its session's note are all missing too. That was [mended later](bugs/unnamed-cell-taken-for-unmade.md).

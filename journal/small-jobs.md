@@ -1,6 +1,6 @@
 # Small jobs, and the ends of passes
 
-Figures are simulated under the mission's conditions, with 16 scratch buckets, unless marked.
+Figures are simulated under the main job's conditions, with 16 scratch buckets, unless marked.
 
 ## The problem
 

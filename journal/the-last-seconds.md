@@ -38,7 +38,7 @@ At 74d07432, the worst of 10 seeds, with the mean where it was kept.
 | clicks | 167 s, $4.50 | 169 s, $4.62 | a late cut or a late kill; $0.34 of copies |
 | random records | 218 s, $5.60 | 221 s, $5.81 | the same, and 3 s in which the last pass's openings are paced |
 | a zstd result | 124 s, $4.50 | 121 s, $4.85 | [smaller parts, chosen for speed](where-the-cents-go.md) |
-| 40 MiB/s streams | 185 s, $5.00 | 192 s (186), $4.96 | not examined |
+| 40 MiB/s streams | 185 s, $5.00 | 192 s (186), $4.96 | mergers of 512 MiB, whose last pass takes 81 s for 67; in the worst seed, sorters that were repaired late |
 | a shared link | 225 s, $5.30 | 229 s, $5.80 | workers that are sized for two links |
 | no scratch buckets | 212 s, $4.70 | 214 s, $5.01, at 3eaa649e | both merges' openings on one bucket |
 | four jobs | 660 s | 690 s | each job's own 24 s above its floor, since they take turns (arithmetic) |
@@ -47,4 +47,21 @@ At 74d07432, the worst of 10 seeds, with the mean where it was kept.
 
 With no scratch buckets, seed 0 of random records reported 306 s, though its log has the manifest stored at 274 s. The clean-up's deletions had kept the driver's bulletin out for 7 s,
 and the standby reported the moment at which it found the result. The bulletin now carries the manifest's time. That took the worst seed of clicks from 228 to 214 s, which is a truer report and no gain.
-Random records there still take 292 s and $6.68, against 269 s and $7.85 at c7bf1bab.
+
+## The first round on one bucket
+
+Random records there took 273.6, 272.4 and 291.9 s on seeds 0 to 2, against a worst of 269 s and $7.85 at c7bf1bab. The sorters start together, and 70 to 80% of their first reads are refused.
+Above 75% that counted as overload, and the rate fell to what the first nine seconds had delivered, 2,282 a second. The first mergers' spans were cut for so slow a store, and 216 had to be split later.
+
+A long first round now shows no overload. Excusing every first round broke the test of a store that is overloaded at once. Seeds 0 and 1 are as before, and seed 2 takes 274.4 s. Nine of ten take 270.8 to 275.6 s for $6.63. Seed 5 takes 282.8 s, since a last cut was late by 7 s.
+
+## The last four seconds
+
+In ten seeds of clicks, 99 mergers in 100 have ended by about 164.5 s, and the manifest comes at 166.9 to 168.9 s. The last worker is of one of two kinds.
+
+| the last worker | its delay | a lever (reasoned, not built) |
+| --- | --- | --- |
+| repairs a kill in a span's last cell | 5 s, of which 2 make the part on a worker of 512 MiB | a worker of 2 GiB for such repairs: 1.4 s |
+| met one slow request, by its counts and times a copy | 2.2 or 3.8 s, in which parts are read back | a second copy, in pieces: 1.5 to 3 s |
+
+Together they would leave the worst seed at about 167.5 s, which is a gain too small to show on real processes. I first blamed refused writes, but a trace had none in that pass.

@@ -50,13 +50,19 @@ class Shape:
     def types(self) -> dict[str, str]:
         return {name: sql_type for name, (sql_type, _) in self.columns.items()}
 
+    @property
+    def is_nested(self) -> bool:
+        return any(sql_type.startswith("STRUCT") for sql_type in self.types.values())
 
+
+EVENT = USER | TIME | PAGE | {"context": CONTEXT, "items": ITEMS}
 SHAPES = {
     "clicks": Shape(USER | TIME | PAGE | DURATION, ("user_id", "ts"), 115),
     "narrow": Shape(USER | DURATION, ("user_id", "duration_ms"), 18),
     "wide": Shape(USER | TIME | PAGE | MEASURES | LABELS, ("user_id", "ts"), 925),
     "urls": Shape(USER | TIME | PAGE | DURATION, ("url", "ts"), 115),
-    "nested": Shape(USER | TIME | PAGE | {"context": CONTEXT, "items": ITEMS}, ("user_id", "ts"), 300),
+    "nested": Shape(EVENT, ("user_id", "ts"), 300),
+    "sessions": Shape(EVENT, ("context.session.id", "ts"), 300),
 }
 
 # The extensions of the input and of the result. Some engines compress text on one thread, which `gzip-in` spares them.
@@ -70,7 +76,7 @@ FORMATS = {
 }
 
 # CSV has no nested values.
-CASES = [f"{shape}-{form}" for shape in SHAPES for form in FORMATS if shape != "nested" or "csv" not in form]
+CASES = [f"{name}-{form}" for name in SHAPES for form in FORMATS if not (SHAPES[name].is_nested and "csv" in form)]
 FILES = 32
 
 COPY_OPTIONS = {

@@ -41,10 +41,6 @@ class Runs:
     def worst(self, figure: Figure = seconds) -> float:
         return max(map(figure, self.results()))
 
-    def most_delay(self, calm: "Runs") -> float:
-        """The most that a seed ends later here than in `calm`."""
-        return max(seconds(it) - seconds(other) for it, other in zip(self.results(), calm.results(), strict=True))
-
     def median(self, figure: Figure = seconds) -> float:
         return statistics.median(map(figure, self.results()))
 

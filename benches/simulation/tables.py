@@ -6,10 +6,10 @@ from dataclasses import dataclass
 
 from rig.product import ONE_BUCKET
 
-from simulation.runs import FAULTS, Runs, Simulator, dollars, seconds
+from simulation.runs import FAULTS, Runs, Simulator, dollars
 
 TEN_TB = f"--size 10TB {FAULTS}"
-CALM = f"{TEN_TB} {ONE_BUCKET}"
+RIVAL = "--rival-reads 4500 --rival-on 30s --rival-off 60s"
 DEAD_NAMES = "--dead-names 0.2% --fault-keys _work/"
 OUTAGE = "--dead-names 100% --dead-for 45s"
 
@@ -22,26 +22,20 @@ class Row:
     most_seeds: int | None = None
 
 
-# It gets the runs of its cell, and a function that gives those of its table's first row, the calm job.
-Show = Callable[[Runs, Callable[[], Runs]], str]
+Show = Callable[[Runs], str]
 
 FIGURES: dict[str, Show] = {
-    "passes": lambda runs, _: str(runs.results()[0]["passes"]),
-    "seconds": lambda runs, _: f"{runs.worst():,.{0 if runs.worst() >= 100 else 1}f}",
-    "cost": lambda runs, _: f"${runs.worst(dollars):,.2f}",
-    "time ÷ calm": lambda runs, calm: f"{runs.worst() / calm().worst():.2f}",
-    "later than calm": lambda runs, calm: f"{runs.most_delay(calm()):.1f}",
-    "mean job": lambda runs, _: f"{runs.worst(lambda run: statistics.mean(run['job_seconds'])):.0f}",
-    "quickest job": lambda runs, _: f"{runs.worst(lambda run: min(run['job_seconds'])):.0f}",
-    "cost ÷ calm": lambda runs, calm: f"{runs.worst(dollars) / calm().worst(dollars):.2f}",
-    "reads": lambda runs, _: f"{runs.worst(lambda run: run['requests']['get']):,.0f}",
-    "writes": lambda runs, _: f"{runs.worst(lambda run: run['requests']['put']):,.0f}",
-    "503s": lambda runs, _: f"{runs.worst(lambda run: run['throttled']):,.0f}",
-    "forecast": lambda runs, _: (
+    "passes": lambda runs: str(runs.results()[0]["passes"]),
+    "seconds": lambda runs: f"{runs.worst():,.{0 if runs.worst() >= 100 else 1}f}",
+    "cost": lambda runs: f"${runs.worst(dollars):,.2f}",
+    "mean job": lambda runs: f"{runs.worst(lambda run: statistics.mean(run['job_seconds'])):.0f}",
+    "quickest job": lambda runs: f"{runs.worst(lambda run: min(run['job_seconds'])):.0f}",
+    "reads": lambda runs: f"{runs.worst(lambda run: run['requests']['get']):,.0f}",
+    "writes": lambda runs: f"{runs.worst(lambda run: run['requests']['put']):,.0f}",
+    "forecast": lambda runs: (
         f"{runs.median(lambda run: run['forecast_seconds']):,.1f} s, "
         f"${runs.median(lambda run: run['forecast_dollars']):,.3f}"
     ),
-    "median": lambda runs, _: f"{runs.median(seconds):,.1f} s, ${runs.median(dollars):,.3f}",
 }
 
 
@@ -66,18 +60,19 @@ class Table:
     heading: str
     columns: list[Column]
     rows: list[Row]
+    most_seeds: int | None = None
 
     def start(self, simulator: Simulator, rows: list[Row]) -> Callable[[], str]:
         """Starts the simulations of `rows`. The function that it returns waits for them, and gives the table."""
 
         def runs(row: Row, column: Column) -> Runs:
-            return simulator.start(f"{row.options} {column.options}", row.most_seeds)
+            return simulator.start(f"{row.options} {column.options}", row.most_seeds or self.most_seeds)
 
         def cell(row: Row, column: Column) -> str:
             done = runs(row, column)
             if done.failures():
                 return f"{done.failures()} of {len(done.futures)} failed"
-            return column.show(done, lambda: runs(self.rows[0], column))
+            return column.show(done)
 
         def finish() -> str:
             header = [self.heading, *(column.title for column in self.columns)]
@@ -90,8 +85,9 @@ class Table:
         return finish
 
 
-def sized(size: str, name: str | None = None, most_seeds: int | None = None) -> Row:
-    return Row(name or size.replace(" ", ""), size, f"--size {size.replace(' ', '')} {FAULTS}", most_seeds)
+def sized(size: str, most_seeds: int | None = None) -> Row:
+    name = size.replace(" ", "")
+    return Row(name, size, f"--size {name} {FAULTS} --keys clickstream", most_seeds)
 
 
 def changed(name: str, options: str, title: str) -> Row:
@@ -99,57 +95,31 @@ def changed(name: str, options: str, title: str) -> Row:
     return Row(name, title, f"{TEN_TB} {options}")
 
 
-def troubled(name: str, options: str, title: str | None = None) -> Row:
-    """The 10 TB job on one bucket, with more options."""
-    return Row(name, title or f"`{options}`", f"{CALM} {options}")
-
-
-def clicks(name: str, options: str, title: str) -> Row:
+def clicks(name: str, options: str, title: str | None = None) -> Row:
     """The 10 TB job of clickstream, with more options."""
-    return changed(name, f"--keys clickstream {options}", title)
+    return changed(name, f"--keys clickstream {options}", title or f"`{options}`")
 
 
-RANDOM = changed("10TB", "", "incompressible")
-CLICKS = clicks("10TB-clicks", "", "clickstream")
-PRICED = columns("passes", "seconds", "cost", "reads", "writes") + on_one_bucket("seconds", "cost")
-# These take a minute or more each to simulate, and vary little with the seed.
-LONG_SEEDS = 3
+PRICED = columns("seconds", "cost", "reads", "writes")
+# For jobs that take long to simulate, and tables with many rows.
+FEW_SEEDS = 3
+SLOW_CONNECTIONS = "--round-trip 2ms --stream-rate 40MiB"
+LARGE_QUOTA = "--concurrency 10000"
 
 TABLES = {
-    "sizes": Table(
-        "job",
-        PRICED,
-        [
-            sized("100 TB", most_seeds=LONG_SEEDS),
-            Row("100TB-shared", "100 TB with `--shared-link`", f"--size 100TB {FAULTS} --shared-link", 1),
-            Row("four-jobs", "four 10 TB jobs at once", f"{TEN_TB} --jobs 4", LONG_SEEDS),
-            changed("quota-1000", "--concurrency 1000", "10 TB with a quota of 1,000"),
-            *map(sized, ["1 TB", "100 GB", "10 GB", "1 GB"]),
-        ],
-    ),
-    "queue": Table(
-        "clickstream",
-        columns("quickest job", "mean job", "seconds", "cost"),
-        [
-            clicks("four-queued", "--jobs 4", "four 10 TB jobs at once"),
-            clicks("small-behind", "--also 100GB@21s", "100 GB, 21 s into a 10 TB job"),
-            clicks("small-late", "--also 100GB@100s", "100 GB, 100 s into it"),
-        ],
-    ),
     "headline": Table(
         "10 TB",
         PRICED,
         [
-            CLICKS,
-            clicks("10TB-zstd", "--compress zstd", "clickstream, with a zstd result"),
-            RANDOM,
+            clicks("10TB-clicks", "", "clicks"),
+            clicks("10TB-zstd", "--compress zstd", "clicks, with a zstd result"),
+            clicks("one-bucket", ONE_BUCKET, "clicks, on one bucket"),
+            clicks("slow-connections", SLOW_CONNECTIONS, f"clicks, `{SLOW_CONNECTIONS}`"),
+            clicks("shared-link", "--shared-link", "clicks, `--shared-link`"),
+            clicks("slow-copies", "--copy-rate 20MB", "clicks, `--copy-rate 20MB`"),
+            changed("10TB", "", "incompressible"),
             changed("10TB-cheap", "--prefer cost --arch arm64", "incompressible, `--prefer cost` on arm64"),
         ],
-    ),
-    "shared-link": Table(
-        "10 TB with `--shared-link`",
-        PRICED,
-        [Row(f"shared-{row.name}", row.title, f"{row.options} --shared-link") for row in (CLICKS, RANDOM)],
     ),
     "formats": Table(
         "10 TB of clicks",
@@ -160,31 +130,62 @@ TABLES = {
             changed("parquet", "--format parquet", "Parquet"),
         ],
     ),
-    "exchange": Table(
-        "10 TB",
-        columns("seconds", "time ÷ calm", "cost", "cost ÷ calm", "reads", "503s"),
+    "sizes": Table(
+        "clicks",
+        columns("passes", "seconds", "cost", "forecast") + on_one_bucket("seconds", "cost"),
+        [*map(sized, ["1 GB", "10 GB", "100 GB", "1 TB"]), sized("100 TB", most_seeds=1)],
+    ),
+    "quotas": Table(
+        "clicks",
+        columns("seconds", "cost", "forecast"),
         [
-            troubled("calm", "", "calm"),
-            troubled("reads-4000", "--reads-per-second 4000", "4,000 reads a second"),
-            troubled("reads-2500", "--reads-per-second 2500", "2,500 reads a second"),
-            troubled("reads-1000", "--reads-per-second 1000", "1,000 reads a second"),
-            troubled("rival", "--rival-reads 4500 --rival-on 30s --rival-off 60s", "a rival reader, 30 s in each 90"),
-            troubled("million-files", "--input-file-size 10MB", "a million input files of 10 MB"),
-            troubled("latency", "--latency 100ms"),
-            troubled("idle", "--idle-timeout 5s --keys few"),
-            troubled("hot", "--keys hot", "30% of the records have one key"),
-            troubled("vanish", "--vanish 1%"),
-            troubled("pause", "--pause 1%"),
-            troubled("stall", "--stall 1%"),
-            troubled("stream-rate", "--stream-rate 40MiB"),
-            changed("shared-limits", "--shared-limits", "16 scratch buckets that share the bucket's limits"),
+            clicks("quota-1000", "--concurrency 1000", "10 TB on 1,000 workers"),
+            clicks("quota-10000", LARGE_QUOTA, "10 TB on 10,000"),
+            Row(
+                "100TB-quota-10000",
+                "100 TB on 10,000, with 64 scratch buckets",
+                f"{sized('100 TB').options} {LARGE_QUOTA} --scratch-buckets 64",
+            ),
+        ],
+        most_seeds=1,
+    ),
+    "queue": Table(
+        "clicks",
+        columns("quickest job", "mean job", "seconds", "cost"),
+        [
+            clicks("four-queued", "--jobs 4", "four 10 TB jobs at once"),
+            clicks("small-behind", "--also 100GB@21s", "100 GB, 21 s into a 10 TB job"),
         ],
     ),
-    "failures": Table(
-        "10 TB of clickstream",
-        columns("seconds", "later than calm", "cost"),
+    "files": Table(
+        "10 TB of clicks in",
+        columns("seconds", "cost"),
         [
-            clicks("calm-clicks", "", "calm"),
+            clicks("100000-files", "--input-file-size 100MB", "100,000 files"),
+            clicks("million-files", "--input-file-size 10MB", "a million"),
+            clicks("5-million-files", "--input-file-size 2MB --hourly-folders", "5 million, in hourly folders"),
+        ],
+        most_seeds=1,
+    ),
+    "surprises": Table(
+        "10 TB of clicks",
+        columns("seconds", "cost"),
+        [
+            clicks("latency", "--latency 100ms"),
+            clicks("vanish", "--vanish 1%"),
+            clicks("pause", "--pause 1%"),
+            clicks("stall", "--stall 1%"),
+            clicks("shared-limits", "--shared-limits", "the scratch buckets share one bucket's limits"),
+            clicks("reads-2500", f"{ONE_BUCKET} --reads-per-second 2500", "one bucket, with 2,500 reads a second"),
+            clicks("reads-1000", f"{ONE_BUCKET} --reads-per-second 1000", "one bucket, with 1,000"),
+            clicks("rival", f"{ONE_BUCKET} {RIVAL}", "one bucket, with a rival reader for 30 s in each 90"),
+        ],
+        most_seeds=FEW_SEEDS,
+    ),
+    "failures": Table(
+        "10 TB of clicks",
+        columns("seconds", "cost"),
+        [
             clicks("names", DEAD_NAMES, "0.2% of the names under `_work/` dead from the start"),
             clicks("names-later", f"{DEAD_NAMES} --dead-after 100s", "the same from 100 s on"),
             clicks("bucket", "--dead-buckets 1", "one scratch bucket dead from the start"),
@@ -195,13 +196,6 @@ TABLES = {
             clicks("outage-middle", f"{OUTAGE} --dead-after 80s", "the same in the middle pass"),
             clicks("outage-last", f"{OUTAGE} --dead-after 120s", "the same in the last pass"),
         ],
-    ),
-    "forecast": Table(
-        "size",
-        columns("forecast", "median") + on_one_bucket("forecast", "median"),
-        [
-            *(sized(size, f"forecast-{size.replace(' ', '')}") for size in ["10 GB", "100 GB", "1 TB", "10 TB"]),
-            sized("100 TB", "forecast-100TB", LONG_SEEDS),
-        ],
+        most_seeds=FEW_SEEDS,
     ),
 }

@@ -37,6 +37,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A numbered folder was taken for Hive's](numbered-folder-taken-for-hive.md)
 - [An empty object `raw` hid all of `raw/`](object-hides-folder.md)
 - [OUTPUT could lie behind a link in an INPUT](output-behind-link.md)
+- [`append` lost, doubled or changed some of a week](append-misread-a-week.md)
 - [Partitions lost their rows, or their column](partitions-lost.md)
 - [A pattern hid a broken or unfinished result](pattern-hides-broken-result.md)
 - [Patterns did not match as in a shell](patterns-drop-files.md)
@@ -105,6 +106,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 ## Parquet
 
 - [A key of JSON's booleans was stored as strings](boolean-key-becomes-strings.md)
+- [A key of JSON stored `1` and `"1"` as one string](json-key-merges-number-and-string.md)
 - [`cat --key` refused a timestamp that `cat` had printed](cat-far-years.md)
 - [`cat --key` missed a float of 16 bits](cat-misses-half-floats.md)
 - [`cat` wrote other values than a Parquet result held, and missed keys](cat-parquet-values.md)
@@ -178,6 +180,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [An empty result was called damaged beside the bare record of its own job](empty-manifest-names-no-job.md)
 - [A table's empty result was called damaged once its outcome and its mark were gone](empty-result-needs-its-records.md)
 - [A result that had lost its records and one blank was cancelled](lost-blank-gives-up-result.md)
+- [`cancel` took a cell that no record named for one that nobody had made](unnamed-cell-taken-for-unmade.md)
+- [`clean` missed a part that a partitioned result never had](partitions-lost-manifest.md)
 - [Two ended jobs could not be cleared, and nothing said why](ended-jobs-that-stay.md)
 - [Records of one key could change places in a fixed-width result unnoticed](equal-keys-swapped-in-a-result.md)
 - [A label with a flipped bit was believed](flipped-label.md)
@@ -189,6 +193,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A late manifest with no files passed for the next job's result](late-empty-manifest.md)
 - [Late objects blocked an OUTPUT that had been emptied](late-objects-block-an-emptied-output.md)
 - [A late repair wrote over a part that had been checked and committed](late-repair-overwrites-a-part.md)
+- [A late write that mended a committed part could land on the sound one](late-mending-lands-on-a-sound-part.md)
+- [A damaged part was read ten times before it was made again](damaged-part-read-ten-times.md)
 - [A claim that is taken back late stops the sort that has taken it up](late-take-back-stops-a-job.md)
 - [A late worker deleted parts of a result that was being moved](late-worker-deletes-moved-result.md)
 - [Pruning old versions undeleted an earlier job's records](latest-version-deleted.md)
@@ -295,6 +301,16 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A job took the sessions of an earlier one for its own](earlier-sessions-counted.md)
 - [The bill lacked a killed driver's first requests](first-requests-unbilled.md)
 - [Seven bills that missed by over 5%](bills-that-missed.md)
+- [A rerun with `--max-bad-rows` stopped at the same bad row](rerun-adopts-a-worker-without-a-limit.md)
+- [A job crawls when its cloud drivers keep dying (partly mended)](dying-drivers-crawl.md)
+- [A job stopped when its records took a cloud driver's whole shift to read (mended in 0.7.0)](records-outlast-a-shift.md)
+- [An overtaken `append` that died left its folder](overtaken-append-leaves-its-folder.md)
+- [A killed local `append` left a temporary file](temporary-files-in-a-table.md)
+- [A standby retired just after its driver had died](standby-retires-from-a-dead-driver.md)
+- [A second `sort` paid for a cloud driver that only followed](second-sort-pays-for-a-follower.md)
+- [A tally that outlasted a cloud driver's shift never ended](tally-outlasts-a-shift.md)
+- [A frozen worker lost its slot just before its time limit](record-newer-than-its-listing.md)
+- [Seven more bills that missed by 5 to 8% (open)](bills-that-missed-under-relays.md)
 - [One hung upload of the session lost the bill](hung-save-loses-the-bill.md)
 - [Stopping at the cost limit deleted last records unread](last-records-deleted-at-the-limit.md)
 - [Probes of `gen` and `verify` can pass `--workers` (open)](probes-pass-workers.md)
@@ -399,3 +415,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [With one copy, an upload for a frozen or cut-off store got no reply](stand-in-upload-hangs.md)
 - [An upload that was under way when versioning was enabled destroyed the object](stand-in-upload-outlasts-settings.md)
 - [A listing of versions left out one that existed throughout](stand-in-version-listing.md)
+
+## Reported, and no bug
+
+- [Two known limits that break no promise](one-name-or-no-queue.md)

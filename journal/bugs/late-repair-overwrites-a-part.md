@@ -1,6 +1,6 @@
 # A late repair wrote over a part that had been checked and committed
 
-Before the commit, a repair now [takes a new name](../editions-of-a-part.md). This page holds for a part that is harmed after it.
+Before the commit, a repair now [takes a new name](../editions-of-a-part.md). After it, a repair [goes through an upload that others abort](late-mending-lands-on-a-sound-part.md). This page has the attempts before those.
 
 - **Found by:** two independent testers (models), one from the code and one on the real program.
 - **How it showed:** The store kept a part damaged, and two tries mended it. The later one landed after the other's read, and was kept damaged too. With every worker invoked twice and 45% of the parts' writes damaged, 2 of 3 jobs were wrong at exit 0.

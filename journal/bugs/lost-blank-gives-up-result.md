@@ -21,4 +21,4 @@ Otherwise `cancel` and `--restart` refuse, and say that the same sort finishes t
 ## What is left
 
 A session is saved only every few seconds. If its last save came before a blank was made, and the record of that blank's worker is lost too, the cell looks unmade.
-With the manifest, the outcome and the blank also lost, and another intermediate still there, the store is that of an unfinished job, and `cancel` deletes its parts. That is reasoned, and not run.
+With the manifest, the outcome and the blank also lost, and another intermediate still there, the store is that of an unfinished job, and `cancel` deletes its parts. It was [mended later](unnamed-cell-taken-for-unmade.md).

@@ -67,13 +67,14 @@ def test_a_lone_function_gains_the_others_and_undeploy_removes_all(deploy, skyso
 
     of_workers, of_drivers = grants(moto, ROLE), grants(moto, DRIVER_ROLE)
     assert of_workers < of_drivers and all(action.startswith("s3:") for action, _ in of_workers)
+    assert ("s3:ListBucketMultipartUploads", "arn:aws:s3:::data") in of_workers
+    assert ("s3:AbortMultipartUpload", "arn:aws:s3:::data/sorted/*") in of_workers
     of_jobs = [f"{below}{name}*" for below in ["", "*/"] for name in ["_job/", "part-", "*=*/part-", "_rejected/"]]
     assert of_drivers - of_workers == {
         *(("lambda:InvokeFunction", FIRST + ending) for ending in ["", ":*", "-extra-*", "-driver"]),
         ("lambda:GetFunctionConfiguration", FIRST),
         ("lambda:GetFunctionConcurrency", FIRST),
         ("lambda:GetAccountSettings", "*"),
-        ("s3:ListBucketMultipartUploads", "arn:aws:s3:::data"),
         ("s3:ListBucketMultipartUploads", f"arn:aws:s3:::{offer['SKYSORT_SCRATCH'].removesuffix('0')}*"),
         *(("s3:GetObjectRetention", f"arn:aws:s3:::data/sorted{ending}") for ending in ["", "/*"]),
         *(("s3:DeleteObjectVersion", f"arn:aws:s3:::data/sorted/{pattern}") for pattern in of_jobs),

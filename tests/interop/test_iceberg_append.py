@@ -7,13 +7,14 @@ from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from lakes import NAME, Lake, by_id, clicks, outcome
+from lakes import BUCKET, NAME, Lake, by_id, clicks, outcome
 from pyiceberg.exceptions import RESTError
 from pyiceberg.transforms import BucketTransform
-from support import expect, known_issue
+from support import client, expect, known_issue
 
 FAULTS = ["--kill", "10%", "--lost-reply", "3%", "--internal-error", "2%", "--catalog-faults", "15%"]
 
@@ -55,9 +56,12 @@ def test_a_year_of_appends_under_kills_and_races_gives_the_input(place, isolated
     assert lake.append(by="user,id")["records"] == 0
     table = None
     while table is None:
-        # The catalog's faults strike this client too.
-        with contextlib.suppress(*((RESTError, OSError) if lake.has_catalog else ())):
+        try:
             table = lake.load()
+        except (RESTError, OSError) as error:
+            # Faults strike this client too. pyarrow retries no error whose body is longer than the version hint.
+            if not lake.has_catalog and "Failed to flush response stream" not in str(error):
+                raise
     assert lake.rows(table=table) == expected
     assert len(expected) - 4 * 80 <= reported <= len(expected)
 
@@ -412,14 +416,50 @@ def test_a_condition_compares_the_tables_strings_as_text(lake):
     assert lake.rows() == [{"id": 1, "z": "010"}, {"id": 4, "z": "NA"}]
 
 
-@known_issue
-def test_a_week_may_lack_a_column_that_is_to_be_dropped(lake):
-    lake.put("1.jsonl", [{"id": 1, "secret": "x"}])
+def set_faults(env, options):
+    client("s3", env).put_object(Bucket="local-cloud-control", Key="faults", Body=options.encode())
+
+
+def put_row(lake, name, kind, row):
+    text = ",".join(row) + "\n" + ",".join(map(str, row.values())) + "\n"
+    lake.put(f"{name}.{kind}", {"parquet": pa.Table.from_pylist([row]), "jsonl": [row], "csv": text}[kind])
+
+
+@pytest.mark.parametrize("files", [1, 20])
+@pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
+def test_a_week_may_lack_a_column_that_an_earlier_one_dropped(lake, kind, files):
+    rows = clicks(0, 2 * files + 1)
+    put_row(lake, 0, kind, rows[0] | {"secret": "x"})
     lake.append("--drop", "secret")
-    lake.put("2.jsonl", [{"id": 2}])
-    run = lake.start_append("--drop", "secret")
-    run.communicate()
-    expect(run.returncode == 0)
+    for row in rows[1 : files + 1]:
+        put_row(lake, row["id"], kind, row)
+    assert "no column is named `secrte`" in lake.refusal("--drop", "secrte")
+    assert "no column is named `secret`" in lake.refusal("--drop", "secret", "--where", "secret = 'x'")
+    lake.append("--drop", "secret")
+    for row in rows[files + 1 :]:
+        put_row(lake, row["id"], kind, row | ({"secret": "y"} if row["id"] == 23 else {}))
+    lake.append("--drop", "secret")
+    assert lake.rows() == rows
+
+
+@pytest.mark.parametrize(
+    ("stand_in", "faults"),
+    [([], ""), (["--kill", "30%"], "--flip-byte 3%"), (["--memory", "64MiB"], "--swallow-reply 30%")],
+    indirect=["stand_in"],
+)
+def test_many_files_have_the_statistics_that_their_footers_give(isolated, stand_in, tmp_path, faults):
+    def statistics(lake):
+        lake.put("1.jsonl", rows := [{"id": n, "shop": n % 300, "page": f"/{n * 7919 % 1000}"} for n in range(900)])
+        set_faults(stand_in, faults)
+        lake.append("--partition-by", "shop")
+        set_faults(stand_in, "")
+        assert lake.rows("page = '/919'") == [rows[1]]
+        return {
+            it.partition[0]: (it.lower_bounds, it.upper_bounds, dict(it.value_counts), dict(it.null_value_counts))
+            for it in lake.files()
+        }
+
+    assert statistics(Lake(stand_in, tmp_path)) == statistics(Lake(isolated, tmp_path))
 
 
 def test_a_table_that_a_catalog_has_taken_over_is_refused(lake):
@@ -427,3 +467,287 @@ def test_a_table_that_a_catalog_has_taken_over_is_refused(lake):
     lake.append()
     Path(lake.location, "metadata/00000-a.metadata.json").write_text("{}")
     assert "--catalog" in lake.refusal()
+
+
+def test_parquet_with_only_the_older_annotations_keeps_its_types(lake):
+    values = """DATE '2026-01-05' AS day, [DATE '1969-01-05'] AS days, {'on': DATE '2026-01-06', 'n': 1::INT} AS inner,
+        MAP {'a': 1.5} AS prices, 2::BIGINT AS big, 3::TINYINT AS tiny, 'x' AS word, 'y'::BLOB AS raw"""
+    Path(lake.raw).mkdir()
+    for week in range(2):
+        duckdb.sql(f"SELECT {week} AS id, {values}").write_parquet(f"{lake.raw}{week}.parquet")
+        lake.append("--partition-by", "day")
+    row = {"day": date(2026, 1, 5), "days": [date(1969, 1, 5)], "inner": {"on": date(2026, 1, 6), "n": 1}}
+    row |= {"prices": [("a", Decimal("1.5"))], "big": 2, "tiny": 3, "word": "x", "raw": b"y"}
+    assert lake.rows("day = '2026-01-05'") == [row | {"id": week} for week in range(2)]
+
+
+@pytest.mark.parametrize(
+    ("folder", "inside", "condition"),
+    [
+        ("k=2/", "m=1/", "k <= 1"),
+        ("k=2/m=1/", "", "k = 1 OR m = 2"),
+        ("k=2/", "m=1/", "k = 1 AND m = 1"),
+        ("k=__HIVE_DEFAULT_PARTITION__/", "m=1/", "k = 1"),
+        ("", "k=/m=1/", "k IS NOT NULL"),
+    ],
+)
+@pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
+def test_a_folder_at_or_above_the_input_or_an_empty_one_keeps_its_files_new(lake, kind, folder, inside, condition):
+    lake.put(f"k=1/m=1/0.{kind}", one_row(0, kind))
+    lake.append()
+    lake.put(f"{folder}{inside}1.{kind}", one_row(1, kind))
+    assert not outcome(lake.start("append", lake.raw + folder, *lake.table, "--by=id", "--where", condition))["records"]
+    assert lake.append()["records"] == 1
+
+
+def test_an_empty_folder_is_null_among_the_strings_of_csv(lake):
+    for number, value in enumerate(["a", ""]):
+        lake.put(f"k={value}/1.csv", one_row(number, "csv"))
+    assert [lake.append("--where", "k IS NOT NULL")["records"], lake.append()["records"]] == [1, 1]
+
+
+@pytest.mark.parametrize("target", ["week", "week/1.jsonl"])
+def test_a_file_that_was_taken_through_a_link_is_not_new_once_that_is_gone(lake, target):
+    lake.put("week/1.jsonl", clicks(0))
+    (link := lake.folder / "latest.jsonl").symlink_to(Path(lake.raw, target))
+    outcome(lake.start("append", link, *lake.table, "--by=id"))
+    link.unlink()
+    lake.append()
+    assert lake.rows() == clicks(0)
+
+
+@pytest.mark.parametrize("later", [pa.array([[0.1]]), pa.array([[10**11]])])
+def test_parquet_is_not_rounded_to_floats(lake, later):
+    lake.put("1.parquet", pa.table({"id": [1], "v": pa.array([[1.5]], pa.list_(pa.float32()))}))
+    lake.append()
+    lake.put("2.parquet", pa.table({"id": [2], "v": later}))
+    lake.refusal()
+    assert lake.rows() == [{"id": 1, "v": [1.5]}]
+
+
+def test_a_column_never_joins_its_twin_in_another_case(lake):
+    lake.put("1.jsonl", [{"id": 1, "url": "low", "URL": "UP"}])
+    outcome(lake.start("sort", lake.raw, result := lake.folder / "result", "--by=id", "--to=parquet"))
+    lake.append()
+    lake.put("2.jsonl", [{"id": 2, "url": "low", "URL": "UP"}])
+    lake.append()
+    for row in ({"id": 3, "URL": "UP"}, {"id": 3, "URL": "UP", "url": "low"}):
+        lake.put("3.jsonl", [row])
+        assert "only in case" in lake.refusal()
+        merge = ("sort", result, f"{lake.raw}3.jsonl", lake.folder / str(len(row)), "--by=id", "--to=parquet")
+        assert "only in case" in outcome(lake.start(*merge), fails=True)
+    assert lake.rows() == [{"id": n, "url": "low", "URL_3": "UP"} for n in (1, 2)]
+
+
+def test_a_condition_compares_the_tables_strings_as_text_in_json_too(lake):
+    rows = [{"id": n, "v": value} for n, value in enumerate(["x", "NA", "2026-01-01"])]
+    for week, part in enumerate([rows[:1], rows[1:]]):
+        lake.put(f"{week}.jsonl", part)
+        lake.append("--where", "v IS NOT NULL")
+    assert lake.rows() == rows
+
+
+def test_no_order_is_claimed_for_a_column_of_json(lake):
+    lake.put("1.jsonl", [{"id": 1, "k": 1}, {"id": 2, "k": "a"}])
+    lake.append()
+    lake.put("2.jsonl", [{"id": 3, "k": "a b"}, {"id": 4, "k": "a"}, {"id": 5, "k": 5}])
+    lake.append(by="k")
+    (file,) = (it for it in lake.files() if it.record_count == 3)
+    assert not file.sort_order_id and not pq.read_metadata(file.file_path).row_group(0).sorting_columns
+    assert "not in its own order" in outcome(lake.start("compact", *lake.table, "--by=k"), fails=True)
+
+
+def test_an_append_removes_the_temporary_files_of_a_killed_one(lake):
+    lake.put("1.csv", "id\n1\n")
+    lake.append()
+    table = Path(lake.location)
+    (table / "_skysort/.open-de6b09b56ae412ba84c3c340.json.ABHq4o.skysort").touch()
+    (table / "metadata/.v2.metadata.json.ABHq4o.skysort").touch()
+    (of_hadoop := table / "metadata/.v1.metadata.json.crc").touch()
+    lake.put("2.csv", "id\n2\n")
+    assert lake.append()["records"] == 1
+    assert list(table.glob("*/.*")) == [of_hadoop]
+
+
+def test_a_tables_own_files_are_not_added_to_it(lake):
+    lake.put("1.jsonl", clicks(0))
+    lake.append()
+    own = lake.files()[0].file_path.removeprefix("file://").rsplit("/", 1)[0] + "/"
+    assert "the table's own files" in outcome(lake.start("append", own, *lake.table, "--by", "id"), fails=True)
+    assert lake.rows() == clicks(0)
+
+
+def test_a_week_of_only_words_for_null_fits_a_column_of_decimals(lake):
+    lake.put("1.parquet", pa.table({"id": [1], "v": [Decimal("1.50")]}))
+    lake.append()
+    lake.put("2.csv", "id,v\n2,NA\n")
+    lake.append()
+    assert [row["v"] for row in lake.rows()] == [Decimal("1.50"), None]
+
+
+@pytest.mark.parametrize("by", ["id", "v"])
+@pytest.mark.parametrize("kind", ["int64", "double", "decimal(10,2)"])
+def test_a_week_whose_numbers_alone_look_like_text_fits_their_column(lake, kind, by):
+    lake.put("0.csv", "id,v\n0,1\n")
+    lake.append(f"--type=v={kind}", by=by)
+    for week, value in enumerate(['""', "1e3", "7.0"], 1):
+        lake.put(f"{week}.csv", f"id,v\n{week},{value}\n")
+        lake.append(by=by)
+    lake.put("4.jsonl", [{"id": 4, "v": 8.0}])
+    lake.append(by=by)
+    lake.put("5.csv", "id,v\n5,7.0\n6,7.00000000000000000001\n")
+    lake.refusal(by=by)
+    assert [row["v"] for row in lake.rows()] == [1, None, 1000, 7, 8]
+
+
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [("4.1", ["4.9", "4.10"]), ("1234", ["1235", "12E3"]), ("1", ["0e12"]), ("1", ["7.0", "7.5"]), ("1", ["1e19"])],
+)
+def test_versions_codes_and_fractions_are_not_forced_into_a_column_of_numbers(lake, first, later):
+    lake.put("1.csv", f"id,v\n1,{first}\n")
+    lake.append()
+    lake.put("2.csv", "id,v\n" + "".join(f"2,{it}\n" for it in later))
+    assert "`v`" in lake.refusal()
+
+
+def test_a_snapshot_of_thousands_of_files_has_several_manifests(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path)
+    lake.put("1.jsonl", rows := clicks(0, 2100))
+    lake.append("--partition-by=id")
+    table = lake.load()
+    assert [it.added_files_count for it in table.current_snapshot().manifests(table.io)] == [2000, 100]
+    assert sorted(it.partition[0] for it in lake.files()) == list(range(2100))
+    assert lake.rows("id >= 1998 AND id < 2002") == rows[1998:2002]
+
+
+def test_a_week_moves_no_more_bytes_for_the_files_that_earlier_ones_took(lake):
+    def stored():
+        return sum(it.stat().st_size for it in Path(lake.location, "_skysort").iterdir())
+
+    for number in range(200):
+        lake.put(f"{number}.jsonl", clicks(number, 1))
+    lake.append()
+    before = stored()
+    lake.put("late.jsonl", clicks(200, 1))
+    assert lake.append()["records"] == 1
+    assert stored() < 1.5 * before
+
+
+@pytest.mark.parametrize("count", [200, 1100], ids=["listed by the laptop", "listed by a worker"])
+def test_files_in_volumes_are_taken_once_and_may_not_change(stand_in, tmp_path, count):
+    lake = Lake(stand_in | {"SKYSORT_DRIVER": "laptop"}, tmp_path)
+    for number in range(count):
+        lake.put(f"{number}.jsonl", clicks(number, 1))
+    rivals = [lake.start_append(by=by) for by in ("id", "user")]
+    assert sum(outcome(run)["records"] for run in rivals) == count
+    lake.put("15-late.jsonl", clicks(count, 1))
+    lake.s3.delete_object(Bucket=BUCKET, Key="raw/16.jsonl")
+    assert lake.append("--dry-run")["input_files"] == 1
+    assert [lake.append()["records"], lake.append()["records"]] == [1, 0]
+    assert (lake.append()["invocations"] > 0) == (count > 1000)
+    lake.put("17.jsonl", [clicks(17)[0] | {"id": 71}])
+    assert "raw/17.jsonl has changed" in lake.refusal()
+    assert lake.rows() == clicks(0, count + 1)
+
+    current = lake.load().properties["skysort.taken"]
+    for key in (it["Key"] for it in lake.s3.list_objects_v2(Bucket=BUCKET, Prefix="web/")["Contents"]):
+        if "/taken-" in key and not current.endswith(key):
+            lake.s3.delete_object(Bucket=BUCKET, Key=key)
+    assert "lists the files that the table has taken" in lake.refusal()
+
+
+def stored_keys(lake):
+    buckets = (it["Name"] for it in lake.s3.list_buckets()["Buckets"])
+    return [it["Key"] for name in buckets for it in lake.s3.list_objects_v2(Bucket=name).get("Contents", [])]
+
+
+def test_an_open_batch_whose_files_are_in_an_earlier_volume_is_closed(stand_in, tmp_path):
+    lake = Lake(stand_in | {"SKYSORT_DRIVER": "laptop"}, tmp_path)
+    for number in range(200):
+        lake.put(f"{number}.jsonl", clicks(number, 1))
+    lake.refusal("--max-cost=0.000001", by="user")
+    (key,) = (it for it in stored_keys(lake) if "/open-" in it)
+    batch = lake.s3.get_object(Bucket=BUCKET, Key=key)["Body"].read()
+    lake.append()
+    lake.s3.put_object(Bucket=BUCKET, Key=key, Body=batch)
+    assert lake.append(by="user")["records"] == 0
+    assert key not in stored_keys(lake)
+
+
+def overtake_a_complete_sort(stand_in, tmp_path):
+    """Kills an append that has stored its one part, and has a rival take its file. Gives the lake and that part."""
+    lake = Lake(stand_in | {"SKYSORT_DRIVER": "laptop"}, tmp_path)
+    lake.put("1.jsonl", clicks(0))
+    set_faults(stand_in, "--hang-upload 100% --fault-keys outcome.json")
+    loser = lake.start_append(by="user")
+    while not (parts := [key for key in stored_keys(lake) if key.endswith(".parquet")]):
+        assert loser.poll() is None
+    loser.kill()
+    loser.communicate()
+    set_faults(stand_in, "")
+    assert any("_work/" in key for key in stored_keys(lake))
+    assert lake.append()["records"] == 40
+    return lake, parts[0]
+
+
+def test_a_sort_that_has_lost_leaves_nothing_though_it_is_too_late_to_cancel(stand_in, tmp_path):
+    lake, part = overtake_a_complete_sort(stand_in, tmp_path)
+    job = part.rsplit("/part-", 1)[1].split("-")[0]
+    assert [key for key in stored_keys(lake) if job in key] == []
+    assert lake.rows() == clicks(0)
+
+
+def test_what_a_loser_writes_once_it_has_been_cleared_away_is_deleted_too(stand_in, tmp_path):
+    lake, part = overtake_a_complete_sort(stand_in, tmp_path)
+    lake.s3.put_object(Bucket=BUCKET, Key=part, Body=b"late")
+    lake.append()
+    assert part not in stored_keys(lake)
+    assert lake.rows() == clicks(0)
+
+
+def test_a_losers_files_are_taken_once_the_winners_version_is_deleted(stand_in, tmp_path):
+    lake = Lake(stand_in | {"SKYSORT_DRIVER": "laptop"}, tmp_path)
+    lake.put("1.jsonl", clicks(0))
+    lake.append()
+    lake.put("2.jsonl", clicks(40))
+    lake.refusal("--max-cost=0.000001")
+    lake.append(by="user")
+    assert any("/lost-" in key for key in stored_keys(lake))
+    lake.s3.delete_object(Bucket=BUCKET, Key="web/clicks/metadata/v2.metadata.json")
+    lake.s3.put_object(Bucket=BUCKET, Key="web/clicks/metadata/version-hint.text", Body=b"1")
+    assert lake.append()["records"] == 40
+    assert lake.rows() == clicks(0, 80)
+
+
+def test_a_list_of_taken_files_that_holds_an_earlier_one_is_refused(lake):
+    lists = []
+    for week in range(2):
+        lake.put(f"{week}.jsonl", clicks(40 * week))
+        lake.append()
+        lists.append(Path(lake.load().properties["skysort.taken"]))
+    lists[1].write_bytes(lists[0].read_bytes())
+    assert "lists the files that the table has taken" in lake.refusal()
+    assert lake.rows() == clicks(0, 80)
+
+
+@known_issue
+def test_a_link_may_come_to_lead_to_new_files(lake, tmp_path):
+    lake.put("0.csv", "id\n0\n")
+    link = Path(lake.raw, "latest.csv")
+    for week in (1, 2):
+        (file := tmp_path / f"{week}.csv").write_text(f"id\n{week}\n")
+        link.unlink(missing_ok=True)
+        link.symlink_to(file)
+        (run := lake.start_append()).communicate()
+    expect(run.returncode == 0)
+
+
+@pytest.mark.parametrize("first", [1, 1.5, True, date(2026, 1, 2)])
+def test_json_in_a_folder_of_nulls_fits_any_column(lake, first):
+    lake.put(f"k={str(first).lower()}/a.jsonl", [{"id": 1}])
+    lake.append()
+    lake.put("k=NULL/a.jsonl", [{"id": 2}])
+    lake.put("k=/a.jsonl", [{"id": 3}])
+    assert [lake.append("--where", it)["records"] for it in ("k IS NOT NULL", "k IS NULL")] == [0, 2]
+    assert [row["k"] for row in lake.rows()] == [first, None, None]

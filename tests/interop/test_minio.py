@@ -133,3 +133,24 @@ def test_parts_that_are_worth_copying_are_checked_and_no_upload_stays_open(skyso
     assert_result(s3, bucket, "out/", expected)
     assert "upload" not in done.stderr
     assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
+
+
+def test_a_committed_part_is_mended_through_an_upload_that_ends_all_others(skysort, minio, bucket):
+    s3 = client("s3", minio)
+    expected = upload_records(s3, bucket, ["raw/a"], 1000)
+    command = ["sort", f"s3://{bucket}/raw/", f"s3://{bucket}/sorted é/", "--local"]
+    skysort(minio, *command)
+    keys = [it["Key"] for it in s3.list_objects_v2(Bucket=bucket, Prefix="sorted é/")["Contents"]]
+    for key in keys:
+        if "/_manifest" in key or ".sweep-" in key:
+            s3.delete_object(Bucket=bucket, Key=key)
+    part = {"Bucket": bucket, "Key": next(key for key in keys if "/part-" in key)}
+    sound = s3.head_object(**part, ChecksumMode="ENABLED")
+    s3.put_object(**part, Body=b"damaged")
+    s3.create_multipart_upload(**part)
+
+    skysort(minio, *command)
+    assert_result(s3, bucket, "sorted é/", expected)
+    mended = s3.head_object(**part, ChecksumMode="ENABLED")
+    assert (mended["ChecksumCRC32"], mended["Metadata"]) == (sound["ChecksumCRC32"], sound["Metadata"])
+    assert not s3.list_multipart_uploads(Bucket=bucket, Prefix=part["Key"]).get("Uploads")

@@ -9,8 +9,7 @@ import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
-from lakes import Lake
-from support import expect, known_issue
+from lakes import Lake, outcome
 
 VALUES = {
     "text": pa.array(["a", "..", "../../up", "a b+c", "100%41", "São=1\\", "", "NULL", "_x", "\n", None]),
@@ -113,17 +112,38 @@ def test_a_new_week_joins_a_partitioned_result(run, tmp_path, partition):
     assert len(pq.read_table("two")) == 8
 
 
-@known_issue
-def test_a_partition_of_uuids_works_or_is_refused_before_the_job(isolated, tmp_path):
+def test_a_partition_of_uuids_is_refused_before_the_job(isolated, tmp_path):
     lake = Lake(isolated, tmp_path)
     lake.put("1.parquet", pa.table({"id": [1], "k": pa.array([b"\xff" * 16], pa.uuid())}))
-    expect("cannot be given the folder" not in "".join(lake.start_append("--partition-by=k").communicate()))
+    assert "`k` has UUIDs" in lake.refusal("--partition-by=k", "--dry-run")
 
 
-@known_issue
-def test_advice_on_a_partitions_type_names_its_option(run):
-    write(pa.array([[1]]))
-    expect("Give --by" not in run("sort in.parquet out --by n --partition-by k", status=1).stderr)
+@pytest.mark.parametrize(
+    ("values", "level", "advice"),
+    [
+        ([[1]], "k", "Give --partition-by another"),
+        ([1], "k:timestamp", "Pass --partition-by k:number"),
+        (["a"], "k:number", "pass --partition-by k:text"),
+    ],
+)
+def test_advice_on_a_partitions_type_names_its_option(run, values, level, advice):
+    write(pa.array(values))
+    assert advice in run(f"sort in.parquet out --by n --partition-by {level}", status=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "advice"),
+    [
+        ("--by n --partition-by d=day(t),k:number", "with --partition-by 'd=day(t),k:text'"),
+        ("--by n,k:number --partition-by d=day(t)", "with --by n:number,k:text"),
+        ("--by n --partition-by d=day(k)", "give --partition-by another column"),
+        ("--by n --partition-by size", "with --partition-by size:text"),
+        ("--by k --partition-by n:text --to parquet --type n=int64", "--partition-by sorts `n`"),
+    ],
+)
+def test_advice_on_text_keeps_the_partitions_apart_from_the_keys(run, tmp_path, options, advice):
+    (tmp_path / "in.csv").write_text("n,k,t,size\n1,a,2026-12-21,9 kB\n2,b,2026-12-22,10 MB\n")
+    assert advice in " ".join(run(f"sort in.csv out {options}", status=1).stderr.split())
 
 
 @pytest.mark.parametrize("option", ["", "--select n,k"])
@@ -144,3 +164,34 @@ def test_a_number_and_its_string_are_found_in_different_files(run, tmp_path):
     run("sort in out --by n --partition-by k --to parquet")
     (tmp_path / "in/02.jsonl").write_text('{"n":2,"k":"1"}')
     assert "--partition-by k:text" in run("sort in no --by n --partition-by k --to parquet", status=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("kind", "values", "level", "condition"),
+    [
+        ("csv", ["2026/01/05", "2026/02/05"], "k", "k LIKE '2026/01%'"),
+        ("jsonl", ["2026-01-05 09:00:00", "2026-01-05 10:00:00"], "k", "NOT (k NOT LIKE '% 09%' OR n = 9)"),
+        ("jsonl", ["NA", "10", "20"], "k:text", "k = 'NA'"),
+    ],
+)
+def test_a_condition_on_a_partition_goes_by_the_rows_own_spelling(isolated, tmp_path, kind, values, level, condition):
+    lake, rows = Lake(isolated, tmp_path), [{"n": n, "k": k} for n, k in enumerate(values)]
+    lake.put(f"1.{kind}", rows if kind == "jsonl" else "n,k\n" + "".join(f"{n},{k}\n" for n, k in enumerate(values)))
+    outcome(lake.start("sort", lake.raw, tmp_path / "a", "--by=n", "--partition-by", level))
+    assert outcome(lake.start("sort", tmp_path / "a", tmp_path / "b", "--by=n", "--where", condition))["records"] == 1
+
+
+@pytest.mark.parametrize("rows", ["", "1,\n"])
+def test_a_partition_may_have_no_values(isolated, tmp_path, rows):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.csv", f"n,k\n{rows}")
+    outcome(lake.start("sort", lake.raw, tmp_path / "a", "--by=n", "--to=parquet", "--partition-by=k:text"))
+    outcome(lake.start("sort", lake.raw, tmp_path / "b", "--by=n", "--to=parquet", "--partition-by=k"))
+
+
+def test_a_condition_may_leave_a_partition_no_values(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.csv", "n,k\n1,5\n2,\n")
+    options = ["--by=n", "--to=parquet", "--where=n=2"]
+    outcome(lake.start("sort", lake.raw, tmp_path / "a", *options, "--partition-by=k:text"))
+    outcome(lake.start("sort", lake.raw, tmp_path / "b", *options, "--partition-by=k"))

@@ -51,15 +51,20 @@ def test_a_random_feed_sorts_as_duckdb_says(skysort, isolated, tmp_path, seed):
     skysort(isolated, "verify", tmp_path / "out", "--input", tmp_path / "in", "--workers", 2)
 
 
-@pytest.mark.parametrize("stand_in", [KILLS, KILLS[:-2]], indirect=True, ids=["bad-rows", "any-upload"])
+@pytest.mark.parametrize(
+    ("stand_in", "driver"),
+    # Kills at any upload would strike a driver in a function every second or two.
+    [(KILLS, "laptop"), (KILLS, "cloud"), (KILLS[:-2], "laptop")],
+    indirect=["stand_in"],
+    ids=["bad-rows", "bad-rows-cloud", "any-upload"],
+)
 @pytest.mark.parametrize("seed", [0, 1, 4])
-def test_it_does_so_while_workers_are_killed(skysort, stand_in, tmp_path, seed):
+def test_it_does_so_while_workers_are_killed(skysort, stand_in, driver, tmp_path, seed):
     feed, s3 = Feed(seed, rows_each=8000, dirt=0.01), client("s3", stand_in)
     s3.create_bucket(Bucket="lake")
     for name, data in feed.files.items():
         s3.put_object(Bucket="lake", Key=f"in/{name}", Body=data)
-    # A driver in a function would be killed at its uploads too.
-    options = ["--driver", "laptop", "--worker-link", "200KiB", *feed.options]
+    options = ["--driver", driver, "--worker-link", "200KiB", *feed.options]
     skysort(stand_in, "sort", "s3://lake/in/", "s3://lake/out/", *options)
     for name in (file["Key"] for file in s3.list_objects_v2(Bucket="lake", Prefix="out/")["Contents"]):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)

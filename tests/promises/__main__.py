@@ -3,6 +3,7 @@
 import argparse
 import fnmatch
 import os
+import random
 import sys
 import tempfile
 import time
@@ -26,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", action="append", metavar="NAME", help="a scenario, or a pattern such as 'store-*'")
     parser.add_argument("--seed", type=int, default=0, help="the first trial's seed; further trials count up")
     parser.add_argument("--repeats", type=int, help="trials of each scenario, in place of its own number")
+    parser.add_argument("--sample", type=int, metavar="N", help="N trials in all, going round the scenarios at random")
     parser.add_argument("--scratch-buckets", type=int, metavar="N", help="in place of the number that a trial draws")
     parser.add_argument("--driver", choices=("laptop", "cloud"), default="laptop", help="unless a scenario chooses")
     parser.add_argument("--jobs", type=int, default=max(6, len(os.sched_getaffinity(0))), help="trials at once")
@@ -64,6 +66,20 @@ def turns(scenario: Scenario, options: argparse.Namespace) -> Sequence[int]:
     return scenario.quick_turns if options.quick and not options.repeats else range(options.repeats or scenario.repeats)
 
 
+def plan(chosen: list[Scenario], options: argparse.Namespace) -> list[tuple[int, int, str]]:
+    """The turn, the seed and the scenario of each trial."""
+    if options.sample:
+        order = random.Random(options.seed).sample(chosen, len(chosen))
+        places = (divmod(number, len(order)) for number in range(options.sample))
+        return [(turn, options.seed + turn + place, order[place].name) for turn, place in places]
+    # Round by round, so that the slow scenarios are spread out and the last round holds only quick ones.
+    return sorted(
+        (turn, options.seed + turn + (0 if options.repeats else scenario.seed_offset), scenario.name)
+        for scenario in chosen
+        for turn in turns(scenario, options)
+    )
+
+
 def main() -> int:
     options = parse_arguments()
     chosen = [
@@ -80,18 +96,12 @@ def main() -> int:
         sys.exit(f"{options.binary} does not exist; run cargo build --release, or give --binary")
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="skysort-checks-"))).resolve()
-    # Round by round, so that the slow scenarios are spread out and the last round holds only quick ones.
-    trials = sorted(
-        (turn, options.seed + turn + (0 if options.repeats else scenario.seed_offset), scenario.name)
-        for scenario in chosen
-        for turn in turns(scenario, options)
-    )
     began, results = time.monotonic(), []
     with ProcessPoolExecutor(options.jobs) as pool:
         programs = Programs(options.binary.resolve(), (options.stand_in or options.binary).resolve(), options.driver)
         for done in as_completed(
             pool.submit(run_trial, programs, folder, name, seed, options.scratch_buckets, options.keep)
-            for _, seed, name in trials
+            for _, seed, name in plan(chosen, options)
         ):
             results.append(done.result())
             report(results[-1], options)

@@ -9,11 +9,12 @@ from pathlib import Path
 
 from . import data
 from .history import History
-from .job import Job, ending
+from .job import Job
 from .judge import verdict
 from .processes import wait_until
 from .record import Record, read_logs
 from .stores import Bucket, BucketWithScratch
+from .subject import ending
 
 
 def run(options: argparse.Namespace) -> int:

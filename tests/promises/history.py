@@ -12,9 +12,10 @@ from .record import Json, Record
 READS = ("get", "head", "get-attributes", "list", "list-versions", "list-multipart", "GET", "HEAD")
 PART = re.compile(r"/part-[^/]*\.(dat(\.zst)?|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
 CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
-#: The requests of the uploads into which the store copies parts. Unless one is completed, they change no object.
-COPYING = ("create-multipart", "copy-part", "abort-multipart")
-COPIES = re.compile(r"_work/[^/]+/copies$")
+#: The requests of a multipart upload that change no object.
+UPLOADING = ("create-multipart", "copy-part", "put-part", "abort-multipart")
+#: The store copies parts into such uploads, and files of the result are mended through them.
+UPLOADS = re.compile(rf"_work/[^/]+/copies$|/_rejected/|{PART.pattern}")
 #: The intermediates that only some jobs have.
 OCCASIONAL = {
     "spill": r"/runs-\d+/\d+-\d+$",
@@ -48,6 +49,12 @@ class Change:
     @property
     def deletes(self) -> bool:
         return str(self.request["op"]).lower() == "delete"
+
+    @property
+    def stored_key(self) -> str:
+        """The key as a listing shows what was written, which names any home but the first."""
+        mark = HOME.search(self.request.get("home", ("", ""))[1])
+        return self.key + mark[0] if mark and not self.deletes else self.key
 
     @property
     def landed(self) -> bool:
@@ -100,14 +107,14 @@ class History:
         self.cloud_drivers = [it for it in summoned if it["request"]["drive"]["output"] == record.address]
 
         def is_own_upload(key: str) -> bool:
-            return key.startswith(record.output) and COPIES.search(key) is not None
+            return key.startswith(record.output) and UPLOADS.search(key) is not None
 
         self.changes = [
             Change(key, request)
             for request in self.requests
             if request["op"] not in READS and request["op"] != "POST"
             for key in request.get("keys", [request["key"]])
-            if key and not (request["op"] in COPYING and is_own_upload(key))
+            if key and not (request["op"] in UPLOADING and is_own_upload(key))
         ]
         self._attempt_writes = self.stored(ATTEMPT)
         read = (entry["key"] for sort in record.sorts for entry in sort.traffic if "last_record" in entry)

@@ -22,9 +22,10 @@ from .history import (
     History,
     is_cloud_drivers,
 )
-from .job import ending, leftovers
+from .job import leftovers
 from .meter import metered, reported
 from .record import Json, Record
+from .subject import ending
 
 Rule = Callable[[Record, History], Iterator[str]]
 RULES: list[Rule] = []
@@ -51,10 +52,10 @@ def rule(function: Rule) -> Rule:
     return function
 
 
-def verdict(record: Record, history: History) -> list[str]:
+def verdict(record: Record, history: History, rules: list[Rule] = RULES) -> list[str]:
     """What was broken, at most three findings a rule. Empty if every promise was kept."""
     findings = [f"scenario: {expectation}" for expectation in record.unmet]
-    for check in RULES:
+    for check in rules:
         distinct = dict.fromkeys(check(record, history))
         findings += (f"{check.__name__.replace('_', '-')}: {finding}" for finding in itertools.islice(distinct, 3))
     return findings
@@ -234,7 +235,7 @@ def parts_are_only_created_before_the_commit(record: Record, history: History) -
     """A write that replaces a part could land at any later time."""
     decided = history.earliest_write(r"\.outcome\.json$") or math.inf
     for change in history.changes if history.complete else ():
-        replaces = change.request["op"] == "put" and change.request.get("if_match")
+        replaces = not change.deletes and change.request.get("if_match")
         if replaces and PART.search(change.key) and history.before(change.request["began"], decided):
             yield f"{change.request['worker']} tried to write over {change.key}"
 
@@ -302,7 +303,8 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
             continue
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
         may_differ = misread and "/_work/" in key
-        if len({request["etag"] for request in requests}) > 1 and not may_differ:
+        # The same bytes have one ETag if they are put, and another from a multipart upload.
+        if len({(it["op"], it["etag"]) for it in requests}) > len({it["op"] for it in requests}) and not may_differ:
             yield f"{key} was written with different contents"
         removed = any(change.key == key or not change.landed for change in deletes)
         allowed = len({it["home"] for it in requests}) if key in troubled else 1
@@ -452,7 +454,8 @@ def own_cost_limit_holds(record: Record, history: History) -> Iterator[str]:
 def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[str]:
     """The workers of all of a job's drivers, live or dead, count against the highest limit that any of them has."""
     lives = [(it["request"]["job"], it["start"], history.known_end(it)) for it in history.invocations_asked_for()]
-    excesses = []
+    stored = history.earliest_write(r"\.job\.json$") or 0.0
+    excesses = defaultdict(list)
     for job, moment, _ in lives:
         drivers = [command for command in record.sorts if command.start < moment]
         if history.has_driver(moment):
@@ -461,9 +464,10 @@ def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[
                 other == job and start <= moment and history.before(moment, end) for other, start, end in lives
             )
             if running > limit:
-                excesses.append((running, limit, moment - record.commands[0].start))
-    if excesses:
-        yield "{} workers ran at once, where {:.0f} were allowed, at {:.2f} s".format(*max(excesses))
+                phase = "in the listing" if moment < stored else "in the job"
+                excesses[phase].append((running, limit, moment - record.commands[0].start))
+    for phase, found in excesses.items():
+        yield "{}, {} workers ran at once, where {:.0f} were allowed, at {:.2f} s".format(phase, *max(found))
 
 
 @rule
@@ -479,7 +483,7 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
     """A late write may stay until `clean` if its worker was killed, or if another try of it had already succeeded."""
     decided = history.earliest_write(r"\.outcome\.json$") or 0.0
     orphans = {
-        change.key
+        change.stored_key
         for change in history.changes
         if (invocation := history.invocation_of(change.request))
         and invocation["fate"] not in ("ok", "error")
@@ -489,7 +493,7 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
     for late in (write for write in writes if write.request.get("fault") == "stall" and write.request["at"] > decided):
         tries = (write.request for write in writes if write.key == late.key)
         if any(it["worker"] == late.request["worker"] and late.request["began"] < it["began"] for it in tries):
-            orphans.add(late.key)
+            orphans.add(late.stored_key)
     for snapshot in record.snapshots:
         if snapshot.moment in ("settled", "cleaned"):
             excused = orphans.union(record.undeletable) if snapshot.moment == "settled" else set()
@@ -518,7 +522,8 @@ def records_bypass_the_driver(record: Record, history: History) -> Iterator[str]
         if _holds_records(record, key) and max(entry["sent"], entry.get("received", 0)) > limit:
             yield f"the driver moved the records of {key}"
     for request in filter(is_cloud_drivers, history.requests):
-        refused = record.is_table and not record.successes
+        fails = any(sort.exit == 1 and sort.start < request["began"] < sort.end for sort in record.sorts)
+        refused = record.is_table and fails and request["key"].startswith(record.input)
         if _holds_records(record, request["key"]) and request["bytes"] > (
             LONG_PEEK_BYTES if refused else _peek_bytes(record)
         ):

@@ -1,7 +1,7 @@
 """What a job really used and cost, worked out from the stand-in's logs and AWS's list prices."""
 
 from .history import RELAY, History
-from .record import Json
+from .record import Command, Json, Record
 
 GIB = 2**30
 GB_SECOND = {"x86_64": 0.0000166667, "arm64": 0.0000133334}
@@ -9,7 +9,8 @@ INVOCATION = 0.20 / 1e6
 READ = 0.0004 / 1e3
 WRITE = 0.005 / 1e3
 #: The requests that have that price.
-WRITES = ("put", "list", "list-versions", "create-multipart", "copy-part", "list-multipart", "post")
+WRITES: tuple[str, ...] = ("put", "list", "list-versions", "post", "copy-part", "put-part")
+WRITES += ("create-multipart", "complete-multipart", "list-multipart")
 #: For each storage class of the input: the fee for a GiB that is retrieved, and the price of a read.
 RETRIEVAL = {"STANDARD": (0.0, READ), "STANDARD_IA": (0.01, 0.001 / 1e3), "GLACIER_IR": (0.03, 0.01 / 1e3)}
 
@@ -31,7 +32,8 @@ def metered(history: History, until: float, at_most: bool = False) -> dict[str, 
     invocations = [it for it in history.invocations + history.cloud_drivers if it["start"] < until]
     gb_seconds = sum((min(it["end"], until) - it["start"]) * it["memory_bytes"] / GIB for it in invocations)
     # The request log cannot tell a driver from the checker, but a driver's gate can.
-    sent = [entry for command in record.sorts for entry in command.traffic if at_most or not _is_watching(entry)]
+    sorts = [sort for sort in record.sorts if at_most or until <= sort.end or not _had_nothing_to_do(record, sort)]
+    sent = [entry for command in sorts for entry in command.traffic if at_most or not _is_watching(entry)]
     sent += [request for request in history.requests if request["worker"]]
     served = [request for request in sent if request["began"] < until and _is_billed(request)]
     if at_most:
@@ -45,11 +47,17 @@ def metered(history: History, until: float, at_most: bool = False) -> dict[str, 
     writes = [request for request in served if request["op"] in WRITES]
 
     per_gib, per_read = RETRIEVAL[record.tariff.storage_class]
-    retrievals = [request for request in history.input_reads() if request["began"] < until]
+    retrievals = [it.get("bytes") or it.get("received", 0) for it in reads if it["key"].startswith(record.input)]
     dollars = gb_seconds * GB_SECOND[record.tariff.architecture] + len(invocations) * INVOCATION
     dollars += len(reads) * READ + len(writes) * WRITE
-    dollars += sum(request["bytes"] / GIB * per_gib + per_read - READ for request in retrievals)
+    dollars += sum(size / GIB * per_gib + per_read - READ for size in retrievals)
     return {"GB-seconds": gb_seconds, "requests": len(reads) + len(writes), "dollars": dollars}
+
+
+def _had_nothing_to_do(record: Record, sort: Command) -> bool:
+    """Its requests are in its own bill, and need be in no later one."""
+    was_done = any(earlier.end < sort.start for earlier in record.successes)
+    return was_done and not any(entry["op"] == "invoke" for entry in sort.traffic)
 
 
 def _is_watching(request: Json) -> bool:

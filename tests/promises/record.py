@@ -97,6 +97,10 @@ class Record:
     description: str
     commands: list[Command] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
+    #: Of a table: each input file's `number` and `name`, when it was stored (`at`), and its `bad_rows`.
+    arrivals: list[Json] = field(default_factory=list)
+    #: Of a table: what `Feed.look` has seen of it.
+    views: list[Json] = field(default_factory=list)
     #: The checker's own writes and deletes: `key`, `began` and `at`.
     interventions: list[Json] = field(default_factory=list)
     #: Roots of other jobs in the same bucket.

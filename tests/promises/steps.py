@@ -6,10 +6,11 @@ from collections.abc import Callable
 
 from .gate import Exchange, Matcher, Trap
 from .history import LEASE, PART, SESSION, TICKET
-from .job import Job, Run
+from .job import Job
 from .processes import wait_until
 from .record import Command
 from .stores import Bucket
+from .subject import Run
 from .trial import Trial
 
 #: How long a driver may take to learn that a healthy worker has stored a cell.

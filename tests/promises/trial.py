@@ -11,15 +11,19 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import TypeVar
 
 from . import data, table
 from .cloud import Cloud, Programs
 from .history import OCCASIONAL, History
 from .job import Input, Job
-from .judge import verdict
+from .judge import RULES, verdict
+from .lake.feed import Feed
+from .lake.judge import TABLE_RULES
 from .processes import signal_session
 from .record import Layout
-from .stores import SCRATCH, Folder
+from .stores import SCRATCH, BucketWithScratch, Folder
+from .subject import Subject
 
 MB = 1_000_000
 #: What a scenario's input may be besides plain fixed-width records. `ties` is such records, with a flag for equal keys,
@@ -31,7 +35,10 @@ TIES = (data.Ties(True, False), data.Ties(False, True), data.Ties(True, True))
 VARIED_KEYS = ("uniform", "zipf", "hot", "sorted", "reversed")
 #: How many scratch buckets a trial's stand-in may have.
 SCRATCH_BUCKETS = (0, 0, 0, 3, 16, 16)
+#: The finding of a known issue, which any stalled write can show.
+PROBE_STAYS = "nothing-is-left-behind: 1 objects remain once settled, such as job-0/out/_job/.probe"
 Script = Callable[["Trial"], None]
+S = TypeVar("S", bound=Subject)
 
 
 class Unavailable(Exception):
@@ -106,7 +113,7 @@ class Trial:
         self.form = name.partition("@")[2]
         drawn = random.Random(f"scratch {name} {seed}").choice(SCRATCH_BUCKETS)
         self.scratch_buckets = drawn if scratch_buckets is None else scratch_buckets
-        self.jobs: list[Job] = []
+        self.jobs: list[Subject] = []
         self.struck: Counter[str] = Counter()
         self.cleanup = contextlib.ExitStack()
         self._cloud: Cloud | None = None
@@ -164,7 +171,18 @@ class Trial:
         store = disk or Folder(self.folder / "objects")
         return self._add(Job(self.binary, self.folder, store, root, dataset or self.dataset(), options, {}))
 
-    def _add(self, job: Job) -> Job:
+    def feed(self) -> Feed:
+        """A new table. The trial's form may make it `local`, or give it a `catalog` or `cloud` drivers."""
+        root, words = f"job-{len(self.jobs)}/", self.form.split("-")
+        if "local" in words:
+            return self._add(Feed(self.binary, self.folder, Folder(self.folder / "objects"), root, self.rng, None))
+        store = BucketWithScratch(self.cloud.bucket, f"{root}out/", self.cloud.scratch, tuple)
+        feed = Feed(self.binary, self.folder, store, root, self.rng, self.cloud, "catalog" in words)
+        if "cloud" in words:
+            feed.env["SKYSORT_DRIVER"] = "cloud"
+        return self._add(feed)
+
+    def _add(self, job: S) -> S:
         for other in self.jobs:
             other.record.neighbours.append(job.record.root)
             job.record.neighbours.append(other.record.root)
@@ -198,11 +216,10 @@ class Trial:
         for number, job in enumerate(self.jobs):
             job.record.save(self.folder / f"record-{number}.json")
             history = History(job.record, requests, invocations, complete=True, skew_seconds=0)
-            found = verdict(job.record, history)
+            found = verdict(job.record, history, RULES if isinstance(job, Job) else TABLE_RULES)
             known += [finding for finding in found if finding.startswith(known_issues)]
             if broken := [finding for finding in found if finding not in known]:
-                options, buckets = " ".join(job.options + job.data.ties.flags), len(job.record.scratch)
-                findings += [*broken, f"(job {number}: {job.record.description}; {options}; {buckets} scratch buckets)"]
+                findings += [*broken, f"(job {number}: {job}; {len(job.record.scratch)} scratch buckets)"]
         return findings, known
 
 
@@ -220,7 +237,7 @@ def run_trial(
         result.skipped = str(reason)
     except Exception:
         result.findings.append(f"the scenario could not go on: {traceback.format_exc(limit=-3)}")
-    findings, result.known = trial.judge(SCENARIOS[name].known_issues)
+    findings, result.known = trial.judge((*SCENARIOS[name].known_issues, PROBE_STAYS))
     result.findings += findings
     result.jobs, result.struck, result.seconds = len(trial.jobs), trial.struck, time.monotonic() - began
     shutil.rmtree(result.folder / "objects" if result.findings or keep else result.folder, ignore_errors=True)

@@ -71,6 +71,12 @@ impl Form {
         self.table().map_or(key, |table| table.identity(key))
     }
 
+    /// A record's `key` up to the end of the first column to sort by.
+    #[inline]
+    pub fn first_column<'a>(&self, key: &'a [u8]) -> &'a [u8] {
+        (self.table()).map_or(key, |table| table.leading(table.partitions.len() + 1, key))
+    }
+
     /// How a result of fixed-width records is compressed. A table has a compression of its own.
     pub fn compression(&self) -> Compression {
         match *self {

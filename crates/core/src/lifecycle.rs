@@ -153,7 +153,7 @@ impl Inquiry<'_> {
         let Some(Outcome::Committed { manifest_crc32 }) = outcome else {
             return Ok(verdict(outcome));
         };
-        // A session says so before the mark is stored, which is what `clean` and `status` go by.
+        // A session can say so without the mark, which is what `clean` and `status` go by.
         let is_settled = !may_work || was_checked && self.holds(Question::HasMark)?;
         if !is_settled && self.holds(Question::HasWork)? {
             return Ok((State::Publishing, outcome));

@@ -205,11 +205,11 @@ impl Generation {
         })
     }
 
-    /// Whether `name` is that of a session of any generation, or of one of its pages.
+    /// Whether `name` is that of a session of any generation, of one of its pages, or of a lease.
     pub fn is_session(name: &str) -> bool {
         let number = name.strip_prefix(RECORDS).and_then(|it| it.split_once('.'));
         let generation = number.and_then(|(it, _)| it.parse().ok()).map(Self);
-        generation.is_some_and(|it| name.starts_with(&it.sessions()) && name != it.lease())
+        generation.is_some_and(|it| name.starts_with(&it.sessions()))
     }
 
     /// The generation whose job record is called `name`.

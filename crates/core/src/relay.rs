@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cost::{Architecture, Prices, Requests, Usage};
 use crate::functions::DRIVER_MEMORY_MIB;
+use crate::tuning::TAKEOVER;
 
 /// The slots of the quota that a relay takes.
 pub const DRIVER_SLOTS: u32 = 2;
@@ -20,6 +21,8 @@ pub const LONGEST_LIFE: Duration = Duration::from_secs(12 * 3600);
 
 /// How often the driver on duty rewrites its bulletin, and others read it.
 pub const BEAT: Duration = Duration::from_millis(500);
+/// How often the driver on duty rewrites it while drivers keep dying, since any write may be its last.
+pub const WARY_BEAT: Duration = Duration::from_secs(2);
 /// How often the standby rewrites its own record.
 pub const STANDBY_BEAT: Duration = Duration::from_secs(2);
 /// The silence after which a driver is replaced. Its lease lapses at the same time.
@@ -35,6 +38,33 @@ pub const WINDING_UP: Duration = LOST.saturating_mul(2);
 const LONGEST_HANDOVER: Duration = Duration::from_secs(60);
 /// Fewer shifts in a row may gain nothing by bad luck, or in a long commit.
 const MOST_IDLE_SHIFTS: u32 = 3;
+
+/// An invocation of a driver by its watcher, which hears if it dies. The next of a chain is made
+/// [`TAKEOVER`] after the death of the last that led, and so need wait for no silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// The Unix time of the chain's first.
+    pub chain: Duration,
+    /// How many have come before it.
+    pub number: u32,
+}
+
+impl Call {
+    /// Whether the driver that was started by `other`, or else by no call, is known to be dead.
+    pub fn outlives(self, other: Option<Self>) -> bool {
+        other.is_some_and(|it| it.chain == self.chain && it.number < self.number)
+    }
+
+    /// How long the next call waits, if this one's driver has died and the lease has since been found to be
+    /// `leader`'s. A driver that never led has started no worker, but one that cannot start must not be
+    /// called in a hurry.
+    pub fn pause_after_death(self, leader: Option<Self>) -> Duration {
+        match leader.filter(|_| self.outlives(leader)) {
+            Some(leader) => (BEAT / 4 * (1 << (self.number - leader.number).min(8))).min(TAKEOVER),
+            None => TAKEOVER,
+        }
+    }
+}
 
 /// The ages at which a driver makes way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +90,11 @@ impl Timetable {
             leaves: limit - handover / 15,
         }
     }
+
+    /// How much of its reading it may leave to be done again: a quarter of its successor's shortest shift.
+    pub fn most_rereading(&self) -> Duration {
+        (self.hands_over - self.retires) / 4
+    }
 }
 
 /// What a relay has lived through. A driver's own patience begins anew with its shift, so this is
@@ -70,7 +105,10 @@ pub struct Endurance {
     life: Duration,
     /// The most work that has been seen done.
     done_bytes: u64,
-    /// The time since that grew.
+    /// The most [revisits](crate::attempts::AttemptTable::revisits) that have been.
+    #[serde(default)]
+    revisits: u32,
+    /// The time since either grew.
     idle: Duration,
     /// The shifts that have begun since.
     idle_shifts: u32,
@@ -104,6 +142,13 @@ impl Endurance {
             (self.idle, self.idle_shifts) = (Duration::ZERO, 0);
         }
         self.done_bytes = self.done_bytes.max(done_bytes);
+    }
+
+    /// Takes in how many repairs and checks have been done.
+    pub fn note_revisits(&mut self, revisits: u32) {
+        if revisits > self.revisits {
+            (self.idle, self.idle_shifts, self.revisits) = (Duration::ZERO, 0, revisits);
+        }
     }
 
     /// Why a relay with this `patience` must end now, if it must.
@@ -143,6 +188,14 @@ impl Silence {
             last: write,
             length: age,
         }
+    }
+}
+
+/// The time between the bulletins of a driver that has been `on_duty` for so long, after so many `deaths` in a row.
+pub fn beat(deaths: u32, on_duty: Duration) -> Duration {
+    match deaths >= 2 && on_duty < 3 * LOST {
+        true => WARY_BEAT,
+        false => BEAT,
     }
 }
 
@@ -220,6 +273,20 @@ mod tests {
         endurance.pass(LONGEST_LIFE);
         endurance.note(1, true);
         assert_eq!(endurance.exhaustion(Duration::MAX), Some(Exhaustion::Old));
+    }
+
+    #[test]
+    fn only_a_driver_that_is_known_not_to_have_led_is_followed_early() {
+        let call = |chain: u32, number| Call {
+            chain: chain * SECOND,
+            number,
+        };
+        let pause = |leader| call(1, 9).pause_after_death(leader);
+        assert_eq!(pause(Some(call(1, 8))), BEAT / 2);
+        assert_eq!(pause(Some(call(1, 7))), BEAT);
+        for leader in [None, Some(call(1, 9)), Some(call(2, 8)), Some(call(1, 0))] {
+            assert_eq!(pause(leader), TAKEOVER);
+        }
     }
 
     #[test]

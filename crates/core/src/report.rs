@@ -41,6 +41,9 @@ pub struct Report {
     pub troubled: Duration,
     /// The error of a request that keeps failing, and that it is still retrying.
     pub trouble: Option<String>,
+    /// Whether it waits for a part of the store that has left a second request unanswered too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_jammed: bool,
     /// The size of the records that it has taken in. This moves between cells too.
     pub record_bytes: u64,
     /// What it has downloaded.
@@ -75,6 +78,9 @@ pub struct Report {
     /// From an inspection: what it found of each part, by cell.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inspected: Vec<(u32, Inspection)>,
+    /// From a reading of footers: the files' statistics, in a form that only the engine knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statistics: Option<String>,
     /// Why the worker left cells undone.
     pub stop: Option<Stop>,
     /// From an audit: the cells whose objects could not be read.

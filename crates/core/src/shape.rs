@@ -147,19 +147,24 @@ impl Shape {
         last.map_or_else(expected, |step| step.cells)
     }
 
+    /// The merge that makes the result, once it is decided.
+    pub fn last_merge(&self) -> Option<&Group> {
+        self.last_stage()?.groups.first()
+    }
+
     /// What the first pass read of the input, once the last merge is decided.
     pub fn totals(&self) -> Option<Totals> {
-        Some(self.last_stage()?.groups[0].totals)
+        Some(self.last_merge()?.totals)
     }
 
     /// What the input's rows showed of their columns, once the last merge is decided.
     pub fn profile(&self) -> Option<&Profile> {
-        self.last_stage()?.groups[0].profile.as_ref()
+        self.last_merge()?.profile.as_ref()
     }
 
     /// Up to how many bytes of records it keeps a group in one part, likewise.
     pub fn together_bytes(&self) -> u64 {
-        self.last_stage().map_or(0, |it| it.groups[0].reach.bytes)
+        self.last_merge().map_or(0, |it| it.reach.bytes)
     }
 
     /// What each pass is expected to be.

@@ -184,6 +184,8 @@ pub enum Work {
     Commit(CommitTask),
     /// The one cell is to read some of the result's files.
     Inspect(InspectTask),
+    /// The one cell is to read the statistics of some Parquet files in OUTPUT, given by name and size.
+    Footers(Vec<(String, u64)>),
     /// Each cell is a file of test data.
     Generate {
         /// The data set.
@@ -274,7 +276,11 @@ impl Work {
             Self::Commit(CommitTask { expected, .. })
             | Self::Inspect(InspectTask { expected, .. }) => Some(&mut expected.profile),
             Self::Scan(task) => Some(&mut task.profile),
-            Self::List(_) | Self::Probe | Self::Sort { .. } | Self::Generate { .. } => None,
+            Self::List(_)
+            | Self::Probe
+            | Self::Footers(_)
+            | Self::Sort { .. }
+            | Self::Generate { .. } => None,
         }
     }
 
@@ -290,6 +296,7 @@ impl Work {
             | Self::Audit { .. }
             | Self::Commit(_)
             | Self::Inspect(_)
+            | Self::Footers(_)
             | Self::Scan(_) => None,
         }
     }

@@ -28,6 +28,8 @@ pub const HEARTBEAT_PERIOD: (Duration, Duration) =
 /// A frozen worker cannot be told from one that has vanished, so a silent one holds its slot for
 /// this long.
 pub const VANISHED: Duration = Duration::from_secs(60);
+/// The least time from a driver's death until another takes its place. Its last workers have records by then.
+pub const TAKEOVER: Duration = Duration::from_secs(4);
 
 /// How long a worker waits to rewrite its record, once it has run for `elapsed`. The `period` of
 /// its lease rests on a guess, so one that takes much longer writes less often.

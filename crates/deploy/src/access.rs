@@ -231,10 +231,13 @@ impl Access {
         );
         add(INPUTS, "Allow", &READ_ACTIONS, arns(&self.inputs));
         let mut read_and_write = [READ_ACTIONS, WRITE_ACTIONS].concat();
+        // A damaged part is replaced through an upload, once all others of its name are aborted.
+        read_and_write.push(ABORT);
         read_and_write.extend(grant.drives.map(|_| "s3:GetObjectRetention"));
         add(OUTPUTS, "Allow", &read_and_write, arns(&self.outputs));
         let inspect = [
             "s3:ListBucketVersions",
+            LIST_UPLOADS,
             "s3:GetEncryptionConfiguration",
             "s3:GetBucketPolicy",
         ];
@@ -247,10 +250,10 @@ impl Access {
         add(
             "DeleteVersionsOfIntermediates",
             "Allow",
-            &[DELETE_VERSION, ABORT],
+            &[DELETE_VERSION],
             in_outputs(WORK),
         );
-        let change = [&WRITE_ACTIONS[..], &[DELETE_VERSION]].concat();
+        let change = [&WRITE_ACTIONS[..], &[DELETE_VERSION, ABORT]].concat();
         add("KeepInputsReadOnly", "Deny", &change, arns(exposed));
         let use_keys = ["kms:Decrypt", "kms:GenerateDataKey"];
         add(
@@ -269,12 +272,6 @@ impl Access {
 
         if let Some(first) = grant.drives {
             use_scratch.push(LIST_UPLOADS);
-            add(
-                "ListUploads",
-                "Allow",
-                &[LIST_UPLOADS],
-                buckets(self.output_buckets()),
-            );
             // A driver rewrites its records, and removes the files of a job that fails.
             add(
                 "DeleteVersionsOfJobs",

@@ -27,6 +27,7 @@ use skysort_core::records::Summary;
 use skysort_core::report::Report;
 use tokio::time::{Instant, timeout};
 
+pub(crate) use self::examining::last_edition;
 pub(crate) use self::index::{Indexed, store_index};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
 pub(crate) use self::mending::mend;
@@ -62,6 +63,10 @@ pub(crate) struct Parts {
     pub editions: Editions,
     /// The stored manifest, once it is known. No part may differ from its entry.
     pub listed: Option<Manifest>,
+    /// The first editions that were [found](Self::find_files) in the folders of partitions, by cell.
+    found: BTreeMap<u32, BTreeSet<String>>,
+    /// The cells that are [presumed to be empty](Self::presume_empty).
+    presumed: BTreeSet<u32>,
     /// Whether plain parts that nothing vouches for are taken for what they hold. Only the CRC of
     /// a committed manifest can then show that they are the result.
     pub takes_unlabelled: bool,
@@ -122,6 +127,8 @@ impl Parts {
             recorded: BTreeSet::new(),
             editions: Editions::default(),
             listed: None,
+            found: BTreeMap::new(),
+            presumed: BTreeSet::new(),
             takes_unlabelled: false,
             most_download_bytes: MOST_DOWNLOAD_BYTES,
             reads_at_once: READS_OF_A_TALLY,
@@ -248,11 +255,9 @@ impl Parts {
         manifest: &Manifest,
         earlier: Option<Etags>,
     ) -> Result<Option<Checked>> {
-        let inspector = Inspector::new(
-            &self.store,
-            manifest.form.layout(),
-            self.most_download_bytes,
-        );
+        let layout = manifest.form.layout();
+        let mut inspector = Inspector::new(&self.store, layout, self.most_download_bytes);
+        inspector.fences = true;
         let checked = inspector.check_result(manifest, earlier, &self.receipts, Proof::Reading);
         let checked = checked.await?.ok();
         Ok(checked.filter(|it| it.unread == 0))
@@ -436,6 +441,8 @@ impl Parts {
         let layout = self.expected.form.layout();
         let mut inspector = Inspector::new(&self.store, layout, self.most_download_bytes);
         inspector.reads_at_once = self.reads_at_once;
+        inspector.fences = self.editions.are_fixed;
+        inspector.is_before_commit = !self.editions.are_fixed;
         inspector
     }
 }

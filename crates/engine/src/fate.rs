@@ -8,7 +8,7 @@ pub(crate) mod legacy;
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use skysort_core::commit::Etags;
-use skysort_core::formats::job::{Decision, Job, Outcome};
+use skysort_core::formats::job::{Decision, Job};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::formats::session::Session;
@@ -20,18 +20,7 @@ use crate::store::{END, Rereads, Store, StoreError, optional};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
-/// The recorded outcome of `job`.
-pub(crate) async fn outcome(
-    store: &Store,
-    generation: Generation,
-    job: JobId,
-) -> Result<Option<Outcome>> {
-    Ok(own_decision(store, generation, job)
-        .await?
-        .map(|own| own.outcome))
-}
-
-/// The record of that outcome.
+/// The record of the outcome of `job`.
 pub(crate) async fn own_decision(
     store: &Store,
     generation: Generation,

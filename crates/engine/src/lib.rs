@@ -35,8 +35,10 @@ pub mod doctor;
 mod driver;
 mod error;
 mod fate;
+mod footers;
 pub mod invoker;
 mod sifting;
+pub mod taken;
 pub mod worker;
 
 pub use driver::{
@@ -70,6 +72,8 @@ pub mod result {
     pub use skysort_core::records::{Checksum, Fixed, Layout, Totals};
     pub use skysort_core::table::{Column, Key, Partition, Period, Table, key};
     pub use skysort_tables::columns;
+
+    pub use crate::footers::read_statistics;
 }
 
 /// What the store holds of a job: its record, its outcome, and the sessions of its drivers.

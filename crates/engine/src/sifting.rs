@@ -72,14 +72,21 @@ pub(crate) fn judge(
         return Err(Stop::Abort(Column::compared_as_floats(name)));
     }
     if let Some(name) = table.guesses.unquoted.iter().find(is_mixed) {
+        let mut partitions = table.keys.iter().take(table.partitions.len());
+        let advice = match partitions.any(|key| key.name == *name) {
+            true => format!("pass --partition-by {name}:text"),
+            false => format!("write {name}:text in --by"),
+        };
         return Err(Stop::Abort(format!(
-            "`{name}` has numbers or booleans both with quotes and without, like `\"1\"` and `1`, and its \
-             folders cannot tell those apart. To store them all as strings, pass --partition-by {name}:text. \
+            "`{name}` has numbers or booleans both with quotes and without, like `\"1\"` and `1`, and the \
+             result could not tell those apart. To store them all as strings, {advice}. \
              To keep them as they are, sort without --to parquet"
         )));
     }
     let mut unseen = table.guesses.unseen.iter().enumerate();
-    match unseen.find(|(bit, _)| sifted.found & 1 << bit == 0) {
+    match unseen
+        .find(|(bit, name)| sifted.found & 1 << bit == 0 && !table.guesses.excused.contains(name))
+    {
         Some((_, name)) => Err(Stop::Abort(format!(
             "no column is named `{name}` in any row that was read"
         ))),

@@ -1,17 +1,15 @@
 //! A job's result, and what a table must change to list its files.
 
-use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{DataFile, DataFileBuilder, Schema, TableMetadata, TableMetadataBuilder};
+use skysort_engine::Result;
 use skysort_engine::result::{File, Manifest};
-use skysort_engine::store::READS_AT_ONCE;
-use skysort_engine::{Error, Result};
-use skysort_tables::Fitted;
+use skysort_tables::{FileStatistics, Fitted};
 
 use crate::batch::Batch;
 use crate::catalog::Version;
-use crate::data_file::Footers;
+use crate::data_file::describe;
 use crate::layout::{Layout, is_blank};
-use crate::objects::{Objects, join};
+use crate::objects::join;
 use crate::schema::{self, Growth};
 use crate::unfit;
 
@@ -34,14 +32,15 @@ pub struct Room {
 }
 
 impl Addition {
-    /// The result of `batch` that has this `manifest` in the `folder`, unless it has no rows.
-    pub async fn read(
-        objects: &Objects,
+    /// The result of `batch` that has this `manifest` in the `folder`, and whose files have these `statistics`,
+    /// unless it has no rows.
+    pub fn new(
         batch: &Batch,
         folder: &str,
         manifest: &Manifest,
+        statistics: Vec<FileStatistics>,
     ) -> Result<Option<Self>> {
-        let (Some(job), Some(profile), [first, rest @ ..]) = (
+        let (Some(job), Some(profile), [_, ..]) = (
             manifest.form.table(),
             &manifest.profile,
             &manifest.files[..],
@@ -50,19 +49,14 @@ impl Addition {
         };
         let Fitted { columns, json_ids } = Fitted::of(job, profile).map_err(unfit)?;
         let schema = schema::of_files(&columns)?;
-        let (layout, footers) = (
-            Layout::of(&batch.spec, job, &schema)?,
-            Footers::new(objects, &schema),
-        );
-        let describe = async |file: &File| {
-            let mut described = footers.describe(&join(folder, &file.path), file).await?;
+        let layout = Layout::of(&batch.spec, job, &schema, &json_ids)?;
+        let describe = |(file, statistics): (&File, FileStatistics)| {
+            let mut described = describe(&join(folder, &file.path), file, &statistics, &schema)?;
             described.partition(layout.partition_of(&described.build().map_err(unfit)?)?);
-            Ok::<_, Error>(described)
+            Ok(described)
         };
-        // The first shows how much to read of the others.
-        let mut files = vec![describe(first).await?];
-        let others = stream::iter(rest).map(describe).buffered(READS_AT_ONCE);
-        files.extend(others.try_collect::<Vec<_>>().await?);
+        let files = manifest.files.iter().zip(statistics).map(describe);
+        let files = files.collect::<Result<_>>()?;
         Ok(Some(Self {
             schema,
             json_ids,

@@ -1,5 +1,7 @@
 //! `append`: adding to a table the rows of the files that it has not yet taken.
 
+use std::path::Path;
+
 use iceberg::spec::{Operation, TableMetadataBuilder};
 use skysort_core::input::Roster;
 use skysort_engine::spec::JobSpec;
@@ -11,6 +13,7 @@ use crate::batch::Batch;
 use crate::layout::job_for;
 use crate::session::{Changed, Session};
 use crate::snapshot::{self, Draft};
+use crate::taken::urls;
 use crate::{Lake, typing};
 
 impl Lake<'_> {
@@ -19,8 +22,8 @@ impl Lake<'_> {
         let begin = async {
             check(spec)?;
             let version = self.catalog.load_to_write().await?;
-            let session = Session::begin(self, version, options).await?;
-            Ok((self.list(&session, spec).await?, session))
+            let mut session = Session::begin(self, version, options).await?;
+            Ok((self.list(&mut session, spec).await?, session))
         };
         let ((listed, asked), mut session) = self.client.interruptible(begin).await?;
         while let Some(batch) = self
@@ -47,8 +50,8 @@ impl Lake<'_> {
                 ErrorKind::Usage
                     .error("the table does not exist yet, so a dry run needs its --location")
             })?;
-            let session = Session::begin(self, version, options).await?;
-            let (listed, asked) = self.list(&session, spec).await?;
+            let mut session = Session::begin(self, version, options).await?;
+            let (listed, asked) = self.list(&mut session, spec).await?;
             let batch = next_batch(&session, &listed, &asked).await?;
             Ok((batch.map(|it| (it, asked)), session))
         };
@@ -56,15 +59,14 @@ impl Lake<'_> {
         session.preview(found, options).await
     }
 
-    /// All the files of `spec`, and that spec as any machine would give it.
-    async fn list(&self, session: &Session<'_>, spec: &JobSpec) -> Result<(Roster, JobSpec)> {
+    /// The files of `spec` that may be new, and that spec as any machine would give it.
+    async fn list(&self, session: &mut Session<'_>, spec: &JobSpec) -> Result<(Roster, JobSpec)> {
         let mut spec = spec.clone();
         (spec.sink.output, spec.sink.to_parquet) = (session.batches.0.url(""), true);
         let asked = self.client.check(&spec).await?;
-        Ok((
-            self.client.roster(&asked, &session.objects.stores).await?,
-            asked,
-        ))
+        let listed = session.list(&asked).await?;
+        check_apart(&listed, &session.batches.0.url("data/"))?;
+        Ok((listed, asked))
     }
 
     async fn open_batch(
@@ -91,6 +93,21 @@ fn check(spec: &JobSpec) -> Result<()> {
     }
 }
 
+/// Fails if any of the `listed` files lies in the table's own `data` folder.
+fn check_apart(listed: &Roster, data: &str) -> Result<()> {
+    let real = |url: &str| {
+        let local = Some(Path::new(url)).filter(|it| it.is_absolute());
+        (local.and_then(|it| it.canonicalize().ok())).unwrap_or_else(|| url.into())
+    };
+    let data = real(data);
+    match urls(listed).find(|(url, _)| real(url).starts_with(&data)) {
+        Some((url, _)) => Err(ErrorKind::Input.error(format!(
+            "{url} lies among the table's own files, whose rows it has already. Keep new files outside its data/ folder"
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// The batch of `listed` files to work on, unless none are new.
 async fn next_batch(
     session: &Session<'_>,
@@ -99,6 +116,11 @@ async fn next_batch(
 ) -> Result<Option<Batch>> {
     let table = &session.version.metadata;
     let mut job = job_for(table, asked)?;
+    if let Some(target) = &mut job.sink.target {
+        let dropped = asked.transform.drop.iter().cloned();
+        target.dropped =
+            Vec::from_iter(dropped.filter(|it| session.taken.list.dropped.contains(it)));
+    }
     let batch_of = |mut job: JobSpec, roster: Roster| {
         typing::type_folders(&mut job.transform, table.current_schema(), &roster);
         Batch::new(asked, job, roster, &session.version, session.restart)
@@ -113,11 +135,11 @@ async fn next_batch(
         let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) else {
             break;
         };
-        if typing::type_compared(&mut job.transform, table.current_schema(), sampled, &texts) {
+        if typing::type_compared(&mut job.transform, table, sampled, &texts) {
             continue;
         }
         texts.clone_from(&sampled.guesses.compared_text);
-        let (mut pruner, count) = (Pruner::exact(sampled), new.files.len());
+        let (mut pruner, count) = (Pruner::exact(sampled, &new.folder), new.files.len());
         new.files.retain(|it| !pruner.skips(&it.table_path()));
         if new.files.len() == count {
             break;

@@ -78,6 +78,11 @@ fn partitions_of(table: &TableMetadata) -> Result<Vec<PartitionRequest>> {
                 field.transform
             )));
         };
+        let source = table.current_schema().field_by_id(field.source_id);
+        if source.is_some_and(|it| *it.field_type == PrimitiveType::Uuid.into()) {
+            let cause = format!("the table is partitioned by the UUIDs in `{column}`, which is not supported");
+            return Err(ErrorKind::Output.error(cause));
+        }
         let name = if period.is_some() { &field.name } else { column }.to_owned();
         Ok(PartitionRequest {
             partition: Partition { name, period },
@@ -118,6 +123,7 @@ pub fn order_id_of(table: &TableMetadata, keys: &[KeyRequest]) -> Result<Option<
     let fields = keys.iter().map(|key| {
         let field = column(table.current_schema(), &key.name);
         field
+            .filter(|it| !schema::json_ids(table).contains(&it.id))
             .and_then(|it| sort_field(it, key.key_type.or(natural_type(it))?, key.descending))
             .ok_or_else(|| {
                 ErrorKind::Usage.error(format!(
@@ -194,8 +200,9 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// That of the `job` that has done `spec`, and whose files have this `schema`.
-    pub fn of(spec: &JobSpec, job: &Table, schema: &Schema) -> Result<Self> {
+    /// That of the `job` that has done `spec`, and whose files have this `schema`. The strings with
+    /// `json_ids` have been sorted without their quotes.
+    pub fn of(spec: &JobSpec, job: &Table, schema: &Schema, json_ids: &[i32]) -> Result<Self> {
         let field = |key: &Key| column(schema, &job.path(&key.name).join("."));
         let mut partitions = UnboundPartitionSpec::builder();
         for (Partition { name, period }, key) in job.partitions.iter().zip(&job.keys) {
@@ -222,7 +229,7 @@ impl Layout {
                 .map_or_else(|| others.next(), |at| job.keys.get(at))
         });
         let fields = keys.map_while(|key| sort_field(field(key)?, key.key_type, key.descending));
-        let fields = Vec::from_iter(fields);
+        let fields = Vec::from_iter(fields.take_while(|it| !json_ids.contains(&it.source_id)));
         Ok(Self {
             partitions: partitions.build(),
             order: SortOrder {

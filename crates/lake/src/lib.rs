@@ -10,6 +10,7 @@ mod batch;
 mod catalog;
 mod compact;
 mod data_file;
+mod deflate;
 mod layout;
 mod objects;
 mod schema;

@@ -1,12 +1,17 @@
 //! Objects by the URLs that a table's metadata gives them.
 
 use std::fmt::Display;
-use std::ops::Range;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use sha2::{Digest, Sha256};
-use skysort_engine::store::{Condition, END, READS_OF_DAMAGE, Store, StoreError, Stores};
+use skysort_engine::result::read_statistics;
+use skysort_engine::store::{Condition, END, Store, StoreError, Stores, TEMPORARY};
 use skysort_engine::{Client, Error, ErrorKind, Location, Result};
+use skysort_tables::FileStatistics;
+
+/// The folder in a table that has its versions and manifests.
+pub const METADATA: &str = "metadata/";
+/// A write loses its temporary file at most once to each command that ends meanwhile.
+const MOST_LOSSES: u32 = 100;
 
 /// The store that a table is in.
 #[derive(Clone)]
@@ -46,31 +51,45 @@ impl Objects {
     }
 
     pub async fn read(&self, url: &str) -> Result<Vec<u8>> {
-        self.read_range(url, 0..END).await
+        let (store, name) = self.file(url)?;
+        Ok(store.fetch_unsealed(&name, 0..END).await?)
     }
 
-    /// Iceberg's metadata has no checksums, so without TLS it is read until two readings agree.
-    pub async fn read_range(&self, url: &str, range: Range<u64>) -> Result<Vec<u8>> {
+    /// The statistics of the Parquet file at `url`, which has so many `bytes`.
+    pub async fn statistics(&self, url: &str, bytes: u64) -> Result<FileStatistics> {
         let (store, name) = self.file(url)?;
-        let mut readings = Vec::new();
-        for _ in 0..READS_OF_DAMAGE {
-            let reader = store.open(&name, range.clone(), None).await?;
-            let is_protected = store.is_local() || reader.is_over_tls();
-            let bytes = reader.read_to_end().await?;
-            if is_protected || readings.contains(&bytes) {
-                return Ok(bytes);
-            }
-            readings.push(bytes);
-        }
-        Err(damaged(url, "no two readings of it agree"))
+        Ok(read_statistics(&store, &[(name, bytes)]).await?.remove(0))
     }
 
     /// Stores an object whose name no other bytes can have.
     pub async fn create(&self, url: &str, bytes: Vec<u8>) -> Result<()> {
         let (store, name) = self.file(url)?;
-        store.put(&name, &bytes.into(), &Condition::Absent).await?;
-        Ok(())
+        create(&store, &name, bytes).await
     }
+}
+
+/// Stores one of a table's records, unless there is one of that `name`.
+pub async fn create(store: &Store, name: &str, bytes: Vec<u8>) -> Result<()> {
+    let (payload, mut losses) = (bytes.into(), 0);
+    loop {
+        match store.put(name, &payload, &Condition::Absent).await {
+            // A rival has taken its temporary file for a killed command's.
+            Err(StoreError::Missing(_)) if store.is_local() && losses < MOST_LOSSES => losses += 1,
+            stored => return Ok(stored.map(drop)?),
+        }
+    }
+}
+
+/// Deletes the temporary files in a `folder` of a local table. Whoever is still writing one writes it again.
+pub async fn delete_temporaries(store: &Store, folder: &str) -> Result<()> {
+    if !store.is_local() {
+        return Ok(());
+    }
+    let hidden = store.objects(&format!("{folder}.")).await?.into_iter();
+    let names = hidden
+        .map(|it| it.path)
+        .filter(|it| it.ends_with(TEMPORARY));
+    Ok(store.delete(&Vec::from_iter(names)).await?)
 }
 
 /// Where `url` leads, in any of the spellings that other writers use.
@@ -102,11 +121,34 @@ pub fn escape(text: &str) -> String {
     utf8_percent_encode(text, ESCAPED).to_string()
 }
 
-/// A name that only these `bytes` have.
-pub fn fingerprint(bytes: &[u8]) -> String {
-    hex::encode(&Sha256::digest(bytes)[..12])
-}
-
 pub fn damaged(url: &str, cause: impl Display) -> Error {
     StoreError::Damaged(url.to_owned(), cause.to_string()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_write_outlives_the_loss_of_its_temporary_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().to_owned();
+        let location = path.to_str().unwrap().parse().unwrap();
+        let store = Stores::local(Duration::ZERO, Box::new(drop)).open(&location);
+        let rival = std::thread::spawn(move || {
+            let entries = std::iter::repeat_with(|| fs::read_dir(&path).unwrap()).flatten();
+            (entries.map(|it| it.unwrap().path()))
+                .filter(|it| it.to_string_lossy().ends_with(TEMPORARY))
+                .any(|it| fs::remove_file(it).is_ok())
+        });
+        while !rival.is_finished() {
+            create(&store, "record", vec![7; 1 << 20]).await.unwrap();
+            let record = folder.path().join("record");
+            assert!(fs::read(&record).unwrap() == vec![7; 1 << 20]);
+            fs::remove_file(record).unwrap();
+        }
+    }
 }

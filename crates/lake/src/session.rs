@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use backon::BackoffBuilder;
 use iceberg::spec::TableMetadataBuilder;
+use skysort_core::input::Roster;
 use skysort_engine::cost::{Bill, InputReads, Prices};
 use skysort_engine::result::Overview;
 use skysort_engine::spec::JobSpec;
@@ -11,10 +12,10 @@ use skysort_engine::{Client, ErrorKind, Location, Preview, Remedy, Result, SortO
 use uuid::Uuid;
 
 use crate::addition::{Addition, Room};
-use crate::batch::{Batch, Batches};
+use crate::batch::{Batch, Batches, RECORDS, folder_of};
 use crate::catalog::{Catalog, Version};
 use crate::layout::is_blank;
-use crate::objects::{Objects, join};
+use crate::objects::{METADATA, Objects, delete_temporaries, join};
 use crate::snapshot::{self, Listed};
 use crate::source::Entry;
 use crate::taken::{Taken, urls};
@@ -59,8 +60,7 @@ pub struct Session<'a> {
 impl<'a> Session<'a> {
     pub async fn begin(lake: &'a Lake<'a>, version: Version, options: SortOptions) -> Result<Self> {
         let (Lake { client, catalog }, objects) = (lake, lake.objects(&version).await?);
-        let mut taken = Taken::default();
-        taken.follow(&objects, &version).await?;
+        let taken = Taken::of(&objects, &version).await?;
         let batches = Batches(objects.folder(version.metadata.location())?);
         Ok(Self {
             client,
@@ -90,9 +90,20 @@ impl<'a> Session<'a> {
         self.client.interruptible(refresh).await
     }
 
+    /// The files that may be new, for a command that has `asked` so.
+    pub async fn list(&mut self, asked: &JobSpec) -> Result<Roster> {
+        let is_busy = self.batches.open().await?.iter().any(|it| it.is_of(asked));
+        let (sieve, stores) = (self.taken.sieve(), &self.objects.stores);
+        let (listed, bill) =
+            Box::pin(self.client.new_files(asked, &sieve, stores, is_busy)).await?;
+        self.changed.bill += bill;
+        Ok(listed)
+    }
+
     /// The batch to work on, if a command that has `asked` so finds the work of the `fresh` one undone. Any part of that
     /// which an earlier run has begun comes first.
-    pub async fn choose(&self, asked: &JobSpec, fresh: Batch) -> Result<Option<Batch>> {
+    pub async fn choose(&self, asked: &JobSpec, mut fresh: Batch) -> Result<Option<Batch>> {
+        self.batches.revive(&mut fresh).await?;
         if self.misfits.contains(&fresh.id) {
             return Err(unfit(
                 "the sorted files do not fit its columns or its partitions",
@@ -121,7 +132,7 @@ impl<'a> Session<'a> {
             .client
             .preview(&self.batches.job(&batch, &asked), options)
             .await?;
-        Ok(Some((self.batches.output(&batch)?, preview)))
+        Ok(Some((self.batches.output(&batch.id)?, preview)))
     }
 
     /// Sorts `batch` and commits it, unless another writer's commit leaves no need or no room for that.
@@ -133,7 +144,7 @@ impl<'a> Session<'a> {
         (asked, options): (&JobSpec, SortOptions),
         write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
     ) -> Result<()> {
-        let (client, output) = (self.client, self.batches.output(batch)?);
+        let (client, output) = (self.client, self.batches.output(&batch.id)?);
         self.tried.insert(batch.id.clone());
         let sorted = self.sort(batch, asked, options).await;
         if let Err(error) = &sorted
@@ -144,8 +155,7 @@ impl<'a> Session<'a> {
         // Whoever has taken its files may have ended its job, too.
         self.refresh().await?;
         if self.taken.overlaps(batch) {
-            // The job may have written more since the winner cleared it away.
-            return client.interruptible(self.batches.store(batch)).await;
+            return Ok(());
         }
         let (manifest, addition) = match sorted {
             // It may have failed on a column that the table has changed since.
@@ -184,13 +194,13 @@ impl<'a> Session<'a> {
         .await?;
         self.changed.bill += sorted.bill;
         let describe = async {
-            let manifest = self
-                .client
-                .job(&self.batches.output(batch)?)
-                .result()
-                .await?;
+            let (client, output) = (self.client, self.batches.output(&batch.id)?);
+            let manifest = client.job(&output).result().await?;
+            let statistics = client.statistics(&output, &manifest.files, &self.objects.stores);
+            let (statistics, bill) = Box::pin(statistics).await?;
+            self.changed.bill += bill;
             let folder = join(self.version.metadata.location(), &batch.folder());
-            Addition::read(&self.objects, batch, &folder, &manifest).await
+            Addition::new(batch, &folder, &manifest, statistics)
         };
         Ok((sorted.manifest, self.client.interruptible(describe).await?))
     }
@@ -228,6 +238,10 @@ impl<'a> Session<'a> {
                 .taken
                 .add_to(next, batch, &self.objects, base.metadata.location())
                 .await?;
+            // A rollback can make room for it again, but any command may be deleting its files.
+            if self.batches.is_lost(batch).await? {
+                return Ok(false);
+            }
             let offered = self
                 .catalog
                 .offer(&base, next.build().map_err(unfit)?)
@@ -251,20 +265,28 @@ impl<'a> Session<'a> {
 
     /// Closes the batches that have been committed or never can be, and deletes what the latter wrote.
     async fn clear_away(&self) -> Result<()> {
+        for folder in [RECORDS, METADATA] {
+            delete_temporaries(&self.batches.0, folder).await?;
+        }
         for batch in self.batches.open().await? {
-            if !self.taken.has_batch(&batch) {
+            if !self.taken.has_batch(&batch.id) {
                 if !self.has_lost(&batch).await? {
                     continue;
                 }
-                // It may have no job, or a committed one.
-                let _ = self
-                    .client
-                    .job(&self.batches.output(&batch)?)
-                    .cancel()
-                    .await;
-                self.batches.0.delete_all(&batch.folder()).await?;
+                self.batches.mark_lost(&batch).await?;
             }
             self.batches.close(&batch).await?;
+        }
+        let mut lost = self.batches.lost_with_files().await?;
+        lost.retain(|id| !self.taken.has_batch(id));
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let contents = snapshot::contents(&self.objects, &self.version.metadata).await?;
+        for id in lost.iter().filter(|id| !is_in_use(id, &contents)) {
+            let job = self.client.job(&self.batches.output(id)?);
+            Box::pin(job.discard()).await?;
+            self.batches.0.delete_all(&folder_of(id)).await?;
         }
         Ok(())
     }
@@ -273,16 +295,16 @@ impl<'a> Session<'a> {
     async fn has_lost(&self, batch: &Batch) -> Result<bool> {
         let table = &self.version.metadata;
         let is_from_later = batch.sequence_number >= table.last_sequence_number();
-        if is_from_later || !batch.is_rewrite() && !self.taken.overlaps(batch) {
+        if is_from_later
+            || !batch.is_rewrite() && !self.taken.overlaps_any(&self.objects, batch).await?
+        {
             return Ok(false);
         }
         let contents = snapshot::contents(&self.objects, table).await?;
-        let (listed, folder) = (self.by_url(&contents)?, batch.folder());
-        // Someone may have had the table forget what it took.
-        let is_in_use = listed.keys().any(|url| url.contains(&folder));
+        let listed = self.by_url(&contents)?;
         let has_its_files =
             batch.is_rewrite() && urls(&batch.roster).all(|(url, _)| listed.contains_key(&url));
-        Ok(!is_in_use && !has_its_files)
+        Ok(!is_in_use(&batch.id, &contents) && !has_its_files)
     }
 
     /// The files among the `contents` of the table, by the URLs that a roster gives them.
@@ -311,4 +333,10 @@ impl<'a> Session<'a> {
             ..self.changed
         }
     }
+}
+
+/// Whether a table with these `contents` has a file of the batch `id`. Someone may have had it forget what it took.
+fn is_in_use(id: &str, contents: &[Listed]) -> bool {
+    let folder = folder_of(id);
+    Entry::all(contents).any(|it| it.1.file_path().contains(&folder))
 }

@@ -9,17 +9,23 @@ use iceberg::io::FileIO;
 use iceberg::spec::{
     DataFile, FormatVersion, MAIN_BRANCH, Manifest, ManifestEntry, ManifestFile, ManifestList,
     ManifestListWriter, ManifestStatus, ManifestWriterBuilder, Operation, PartitionSpec,
-    PartitionSpecRef, Snapshot, SnapshotReference, SnapshotRetention, SnapshotSummaryCollector,
-    Summary, TableMetadata, TableMetadataBuilder, UNASSIGNED_SEQUENCE_NUMBER,
+    PartitionSpecRef, SchemaRef, Snapshot, SnapshotReference, SnapshotRetention,
+    SnapshotSummaryCollector, Summary, TableMetadata, TableMetadataBuilder,
+    UNASSIGNED_SEQUENCE_NUMBER,
 };
 use skysort_engine::Result;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 use uuid::Uuid;
 
+use crate::deflate::deflate;
 use crate::layout::with_avro_names;
 use crate::objects::{Objects, damaged, join};
 use crate::unfit;
 
 const MANIFESTS_AT_ONCE: usize = 16;
+/// Of one manifest. With 30 columns, they take the library most of a second to encode.
+const MOST_ENTRIES: usize = 2000;
 /// The library writes to a file system of its own, which is kept in memory. This is its one file.
 const BUFFER: &str = "memory:///buffer.avro";
 /// What a summary counts, and its word for those that a snapshot takes away.
@@ -113,7 +119,7 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Stores a manifest of new `files` of this partition spec. Their rows count as old as
+    /// Stores manifests of new `files` of this partition spec. Their rows count as old as
     /// `sequence_number`, if there is one.
     pub async fn add(
         &mut self,
@@ -132,53 +138,35 @@ impl<'a> Draft<'a> {
             .await
     }
 
-    /// Stores a manifest of these `entries`, unless there are none.
+    /// Stores manifests of these `entries`. Some are encoded while others are uploaded.
     pub async fn write(&mut self, spec_id: i32, entries: Vec<ManifestEntry>) -> Result<()> {
-        if entries.is_empty() {
-            return Ok(());
-        }
         let schema = self.table.current_schema();
         let spec = (self.table.partition_spec_by_id(spec_id))
             .ok_or_else(|| unfit("a partition spec is gone"))?;
         // The library's summary of partitions panics on some times before 1970.
         let whole = PartitionSpecRef::new(PartitionSpec::unpartition_spec());
-        let memory = FileIO::new_with_memory();
-        let encode = async {
-            let (buffer, renamed) = (memory.new_output(BUFFER)?, with_avro_names(spec, schema)?);
-            let mut writer =
-                ManifestWriterBuilder::new(buffer, Some(self.id), schema.clone(), renamed)
-                    .build_v2_data();
-            for entry in entries {
-                let (file, file_number) = (entry.data_file, entry.file_sequence_number);
-                let number = entry.sequence_number.unwrap_or(UNASSIGNED_SEQUENCE_NUMBER);
-                match entry.status {
-                    ManifestStatus::Added => {
-                        self.summary.add_file(&file, schema.clone(), whole.clone());
-                        writer.add_file(file, number)?;
-                    }
-                    ManifestStatus::Deleted => {
-                        self.summary
-                            .remove_file(&file, schema.clone(), whole.clone());
-                        writer.add_delete_file(file, number, file_number)?;
-                    }
-                    ManifestStatus::Existing => {
-                        writer.add_existing_file(
-                            file,
-                            entry.snapshot_id.unwrap_or(self.id),
-                            number,
-                            file_number,
-                        )?;
-                    }
-                }
+        for ManifestEntry {
+            status, data_file, ..
+        } in &entries
+        {
+            let (schema, whole) = (schema.clone(), whole.clone());
+            match status {
+                ManifestStatus::Added => self.summary.add_file(data_file, schema, whole),
+                ManifestStatus::Deleted => self.summary.remove_file(data_file, schema, whole),
+                ManifestStatus::Existing => {}
             }
-            iceberg::Result::Ok((
-                writer.write_manifest_file().await?,
-                memory.new_input(BUFFER)?.read().await?,
-            ))
+        }
+        let store = async |entries| {
+            let encode = encode(self.id, schema.clone(), spec.clone(), entries);
+            let encoded = spawn_blocking(|| Handle::current().block_on(encode)).await;
+            let (mut manifest, bytes) = encoded.map_err(unfit)?.map_err(unfit)?;
+            manifest.manifest_length = bytes.len() as i64;
+            manifest.manifest_path = self.store("", bytes).await?;
+            Result::Ok(manifest)
         };
-        let (mut manifest, bytes) = encode.await.map_err(unfit)?;
-        manifest.manifest_path = self.store("", bytes.into()).await?;
-        self.manifests.push(manifest);
+        let stored = stream::iter(entries).chunks(MOST_ENTRIES).map(store);
+        let stored: Result<Vec<_>> = stored.buffered(MANIFESTS_AT_ONCE).try_collect().await;
+        self.manifests.extend(stored?);
         Ok(())
     }
 
@@ -249,6 +237,35 @@ impl<'a> Draft<'a> {
         counts.insert("engine-name".to_owned(), "skysort".to_owned());
         counts
     }
+}
+
+/// A manifest of these `entries` for the snapshot `id`, and its bytes.
+async fn encode(
+    id: i64,
+    schema: SchemaRef,
+    spec: PartitionSpecRef,
+    entries: Vec<ManifestEntry>,
+) -> iceberg::Result<(ManifestFile, Vec<u8>)> {
+    let (memory, renamed) = (FileIO::new_with_memory(), with_avro_names(&spec, &schema)?);
+    let mut writer =
+        ManifestWriterBuilder::new(memory.new_output(BUFFER)?, Some(id), schema, renamed)
+            .build_v2_data();
+    for entry in entries {
+        let (file, file_number) = (entry.data_file, entry.file_sequence_number);
+        let number = entry.sequence_number.unwrap_or(UNASSIGNED_SEQUENCE_NUMBER);
+        match entry.status {
+            ManifestStatus::Added => writer.add_file(file, number)?,
+            ManifestStatus::Deleted => writer.add_delete_file(file, number, file_number)?,
+            ManifestStatus::Existing => writer.add_existing_file(
+                file,
+                entry.snapshot_id.unwrap_or(id),
+                number,
+                file_number,
+            )?,
+        }
+    }
+    let manifest = writer.write_manifest_file().await?;
+    Ok((manifest, deflate(&memory.new_input(BUFFER)?.read().await?)?))
 }
 
 /// How long the main branch of `table` keeps its snapshots. The library shows that only in JSON.

@@ -14,7 +14,6 @@ use skysort_engine::store::READS_AT_ONCE;
 use skysort_engine::{Client, Error, ErrorKind, Location, Result};
 
 use crate::catalog::is_table;
-use crate::data_file::Footers;
 use crate::objects::{Objects, join};
 use crate::snapshot::{self, Listed};
 use crate::{Lake, schema};
@@ -205,14 +204,8 @@ async fn check_readable(
         {
             continue;
         }
-        let footer = Footers::new(objects, table.current_schema())
-            .read(url, file.file_size_in_bytes())
-            .await?;
-        let leaves = footer.file_metadata().schema_descr().columns().iter();
-        if !leaves
-            .map(|it| it.self_type().get_basic_info())
-            .any(|it| it.has_id() && it.id() == id)
-        {
+        let statistics = objects.statistics(url, file.file_size_in_bytes()).await?;
+        if statistics.leaves.iter().all(|it| it.id != id) {
             return refuse(format!(
                 "has `{}` only as its partition or without a field id, which is not supported",
                 field.name

@@ -3,70 +3,89 @@
 //! A property of the table names their list. Properties outlive snapshots, so neither the expiry of those
 //! nor a compaction makes the table forget.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadataBuilder;
-use serde::{Deserialize, Serialize};
-use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::input::{InputFile, Roster};
+use skysort_core::input::taken::{List, Mark, Marks, Sieve, Volume, encode};
+use skysort_core::input::{InputFile, Refusal, Roster};
+use skysort_engine::taken::{name_of, read_list, read_volumes};
 use skysort_engine::{ErrorKind, Result};
 
 use crate::batch::{Batch, RECORDS};
 use crate::catalog::Version;
-use crate::objects::{Objects, damaged, fingerprint, join};
+use crate::objects::{Objects, join};
 
 const PROPERTY: &str = "skysort.taken";
+/// The list itself has up to so many files, so that small batches do not each add a request.
+const MOST_LATEST: usize = 128;
+/// A worker needs about as much memory for these as for a page of a listing.
+const VOLUME_FILES: usize = 4096;
+const UPLOADS_AT_ONCE: usize = 8;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Taken {
-    /// The ids of the batches that have been committed.
-    batches: Vec<String>,
-    /// Their files, by URL.
-    files: BTreeMap<String, Mark>,
+    pub list: List,
     /// Where it was read from.
-    #[serde(skip)]
     url: Option<String>,
-}
-
-/// What tells whether a file has changed.
-#[derive(Clone, Serialize, Deserialize)]
-struct Mark {
-    bytes: u64,
-    etag: String,
-    /// That of a local file, whose ETag changes even with its permissions.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    crc64: Option<u64>,
+    /// The volumes that are left to the listing, and what tells it so.
+    unread: Vec<Volume>,
+    sieve: Option<String>,
+    /// The files that are not in those, and the other volumes.
+    files: Marks,
+    read: HashSet<String>,
 }
 
 impl Taken {
-    /// Becomes the list of this `version` of the table.
-    pub async fn follow(&mut self, objects: &Objects, version: &Version) -> Result<()> {
-        match version.metadata.properties().get(PROPERTY) {
-            url if url == self.url.as_ref() => {}
-            None => *self = Self::default(),
-            Some(url) => {
-                *self = Self::read(objects, url).await.map_err(|error| match error.kind() {
-                    ErrorKind::Damaged => ErrorKind::Damaged.error(format!(
-                        "{error}. It lists the files that the table has taken. Restore it, or else remove \
-                         the table's property {PROPERTY} and name only new files from then on"
-                    )),
-                    _ => error,
-                })?;
-            }
+    /// That of this `version` of the table. Local files are known by their inodes too, so all are needed here.
+    pub async fn of(objects: &Objects, version: &Version) -> Result<Self> {
+        let mut taken = Self::default();
+        taken.follow_list(objects, version).await?;
+        if objects.is_s3 && !taken.list.volumes.is_empty() {
+            (taken.unread, taken.sieve) = (taken.list.volumes.clone(), taken.url.clone());
         }
+        taken.follow(objects, version).await?;
+        Ok(taken)
+    }
+
+    /// What a listing must have passed, for [`rest_of`](Self::rest_of) to judge it.
+    pub fn sieve(&self) -> Sieve {
+        Sieve {
+            list: self.sieve.clone(),
+        }
+    }
+
+    /// Becomes that of a later `version`.
+    pub async fn follow(&mut self, objects: &Objects, version: &Version) -> Result<()> {
+        self.follow_list(objects, version).await?;
+        let unread: HashSet<_> = self.unread.iter().map(|it| &it.url).collect();
+        let mut more = self.list.volumes.clone();
+        more.retain(|it| !unread.contains(&it.url) && !self.read.contains(&it.url));
+        let mut reads = read_volumes(&objects.stores, &more);
+        while let Some(marks) = reads.try_next().await? {
+            self.files.extend(marks);
+        }
+        self.read.extend(more.iter().map(|it| it.url.clone()));
         Ok(())
     }
 
-    async fn read(objects: &Objects, url: &str) -> Result<Self> {
-        let sealed =
-            zstd::decode_all(&objects.read(url).await?[..]).map_err(|it| damaged(url, it))?;
-        let taken = unseal(&sealed).map_err(|it| damaged(url, it))?;
-        Ok(Self {
-            url: Some(url.to_owned()),
-            ..taken
-        })
+    async fn follow_list(&mut self, objects: &Objects, version: &Version) -> Result<()> {
+        let url = version.metadata.properties().get(PROPERTY);
+        if url != self.url.as_ref() {
+            let list = match url {
+                Some(url) => read_list(&objects.stores, url).await?,
+                None => List::default(),
+            };
+            // Someone has had the table forget what it took.
+            if !list.batches.starts_with(&self.list.batches) {
+                *self = Self::default();
+            }
+            (self.list, self.url) = (list, url.cloned());
+            self.files.extend(self.list.latest.clone());
+        }
+        Ok(())
     }
 
     /// Stores the list that has `batch` too, in the table at `location`, and names it in the `next` version.
@@ -77,41 +96,67 @@ impl Taken {
         objects: &Objects,
         location: &str,
     ) -> Result<TableMetadataBuilder> {
-        let mut longer = self.clone();
+        let mut longer = self.list.clone();
         longer.batches.push(batch.id.clone());
+        longer.dropped.extend(batch.spec.transform.drop.clone());
         for (index, (url, file)) in urls(&batch.roster)
             .filter(|_| !batch.is_rewrite())
             .enumerate()
         {
-            let crc64 = batch.crcs.get(index).copied();
-            longer.files.insert(
-                url,
-                Mark {
-                    bytes: file.bytes,
-                    etag: file.etag.clone(),
-                    crc64,
-                },
-            );
+            let mark = Mark {
+                bytes: file.bytes,
+                etag: file.etag.clone(),
+                crc64: batch.crcs.get(index).copied(),
+            };
+            // The file is still known once its link is gone.
+            let paths = batch.real_paths.get(&url).cloned().into_iter().chain([url]);
+            longer.latest.extend(paths.map(|it| (it, mark.clone())));
         }
-        let bytes = zstd::encode_all(&seal(&longer)[..], 0)?;
-        let url = join(
-            location,
-            &format!("{RECORDS}taken-{}.json.zst", fingerprint(&bytes)),
-        );
-        objects.create(&url, bytes).await?;
+        if longer.latest.len() > MOST_LATEST {
+            let shares = stream::iter(std::mem::take(&mut longer.latest)).chunks(VOLUME_FILES);
+            let stored = shares.map(|files| store_volume(objects, location, files));
+            let stored: Vec<_> = stored.buffered(UPLOADS_AT_ONCE).try_collect().await?;
+            longer.volumes.extend(stored);
+        }
+        let url = store(objects, location, encode(&longer)).await?;
         next.set_properties([(PROPERTY.to_owned(), url)].into())
             .map_err(crate::unfit)
     }
 
-    pub fn has_batch(&self, batch: &Batch) -> bool {
-        self.batches.contains(&batch.id)
+    pub fn has_batch(&self, id: &String) -> bool {
+        self.list.batches.contains(id)
     }
 
     /// Whether it has `batch`, or any of its files. If so that batch is never committed, or never again.
+    /// Its files must have passed the [`sieve`](Self::sieve).
     pub fn overlaps(&self, batch: &Batch) -> bool {
-        self.has_batch(batch)
-            || !batch.is_rewrite()
-                && urls(&batch.roster).any(|(url, _)| self.files.contains_key(&url))
+        let mut paths = urls(&batch.roster)
+            .map(|it| it.0)
+            .chain(batch.real_paths.values().cloned());
+        self.has_batch(&batch.id)
+            || !batch.is_rewrite() && paths.any(|it| self.files.contains_key(&it))
+    }
+
+    /// The same, for any command's `batch`.
+    pub async fn overlaps_any(&self, objects: &Objects, batch: &Batch) -> Result<bool> {
+        let Roster { folder, files, .. } = &*batch.roster;
+        let mut own = Vec::from_iter(files.iter().map(|it| &*it.path));
+        own.sort_unstable();
+        let volumes = Vec::from_iter(
+            self.unread
+                .iter()
+                .filter(|it| it.may_hold(folder, &own))
+                .cloned(),
+        );
+        let (mut reads, mut overlaps) = (
+            read_volumes(&objects.stores, &volumes),
+            self.overlaps(batch),
+        );
+        while !overlaps && let Some(marks) = reads.try_next().await? {
+            let mut paths = marks.keys().filter_map(|it| it.strip_prefix(folder));
+            overlaps = paths.any(|it| own.binary_search(&it).is_ok());
+        }
+        Ok(overlaps)
     }
 
     /// The files of `listed` that hold bytes, and that it lacks by any link. Fails if one that it has is not as it was.
@@ -123,16 +168,13 @@ impl Taken {
             let linked = || by_inode.get(&inode(&url)?).copied();
             match self.files.get_key_value(&url).or_else(linked) {
                 None => files.extend((file.bytes > 0).then(|| file.clone())),
-                Some((_, mark)) if mark.is_of(&url, file).await? => {}
+                Some((_, mark)) if is_of(mark, &url, file).await? => {}
                 Some((taken, _)) => {
                     let url = match *taken == url {
                         true => url,
                         false => format!("{url}, which is the same file as {taken},"),
                     };
-                    return Err(ErrorKind::Input.error(format!(
-                        "{url} has changed since the table took its rows. Put it back as it was, or leave \
-                         it out with --exclude, and put any new rows in a file of their own"
-                    )));
+                    return Err(Refusal::ChangedSinceTaken(url).into());
                 }
             }
         }
@@ -145,16 +187,36 @@ impl Taken {
     }
 }
 
-impl Mark {
-    async fn is_of(&self, url: &str, file: &InputFile) -> Result<bool> {
-        if self.bytes != file.bytes {
-            return Ok(false);
-        }
-        Ok(match self.crc64 {
-            Some(crc) if self.etag != file.etag => crc == local_crc(url.to_owned()).await?,
-            _ => self.etag == file.etag,
-        })
+/// Stores these `files`, which are in order, in the table at `location`.
+async fn store_volume(
+    objects: &Objects,
+    location: &str,
+    files: Vec<(String, Mark)>,
+) -> Result<Volume> {
+    let (first, last) = (files[0].0.clone(), files[files.len() - 1].0.clone());
+    Ok(Volume {
+        files: files.len(),
+        url: store(objects, location, encode(&Marks::from_iter(files))).await?,
+        first,
+        last,
+    })
+}
+
+/// Gives the URL that only these `bytes` have.
+async fn store(objects: &Objects, location: &str, bytes: Vec<u8>) -> Result<String> {
+    let name = format!("{RECORDS}{}", name_of(&bytes));
+    let url = join(location, &name);
+    objects.create(&url, bytes).await.map(|()| url)
+}
+
+async fn is_of(mark: &Mark, url: &str, file: &InputFile) -> Result<bool> {
+    if mark.bytes != file.bytes {
+        return Ok(false);
     }
+    Ok(match mark.crc64 {
+        Some(crc) if mark.etag != file.etag => crc == local_crc(url.to_owned()).await?,
+        _ => mark.etag == file.etag,
+    })
 }
 
 /// What all links to the file at `url` have in common, if it is a local one and exists.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use iceberg::spec::{PrimitiveType, Schema};
+use iceberg::spec::{PrimitiveType, Schema, TableMetadata};
 use percent_encoding::percent_decode_str;
 use skysort_core::input::Roster;
 use skysort_core::table::{Format, Table, is_same_name};
@@ -32,18 +32,21 @@ pub fn type_folders(transform: &mut Transform, schema: &Schema, roster: &Roster)
     }
 }
 
-/// Has the condition compare columns as text, though the `sampled` values were all figures: the strings of `schema`,
+/// Has the condition compare columns as text, though the `sampled` values were all figures: the strings of `table`,
 /// and the folders that were `texts` among more files. Says whether it has given any a type.
 pub fn type_compared(
     transform: &mut Transform,
-    schema: &Schema,
+    table: &TableMetadata,
     sampled: &Table,
     texts: &[String],
 ) -> bool {
+    let json_ids = crate::schema::json_ids(table);
     let is_text = |name: &&String| {
-        let field = schema.field_by_name_case_insensitive(name);
-        let is_string = field.is_some_and(|it| *it.field_type == PrimitiveType::String.into());
-        is_string && matches!(sampled.format, Format::Csv | Format::Tsv)
+        let field = table.current_schema().field_by_name_case_insensitive(name);
+        let is_string = field.is_some_and(|it| {
+            *it.field_type == PrimitiveType::String.into() && !json_ids.contains(&it.id)
+        });
+        is_string && matches!(sampled.format, Format::Csv | Format::Tsv | Format::Jsonl)
             || texts.contains(name)
                 && sampled
                     .guesses

@@ -33,6 +33,7 @@ mod setup;
 
 // The services.
 mod annex;
+mod busy;
 mod catalog;
 mod functions;
 mod s3;
@@ -44,6 +45,7 @@ mod cloud;
 mod front;
 mod member;
 
+pub use busy::BusyServer;
 pub use cloud::Cloud;
 pub use functions::{Function, ScaleUp};
 pub use messages::UploadMoment;

@@ -142,6 +142,23 @@ fn what_one_driver_has_had_read_back_is_not_read_again_for_the_next() {
 }
 
 #[test]
+fn a_misread_file_is_read_again_by_drivers_that_live_twenty_seconds() {
+    assert_pass(Family::Relayed, [9420000421, 9400000258]);
+}
+
+/// They live for twenty seconds, and four jobs share a store of 200 reads a second.
+#[test]
+fn drivers_get_past_records_that_take_a_whole_shift_to_read() {
+    assert_pass(Family::Relayed, [9630001229]);
+}
+
+/// It dies between the last check and the mark, while three of its workers are frozen.
+#[test]
+fn a_driver_that_dies_just_after_the_commit_leaves_its_receipts_and_its_rows() {
+    assert_pass(Family::RelayedBilled, [9420000751]);
+}
+
+#[test]
 fn a_watcher_that_slept_bills_the_drivers_that_woke_after_the_end() {
     assert_pass(Family::RelayedBilled, [9200000017, 9200000289]);
 }
@@ -193,4 +210,11 @@ fn one_seed_gives_one_history() {
     (0..50)
         .into_par_iter()
         .for_each(|seed| assert_eq!(Family::Plain.replay(seed), Family::Plain.replay(seed)));
+}
+
+#[test]
+fn a_table_that_fits_two_passes_only_in_small_blocks_is_sorted() {
+    if let Err(failure) = Family::Table.replay(9410000424) {
+        panic!("{failure}");
+    }
 }

@@ -128,3 +128,12 @@ fn flags_find_slow_workers_sooner_than_records_do() {
     let (with, without) = (seconds(64), seconds(u32::MAX));
     assert!(with < 0.95 * without, "{with} s against {without} s");
 }
+
+#[test]
+fn a_store_that_is_overloaded_and_refuses_nothing_gets_little_more_load() {
+    // The server needs 40 s for its share of the parts, or of all three passes' uploads.
+    for busy in ["--fault-keys part- --busy-rate 10MB", "--busy-rate 30MB"] {
+        let seconds = run(3, &format!("--busy-names 4% {busy}")).seconds;
+        assert!(seconds < run(3, "").seconds + 80.0, "{busy}: {seconds}");
+    }
+}

@@ -93,6 +93,23 @@ pub trait Backend: Send + Sync {
         Err(no_uploads())
     }
 
+    /// Opens one that is to become an object like `payload`, and returns its id.
+    async fn open_upload_of(&self, _name: &str, _payload: &Payload) -> Result<String, Fault> {
+        Err(no_uploads())
+    }
+
+    /// Has the one `part` of the upload `id`, given by its ETag and its payload, replace the object that
+    /// has `etag`. Returns the new ETag.
+    async fn complete_upload(
+        &self,
+        _name: &str,
+        _id: &str,
+        _part: (&str, &Payload),
+        _etag: &str,
+    ) -> Result<String, Fault> {
+        Err(no_uploads())
+    }
+
     /// Copies an object into a part of the upload `id`, and returns the part's CRC if it has one.
     async fn copy_part(
         &self,

@@ -121,7 +121,7 @@ impl Copier {
     /// Deletes the upload with all its copies.
     pub async fn close(self) -> Result<()> {
         match self.home().zip(self.id.get()) {
-            Some(((stripe, name), id)) => self.store.aside().abort_copies(stripe, &name, id).await,
+            Some(((stripe, name), id)) => self.store.aside().abort_upload(stripe, &name, id).await,
             None => Ok(()),
         }
     }
@@ -132,7 +132,7 @@ impl Store {
         Some(format!("{}{NAME}", self.stripes.work.as_ref()?))
     }
 
-    async fn abort_copies(&self, stripe: &Stripe, name: &str, id: &str) -> Result<()> {
+    pub(super) async fn abort_upload(&self, stripe: &Stripe, name: &str, id: &str) -> Result<()> {
         let abort = || stripe.unless_deleted(stripe.backend.abort_upload(name, id));
         let (backoff, op) = (self.deletion_backoff(name), Op::Delete { keys: 1 });
         (self.policy())
@@ -140,8 +140,13 @@ impl Store {
             .await
     }
 
-    /// Aborts every upload that is open under `name`.
-    async fn abort_uploads(&self, stripe: &Stripe, name: &str) -> Result<()> {
+    /// Aborts every upload that is open under `name`, but the one that is `spared`.
+    pub(super) async fn abort_uploads(
+        &self,
+        stripe: &Stripe,
+        name: &str,
+        spared: Option<&str>,
+    ) -> Result<()> {
         loop {
             // This one permission may be lacking for good, which says nothing of the bucket.
             let list = || {
@@ -154,8 +159,9 @@ impl Store {
             };
             let (backoff, url) = (self.deletion_backoff(name), || stripe.url(name));
             let listed = self.policy().run_with(backoff, Op::List, url, list).await?;
-            let (ids, has_more) = listed.map_err(|cause| StoreError::Refused(url(), cause))?;
-            let aborts = Vec::from_iter(ids.iter().map(|id| self.abort_copies(stripe, name, id)));
+            let (mut ids, has_more) = listed.map_err(|cause| StoreError::Refused(url(), cause))?;
+            ids.retain(|id| Some(&id[..]) != spared);
+            let aborts = Vec::from_iter(ids.iter().map(|id| self.abort_upload(stripe, name, id)));
             let aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
             aborts.try_collect::<()>().await?;
             if !has_more {
@@ -170,7 +176,7 @@ impl Store {
             return Ok(());
         };
         let stripes = self.stripes.first_homes(&name).iter();
-        let aborts = Vec::from_iter(stripes.map(|stripe| self.abort_uploads(stripe, &name)));
+        let aborts = Vec::from_iter(stripes.map(|stripe| self.abort_uploads(stripe, &name, None)));
         match join_all(aborts).await.into_iter().collect() {
             Err(StoreError::Refused(url, cause)) => {
                 self.notify(format!(

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use skysort_core::names::WORK;
 use skysort_units as units;
+use tokio::time::{Instant, sleep_until};
 
 use super::policy::{Backoff, Doubt, Op, Proof};
 use super::stripes::Stripe;
@@ -22,6 +23,9 @@ use super::{Fault, Object, PAGE_KEYS, Query, Result, Store, StoreError, Version}
 /// How many bulk deletes go to one bucket side by side. Each key counts against its 3,500 writes a
 /// second.
 const BATCHES_AT_ONCE: usize = 4;
+/// In OUTPUT's own bucket, later ones start this far apart. That leaves some writes for the records by
+/// which a driver shows that it lives.
+const BATCH_PERIOD: Duration = Duration::from_millis(333);
 
 impl Store {
     /// Deletes objects, from the homes that this client knows them to have had. One that is not
@@ -205,11 +209,22 @@ impl Store {
 
     async fn delete_from(&self, stripe: &Stripe, mut names: Vec<String>) -> Result<()> {
         names.sort_unstable();
+        let (started, is_paced) = (
+            Instant::now(),
+            ptr::eq(stripe, &self.stripes.own) && !self.is_local(),
+        );
+        let delete = async |(number, batch): (usize, _)| {
+            if is_paced && number >= BATCHES_AT_ONCE {
+                sleep_until(started + BATCH_PERIOD * number as u32).await;
+            }
+            self.delete_batch(stripe, batch).await
+        };
         // A worker may be allowed to delete the versions of intermediates, but not those of parts.
         let batches: Vec<_> = names
             .chunk_by(|a, b| a.starts_with(WORK) == b.starts_with(WORK))
             .flat_map(|kind| kind.chunks(PAGE_KEYS))
-            .map(|batch| self.delete_batch(stripe, batch))
+            .enumerate()
+            .map(delete)
             .collect();
         let batches = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE);
         batches.collect::<Vec<_>>().await.into_iter().collect()
@@ -364,4 +379,19 @@ async fn wait_if_left(
 fn common_prefix<'a>(first: &'a str, last: &str) -> &'a str {
     let same = first.chars().zip(last.chars()).take_while(|(a, b)| a == b);
     &first[..same.map(|(a, _)| a.len_utf8()).sum()]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scripted::{Fate, Scripted};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_deletion_leaves_a_tenth_of_the_buckets_writes() {
+        let (_, store) = Scripted::new([], Fate::Served).client(0);
+        let names = Vec::from_iter((0..35_000).map(|it| it.to_string()));
+        let started = Instant::now();
+        store.delete(&names).await.unwrap();
+        assert_eq!(started.elapsed().as_secs(), 11);
+    }
 }

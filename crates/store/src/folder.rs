@@ -11,8 +11,8 @@ use super::homes::Reach;
 use super::policy::{Op, Policy, Proof, Upload};
 use super::stripes::{Stripe, Stripes};
 use super::{
-    Backend, Condition, Download, Head, Location, Part, Payload, Reader, Rereads, Result,
-    StoreError, Stores, Written, optional,
+    Backend, Condition, Download, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader, Rereads,
+    Result, StoreError, Stores, Written, optional,
 };
 
 /// One folder. Names are relative to it.
@@ -134,6 +134,22 @@ impl Store {
                 Err(damage) => tracing::debug!(name, %damage, "reading an object again"),
             }
         }
+    }
+
+    /// Reads a `range` that no checksum covers. Without TLS, it is read until two readings agree.
+    pub async fn fetch_unsealed(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
+        let mut readings = Vec::new();
+        for _ in 0..READS_OF_DAMAGE {
+            let reader = self.open(name, range.clone(), None).await?;
+            let is_protected = self.is_local() || reader.is_over_tls();
+            let bytes = reader.read_to_end().await?;
+            if is_protected || readings.contains(&bytes) {
+                return Ok(bytes);
+            }
+            readings.push(bytes);
+        }
+        let cause = "no two readings of it agree".to_owned();
+        Err(StoreError::Damaged(self.url(name), cause))
     }
 
     /// Describes an object, if it exists.

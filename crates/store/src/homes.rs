@@ -122,7 +122,7 @@ impl Store {
                 .run_with(backoff, Op::Get, || home.url(), || read(&home))
                 .await
         };
-        let last_proof = match self.reach {
+        let mut last_proof = match self.reach {
             Reach::All | Reach::Thorough if self.stripes.has_homes(name) => Proof::Firm,
             Reach::Near if self.stripes.has_homes(name) => Proof::Brief,
             _ => {
@@ -154,6 +154,8 @@ impl Store {
                 }
                 Err(error @ StoreError::Dead(..)) => {
                     missing = Some(format!("{error}; and another copy"));
+                    // Part of the store is dead, then. With few buckets that has several of the homes.
+                    last_proof = Proof::Brief;
                 }
                 Err(StoreError::Missing(_)) if self.reach == Reach::Near => unasked = 0..0,
                 Err(StoreError::Missing(_)) => {

@@ -7,6 +7,7 @@
 
 pub mod aws;
 mod backend;
+mod claim;
 mod copier;
 mod copies;
 mod deletion;
@@ -28,6 +29,7 @@ mod stores;
 mod stripes;
 
 pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
+pub use claim::Claim;
 pub use copier::Copier;
 pub use copies::{Copies, PartCopy};
 pub use files::TEMPORARY;

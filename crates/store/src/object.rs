@@ -179,6 +179,8 @@ pub enum Condition {
     Absent,
     /// It exists, and has this ETag.
     Matches(String),
+    /// This upload of it is open. The bytes become its only part, and not yet the object.
+    InUpload(String),
     /// Nothing.
     Any,
 }

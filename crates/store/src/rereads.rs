@@ -29,6 +29,12 @@ impl<T: PartialEq> Rereads<T> {
         reads < READS_OF_DAMAGE as usize || (same < SAME_READINGS && reads < MOST_READINGS)
     }
 
+    /// The same, for a caller that loses little by taking sound bytes for damaged. Two readings that
+    /// agree are then enough.
+    pub fn may_mend_soon(&mut self, wrong: T) -> bool {
+        !self.has(&wrong) && self.may_mend(wrong)
+    }
+
     /// Whether four in five of the readings are alike. Fewer can be by chance, if the bytes are few.
     pub fn mostly_agree(&self) -> bool {
         self.0

@@ -4,7 +4,6 @@
 use skysort_core::facts::{Census, Doubt, Example};
 use skysort_core::table::{Key, KeyType, Table};
 
-use crate::text::by_with;
 use crate::text::fault::excerpt;
 use crate::types::Types;
 use crate::types::lookalike::{Figure, Look, look};
@@ -142,9 +141,9 @@ impl Hash {
     }
 }
 
-/// Why the first of `keys` that its `census` shows to need a type does so, and the ways on. The
+/// Why the first key of `table` that its `census` shows to need a type does so, and the ways on. The
 /// places of its examples are in the folder `root`.
-pub fn doubt_about(keys: &[Key], census: &[Census], root: &str) -> Option<String> {
+pub fn doubt_about(table: &Table, census: &[Census], root: &str) -> Option<String> {
     let mut keys_census = census.iter().enumerate();
     let (index, Doubt { odd, unlike }) =
         keys_census.find_map(|(index, it)| Some((index, it.doubt()?)))?;
@@ -179,16 +178,16 @@ pub fn doubt_about(keys: &[Key], census: &[Census], root: &str) -> Option<String
         KeyType::Text => advice.to_owned(),
         key_type => format!(
             "If all its values are {key_type}s or empty, pass {}",
-            by_with(keys, index, key_type)
+            table.option_with(index, key_type)
         ),
     };
     Some(format!(
         "{root}{}: `{}` is {}, which looks like {what}, and as text may be out of order{}. {advice}, or \
          sort the column as text with {}",
         subject.place,
-        keys[index].name,
+        table.keys[index].name,
         shown(subject),
         beside.unwrap_or_default(),
-        by_with(keys, index, KeyType::Text)
+        table.option_with(index, KeyType::Text)
     ))
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use percent_encoding::percent_decode_str;
 use skysort_core::table::{
-    ColumnType, FolderColumn, FolderValues, KeyType, NULL_FOLDER, Request, is_same_name,
+    ColumnType, FolderColumn, FolderValues, GivenType, KeyType, NULL_FOLDER, Request, is_same_name,
 };
 
 use crate::types::{Types, value};
@@ -110,15 +110,11 @@ impl Folders {
         })
     }
 
-    /// The folders in the root's own path that give no column yet. Of several with one name, the last counts.
+    /// The folders in the root's own path that give no column yet.
     fn unused_in_root(&self) -> BTreeMap<String, Option<String>> {
-        let each = self
-            .root
-            .split_inclusive('/')
-            .filter_map(|it| Values::in_path(it).ok());
-        each.flat_map(|it| it.0)
-            .filter(|(name, _)| !self.has(name))
-            .collect()
+        let mut all = in_root(&self.root);
+        all.retain(|name, _| !self.has(name));
+        all
     }
 
     /// Has the folders in the root's own path give their columns, if those are `named`.
@@ -168,7 +164,7 @@ impl Folders {
     }
 
     /// Takes `NULL` for a null where the other values, with the `earlier` ones of results, are all
-    /// numbers, times or booleans. Among text, or in a column that `request` calls text, it is a word.
+    /// numbers, times or booleans, or are said to be. Among text, or in a column that `request` calls text, it is a word.
     pub(crate) fn settle_null_words(&mut self, earlier: &[&FolderValues], request: &Request) {
         for folder in &mut self.all {
             if !folder.values.iter().any(|it| is_null_word(it)) {
@@ -180,7 +176,9 @@ impl Folders {
             let earlier = earlier.iter().filter(|it| is_own(&it.name));
             let earlier = earlier.flat_map(|it| it.parsed.iter().chain(&it.strings));
             let own = (folder.values.iter()).filter(|it| !it.is_empty() && !is_null_word(it));
-            if !is_told_text && !folder.is_text && are_typed(&Vec::from_iter(own.chain(earlier))) {
+            let is_typed = is_typed(&request.types, &folder.name)
+                || are_typed(&Vec::from_iter(own.chain(earlier)));
+            if !is_told_text && !folder.is_text && is_typed {
                 folder.values.retain(|it| !is_null_word(it));
                 (folder.has_null, folder.has_null_word) = (true, true);
             }
@@ -201,6 +199,14 @@ impl Folders {
             all: named.chain(others).collect(),
         }
     }
+}
+
+/// The folders in the path of a `root`. Of several with one name, the last counts.
+fn in_root(root: &str) -> BTreeMap<String, Option<String>> {
+    let each = root
+        .split_inclusive('/')
+        .filter_map(|it| Values::in_path(it).ok());
+    each.flat_map(|it| it.0).collect()
 }
 
 /// The name and the value of each `name=value` folder in one file's path.
@@ -245,6 +251,17 @@ impl Values {
         self
     }
 
+    /// Adds the values that the files under `root` get from its own path, for these `columns`.
+    pub fn under(mut self, root: &str, columns: &[FolderColumn]) -> Self {
+        self.0
+            .extend(in_root(root).into_iter().filter(|(name, value)| {
+                columns
+                    .iter()
+                    .any(|it| is_same_name(&it.name, name) && it.constant == *value)
+            }));
+        self
+    }
+
     /// Whether a folder is called `name`.
     pub fn has(&self, name: &str) -> bool {
         self.0.iter().any(|(own, _)| is_same_name(own, name))
@@ -260,6 +277,12 @@ impl Values {
 /// Whether `value` is what DuckDB wrote for a null in its first versions, and still reads as one.
 fn is_null_word(value: &str) -> bool {
     value.eq_ignore_ascii_case("NULL")
+}
+
+/// Whether `types` gives the column `name` one in which an empty folder or `NULL` can only be a null.
+pub(crate) fn is_typed(types: &[GivenType], name: &str) -> bool {
+    let mut own = types.iter().filter(|it| is_same_name(&it.name, name));
+    own.any(|it| !matches!(it.column_type, ColumnType::Text | ColumnType::Json))
 }
 
 /// Whether there are `values`, and they are all numbers, all times or all booleans.

@@ -49,7 +49,7 @@ impl Sample {
             )
     }
 
-    fn is_parquet(&self) -> bool {
+    pub(crate) fn is_parquet(&self) -> bool {
         is_parquet(&self.name, &self.head)
     }
 }
@@ -102,9 +102,24 @@ pub fn infer_in(
     if let Some(typed) = partitions::with_codes_as_text(request, &inferred.table, listing, infer) {
         inferred = infer(&typed)?;
     }
-    partitions::note_unquoted(&mut inferred.table, request);
+    note_unquoted(&mut inferred.table, request);
     partitions::complete_sample(&mut inferred);
     Ok(inferred)
+}
+
+/// Notes the keys of `table` whose strings lose JSON's quotes, though `request` did not ask for text.
+fn note_unquoted(table: &mut Table, request: &Request) {
+    if (table.format, table.output) != (Format::Jsonl, Format::Parquet) {
+        return;
+    }
+    for (key, asked) in table.keys.iter().zip(&request.keys) {
+        let has_type = asked.key_type.is_some()
+            || table.given_type(&key.name).is_some()
+            || table.guesses.booleans.contains(&key.name);
+        if key.key_type == KeyType::Text && !has_type {
+            table.guesses.unquoted.push(key.name.clone());
+        }
+    }
 }
 
 fn infer_as_asked(
@@ -176,7 +191,9 @@ fn infer_as_asked(
         inferred.table.guesses.tells_drift = true;
         inferred.table.guesses.file_bytes = request.file_bytes;
     }
-    for name in inferred.table.guesses.unseen.clone() {
+    let mut unseen = inferred.table.guesses.unseen.clone();
+    unseen.retain(|it| !inferred.table.guesses.excused.contains(it));
+    for name in unseen {
         let note = format!(
             "the sample has no `{name}`, and unless a later row has, the job fails once it has read them all"
         );

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use skysort_core::input::{InputFile, Results, job_of_part};
-use skysort_core::table::{Column, FolderValues, Profile, Request, Table, is_same_name};
+use skysort_core::table::{Column, FolderValues, KeyType, Profile, Request, Table, is_same_name};
 
 use crate::transform::names;
 use crate::{Error, Folders, Sample};
@@ -128,6 +128,17 @@ impl Listing {
             }
         }
         left
+    }
+
+    /// The type of key by which each result that is partitioned by the column `name` has spelt its folders.
+    pub(crate) fn partition_types(&self, name: &str) -> impl Iterator<Item = KeyType> {
+        let levels = self
+            .results
+            .iter()
+            .flat_map(|it| it.table.partitions.iter().zip(&it.table.keys));
+        let own = levels
+            .filter(move |(level, _)| level.period.is_none() && is_same_name(&level.name, name));
+        own.map(|(_, key)| key.key_type)
     }
 
     /// Has the folders of the result `table` give strings, where its `schema` has strings.

@@ -4,6 +4,8 @@
 //! things to do. A period needs its first instant in place of the row's own, and a file of a result
 //! may have left the column to its folder.
 
+mod count;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
@@ -11,6 +13,7 @@ use std::ops::Bound;
 use skysort_core::records::Row;
 use skysort_core::table::{Format, Key, KeyType, Period, Request, Table, key};
 
+pub use self::count::expected_partitions;
 use crate::parquet::folders::{Typed, column};
 use crate::types::value::is_null_word;
 use crate::{Error, Inferred, Listing, Rows};
@@ -132,24 +135,10 @@ impl Level {
 pub(crate) fn settle(table: &mut Table, request: &Request) {
     table.keeps_partition_columns = request.keeps_partition_columns;
     table.partitions.clone_from(&request.partitions);
+    table.guesses.partitions.clear();
     for (partition, key) in table.partitions.iter_mut().zip(&table.keys) {
         if partition.period.is_none() {
             partition.name.clone_from(&key.name);
-        }
-    }
-}
-
-/// Notes the partitions of `table` whose strings lose JSON's quotes, though `request` did not ask for text.
-pub(crate) fn note_unquoted(table: &mut Table, request: &Request) {
-    if (table.format, table.output) != (Format::Jsonl, Format::Parquet) {
-        return;
-    }
-    for (key, asked) in (table.keys.iter().zip(&request.keys)).take(table.partitions.len()) {
-        let has_type = asked.key_type.is_some()
-            || table.given_type(&key.name).is_some()
-            || table.guesses.booleans.contains(&key.name);
-        if key.key_type == KeyType::Text && !has_type {
-            table.guesses.unquoted.push(key.name.clone());
         }
     }
 }

@@ -33,7 +33,7 @@ def intermediates_damaged_between_drivers(trial: Trial) -> None:
     cells = job.keys("_work/[^/]+/(?!attempts/)")
     victims = trial.rng.sample(cells, min(len(cells), trial.rng.choice((1, 2, 1000))))
     for key in victims + job.keys("/attempts/")[: len(victims)]:
-        contents = bytearray(job.store.get(key) or b"")
+        contents = bytearray(job.store.get(key) or b"\0")  # A blank may have no bytes.
         at = trial.rng.randrange(len(contents))
         contents[at] ^= 1 << trial.rng.randrange(8)
         alter(trial, job, key, trial.rng.choice((None, bytes(contents), bytes(contents), bytes(contents[:at]))))

@@ -5,7 +5,7 @@ import time
 
 from ..gate import Trap
 from ..processes import wait_until
-from ..steps import STEPS, cancel_in_time, changing, reaches
+from ..steps import STEPS, cancel_in_time, changing, reaches, writing
 from ..trial import Trial, scenario
 
 
@@ -115,3 +115,18 @@ def driver_on_a_slow_link(trial: Trial) -> None:
     """The checker's own uploads and downloads share that link, so the job is small."""
     trial.start_cloud("--client-link 20Mbit --client-round-trip 400ms --link 1MiB --kill 10%")
     trial.job(trial.dataset(6), trial.options("3")).finish()
+
+
+@scenario(repeats=1)
+def probe_lands_after_its_drivers_death(trial: Trial) -> None:
+    """The next driver has deleted its own by then."""
+    job = trial.job(trial.dataset(2))
+    dead = job.start("sort", trap=(held := Trap("before", writing(r"/\.probe$"))))
+    dead.trapped()
+    dead.signal(signal.SIGKILL)
+    run = job.start("sort", trap=STEPS["before-outcome"]())
+    run.trapped()
+    held.release()
+    job.expect(wait_until(lambda: job.keys(r"\.probe$")), "the probe should land")
+    dead.wait()
+    job.finish(run)

@@ -6,8 +6,9 @@ import time
 from ..data import STANDARD
 from ..gate import Exchange, Rewrite
 from ..history import ATTEMPT
-from ..job import Job, Run
+from ..job import Job
 from ..steps import reaches, redoes_nothing
+from ..subject import Run
 from ..trial import Trial, scenario
 from .bill import audited_job, control_of, dollars_spent
 

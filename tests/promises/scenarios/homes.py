@@ -10,11 +10,12 @@ from urllib.parse import urlsplit
 from botocore.exceptions import ClientError
 
 from ..gate import Exchange
-from ..job import Job, Run, ending, leftovers
+from ..job import Job, leftovers
 from ..processes import wait_until
 from ..record import Command
-from ..steps import before_commit, cancel_in_time, reaches, stop_at
+from ..steps import before_commit, cancel_in_time, lose_a_part, reaches, stop_at
 from ..stores import Bucket
+from ..subject import Run, ending
 from ..trial import Trial, scenario
 from .store import MILD_MIX
 
@@ -171,6 +172,27 @@ def cancel_without_a_bucket(trial: Trial) -> None:
     if leftovers(job.record, job.snapshot()):
         job.expect(trial.cloud.scratch[0] in cancel.stderr, f"cancel should say what it left: {ending(cancel)}")
     _cleans_up(trial, job, lambda: None)
+
+
+@scenario(repeats=1, quick_turns=(), known_issues=("scenario: a job that lacks a part",))
+def cancel_without_a_bucket_and_a_part(trial: Trial) -> None:
+    """Once the bucket is back, it must succeed; under `--unique`, at least when no part is left."""
+    trial.start_cloud("--scratch-buckets 1")
+    job = trial.staged_job("2")
+    run = job.start("sort", trap=before_commit())
+    run.trapped()
+    run.kill()
+    trial.cloud.wait_for_workers()
+    lose_a_part(trial, job)
+    heal = _dead(trial, job)
+    job.expect("too late to give up" not in job.run("cancel").stderr, "a job that lacks a part should be given up")
+    heal()
+    if job.data.ties.unique and job.run("cancel").exit:
+        job.expect(False, "a job that lacks a part should be given up under --unique too")
+        while job.keys("part-"):
+            lose_a_part(trial, job)
+    job.succeeds(job.run("cancel"))
+    job.settle()
 
 
 @scenario(repeats=6, needs="late-write")

@@ -1,205 +1,375 @@
-"""An append to an Iceberg table that is struck at each write of its commit. The checker reads the table itself."""
+"""`append` and `compact`, struck at each write of a table's commit, and raced by each other and by pyiceberg."""
 
+import copy
 import io
 import json
-import os
-import re
-import subprocess
+import signal
+import threading
 import time
+from collections.abc import Callable
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 
-from ..gate import Exchange, Gate, Rewrite, Trap
-from ..processes import PATIENCE_SECONDS, wait_until
-from ..record import Json
-from ..trial import Trial, Unavailable, scenario
+from ..gate import Exchange, Matcher, Rewrite, Trap
+from ..history import PART, History
+from ..lake.feed import Feed
+from ..lake.judge import SHARED_RULES, TABLE_RULES
+from ..lake.reader import compare
+from ..processes import wait_until
+from ..record import Json, Record
+from ..steps import invoking, writing
+from ..stores import Bucket
+from ..subject import Run
+from ..trial import Script, Trial, scenario
 from .store import MILD_MIX
 
-TABLE = "table/"
-COMMIT = r"metadata/v\d+\.metadata\.json$"
-#: The writes of a commit, in order: its manifest, their list, the taken files, the commit itself, and the hint.
-WRITES = (r"metadata/[-0-9a-f]+\.avro$", r"metadata/snap-", r"_skysort/taken-", COMMIT, r"version-hint\.text$")
+#: With and without the REST catalog, driven from the laptop and from a function.
+PLACES = ("", "catalog", "cloud", "catalog-cloud")
+_creates_a_version = writing(r"metadata/v\d+\.metadata\.json$")
 
 
-def _trap(when: str, pattern: str) -> Trap:
-    return Trap(when, lambda exchange: exchange.op == "put" and bool(re.search(pattern, exchange.key)))
+def committing(exchange: Exchange) -> bool:
+    return _creates_a_version(exchange) or (exchange.op == "post" and exchange.key.endswith("/tables/out"))
 
 
-class Feed:
-    """Files that keep arriving, and the table that is to hold each of their rows once. It starts with one append."""
-
-    def __init__(self, trial: Trial) -> None:
-        self.trial, self.bucket = trial, trial.cloud.bucket
-        self.rows: list[Json] = []
-        self.arrive()
-        self.finish(self.start())
-
-    def arrive(self, column: str = "value") -> str:
-        """Adds a file whose rows have this `column`, and returns its name."""
-        first, rng = len(self.rows), self.trial.rng
-        rows = [{"id": first + n, "user": rng.randrange(50), column: rng.randrange(10**9)} for n in range(2000)]
-        self.bucket.put(f"raw/{first}.jsonl", "".join(json.dumps(row) + "\n" for row in rows).encode())
-        self.rows += rows
-        return f"{first}.jsonl"
-
-    def start(
-        self, *options: str, verb: str = "append", trap: Trap | None = None, rewrite: Rewrite | None = None
-    ) -> subprocess.Popen[str]:
-        """Starts a command, and waits for it to reach any `trap`."""
-        trial, cloud = self.trial, self.trial.cloud
-        gate = Gate(cloud.env["AWS_ENDPOINT_URL"], cloud.tasks, trap, rewrite)
-        env = {"PATH": os.environ["PATH"], "HOME": str(trial.folder), **cloud.env, "AWS_ENDPOINT_URL": gate.url}
-        paths = map(self.bucket.address, ["raw/", TABLE] if verb == "append" else [TABLE])
-        command = [str(trial.binary), verb, *paths, "--by", "user", "--json", *options]
-        process = subprocess.Popen(command, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-        trial.cleanup.callback(gate.close)
-        trial.cleanup.callback(process.kill)
-        if trap:
-            wait_until(lambda: trap.sprung.is_set() or process.poll() is not None)
-            assert trap.sprung.is_set(), "the append never reached its trap"
-            trial.struck["table-commit"] += 1
-        return process
-
-    def finish(self, process: subprocess.Popen[str]) -> int:
-        """The rows that an append says it has added."""
-        stdout, stderr = process.communicate(timeout=PATIENCE_SECONDS)
-        assert process.returncode == 0, stderr
-        return int(json.loads(stdout)["records"])
-
-    def parts_written(self) -> set[str]:
-        puts = (it["key"] for it in self.trial.cloud.requests() if it["op"] == "put")
-        return {key for key in puts if key.endswith(".parquet")}
-
-    def check(self) -> None:
-        """The table must hold the input, and nothing else may be left under it."""
-        files = self.check_rows()
-        left = [key for key in self.bucket.versions(TABLE) if re.search(r"\.parquet$|_skysort/open-", key)]
-        assert sorted(map(self.bucket.address, left)) == sorted(files), "files are left that the table does not list"
-
-    def check_rows(self) -> list[str]:
-        """The table must hold the input. Returns its files."""
-        number = self._read(f"{TABLE}metadata/version-hint.text").read().decode()
-        metadata = json.load(self._read(f"{TABLE}metadata/v{number}.metadata.json"))
-        (snapshot,) = (it for it in metadata["snapshots"] if it["snapshot-id"] == metadata["current-snapshot-id"])
-        (schema,) = (it for it in metadata["schemas"] if it["schema-id"] == metadata["current-schema-id"])
-        names = {field["id"]: field["name"] for field in schema["fields"]}
-        manifests = [it["manifest_path"] for it in self._records(snapshot["manifest-list"])]
-        files = [it["data_file"]["file_path"] for url in manifests for it in self._records(url) if it["status"] != 2]
-        rows = []
-        for table in (pq.ParquetFile(self._read(url)).read() for url in files):
-            named = table.rename_columns([names[int(it.metadata[b"PARQUET:field_id"])] for it in table.schema])
-            rows += [{name: it for name, it in row.items() if it is not None} for row in named.to_pylist()]
-        assert sorted(rows, key=lambda row: row["id"]) == self.rows, "the table is not the input, each row once"
-        return files
-
-    def _read(self, url: str) -> io.BytesIO:
-        contents = self.bucket.get(url.removeprefix(self.bucket.address("")))
-        assert contents is not None, f"the table lacks {url}"
-        return io.BytesIO(contents)
-
-    def _records(self, url: str) -> list[Json]:
-        try:
-            import fastavro
-        except ImportError as error:
-            raise Unavailable("it needs the Python package fastavro") from error
-        return [record for record in fastavro.reader(self._read(url)) if isinstance(record, dict)]
+def _steps(feed: Feed) -> list[Matcher]:
+    """The commit, and the writes of its manifest, their list, the taken files, the batch and any hint."""
+    patterns = [r"metadata/[-0-9a-f]+\.avro$", "metadata/snap-", "_skysort/taken-", "_skysort/open-"]
+    return [committing, *map(writing, patterns + [r"version-hint\.text$"] * (not feed.has_catalog))]
 
 
-@scenario(repeats=10, needs="table-commit", quick_turns=(0, 1, 2, 3))
-def append_killed_in_its_commit(trial: Trial) -> None:
-    """The next run sorts only the file that has come meanwhile."""
-    feed = Feed(trial)
-    feed.arrive()
-    trap = _trap(("before", "after")[trial.seed % 2], WRITES[(trial.seed // 2 + 3) % len(WRITES)])
-    run = feed.start(trap=trap)
-    run.kill()
-    run.communicate()
-    trap.drop()
-    feed.arrive()
-    feed.finish(feed.start())
-    feed.check()
-    assert feed.parts_written() <= set(feed.bucket.versions(TABLE)), "a finished sort was done again"
+def in_places(
+    repeats: int, quick: dict[str, tuple[int, ...]], places: tuple[str, ...] = PLACES, needs: str = "table-commit"
+) -> Callable[[Script], Script]:
+    """Registers a scenario for each place. `quick` has the turns that a quick run plays there."""
+
+    def register(script: Script) -> Script:
+        for place in places:
+            name = f"{script.__name__.replace('_', '-')}@{place}".removesuffix("@")
+            scenario(repeats, needs, name, quick.get(place, ()))(script)
+        return script
+
+    return register
 
 
-@scenario(repeats=1, needs="table-commit")
-def append_loses_the_reply_to_its_commit(trial: Trial) -> None:
+def _table(trial: Trial, appends: int) -> Feed:
+    feed = trial.feed()
+    for _ in range(appends):
+        feed.arrive()
+        feed.run()
+    return feed
+
+
+def _held(trial: Trial, feed: Feed, verb: str, trap: Trap, rewrite: Rewrite | None = None) -> Run:
+    run = feed.start(verb, trap=trap, rewrite=rewrite)
+    feed.expect(run.trapped(), f"{verb} should reach its trap")
+    trial.struck["table-commit"] += 1
+    feed.look()
+    return run
+
+
+def _killed_at_a_step(trial: Trial, feed: Feed, verb: str) -> None:
+    steps = _steps(feed)
+    _held(trial, feed, verb, Trap(("before", "after")[trial.seed % 2], steps[trial.seed // 2 % len(steps)])).kill()
+
+
+def _parts_written(feed: Feed) -> set[str]:
+    return {change.key for change in feed.history().stored(PART)}
+
+
+def _sorts_nothing_twice(feed: Feed) -> None:
+    feed.expect(_parts_written(feed) <= set(feed.store.versions(feed.output)), "a finished sort should be kept")
+
+
+def _losing_the_reply(trial: Trial) -> Rewrite:
+    """The commit takes effect, and the command gets an error or a broken connection."""
+    hangs_up = trial.rng.random() < 0.5
+
     def lose(exchange: Exchange) -> None:
-        if exchange.op == "put" and exchange.status == 200 and re.search(COMMIT, exchange.key):
-            exchange.status = 500
+        if exchange.status == 200 and committing(exchange):
             trial.struck["table-commit"] += 1
+            exchange.status = 500
+            if hangs_up:
+                raise ConnectionResetError
 
-    feed = Feed(trial)
+    return lose
+
+
+@in_places(12, {"": (0, 1, 2, 11), "catalog": (0, 1), "cloud": (1,), "catalog-cloud": (0,)})
+def append_killed_in_its_commit(trial: Trial) -> None:
+    """It may be the table's first. The next run sorts only the file that has come meanwhile."""
+    feed = _table(trial, trial.rng.randrange(3))
     feed.arrive()
-    assert feed.finish(feed.start(rewrite=lose)) == 2000
-    feed.check()
-
-
-@scenario(repeats=4, needs="table-commit", quick_turns=(0, 1, 2, 3))
-def append_overtaken_at_its_commit(trial: Trial) -> None:
-    """The rival takes the same file, one more, or another with another new column; or it passes the first's hint."""
-    feed, turn = Feed(trial), trial.seed % 4
-    feed.arrive("first")
-    trap = _trap("before", WRITES[-1] if turn == 3 else COMMIT)
-    held = feed.start(trap=trap)
-    later = feed.arrive("second") if turn else ""
-    added = feed.finish(feed.start(*(("--include", later) if turn == 2 else ())))
-    trap.release()
-    assert added + feed.finish(held) == len(feed.rows) - 2000, "the two commands miscount what they added"
-    feed.check()
-
-
-@scenario(repeats=1, needs="table-commit")
-def append_commits_what_its_cloud_driver_finished(trial: Trial) -> None:
-    feed = Feed(trial)
+    _killed_at_a_step(trial, feed, "append")
     feed.arrive()
-    trap = Trap("after", lambda exchange: exchange.key.endswith("bulletin.json") and exchange.status in (200, 206))
-    run = feed.start("--driver", "cloud", trap=trap)
-    run.kill()
-    trap.drop()
-    sorted_twice = wait_until(lambda: sum(it.endswith("/_manifest.json") for it in feed.bucket.versions(TABLE)) == 2)
-    assert sorted_twice, "the sort did not outlive its command"
-    parts = feed.parts_written()
-    assert feed.finish(feed.start("--driver", "cloud")) == 2000
-    assert feed.parts_written() == parts, "a finished sort was done again"
-    feed.check()
+    feed.finish()
+    _sorts_nothing_twice(feed)
 
 
-@scenario(repeats=2, needs="table-commit", quick_turns=(0, 1))
-def append_passes_a_compaction_that_dies_at_its_commit(trial: Trial) -> None:
-    feed = Feed(trial)
-    feed.arrive()
-    feed.finish(feed.start())
-    trap = _trap(("before", "after")[trial.seed % 2], COMMIT)
-    run = feed.start(verb="compact", trap=trap)
-    run.kill()
-    run.communicate()
-    trap.drop()
+@in_places(12, {"": (0, 1), "catalog-cloud": (1,)})
+def compact_killed_in_its_commit(trial: Trial) -> None:
+    """An append with a new column passes it."""
+    feed = _table(trial, 2)
+    _killed_at_a_step(trial, feed, "compact")
     feed.arrive("later")
-    assert feed.finish(feed.start()) == 2000
-    feed.finish(feed.start(verb="compact"))
-    assert feed.finish(feed.start(verb="compact")) == feed.finish(feed.start()) == 0
-    feed.check_rows()
-    assert feed.parts_written() <= set(feed.bucket.versions(TABLE)), "a file that a snapshot lists was deleted"
+    feed.run()
+    feed.run("compact")
+    feed.expect(not feed.run("compact"), "a second compaction should find nothing to do")
+    feed.settle()
+    _sorts_nothing_twice(feed)
 
 
-@scenario(repeats=6, needs="driver-killed", quick_turns=())
+@in_places(4, {"": (0, 1), "catalog": (0, 1)})
+def append_and_compact_lose_their_replies(trial: Trial) -> None:
+    """In half of the trials another append commits before either can ask what became of its own commit."""
+    feed, lose = _table(trial, 1), _losing_the_reply(trial)
+    for verb in ("append", "compact"):
+        feed.arrive()
+        rows = len(feed.inputs[-1]) if verb == "append" else sum(map(len, feed.inputs[:-1]))
+        lost = trial.struck["table-commit"]
+        if trial.seed % 2:
+            run = _held(trial, feed, verb, _once_struck(trial, lost), lose)
+            feed.arrive(f"after_{verb}")
+            feed.run()
+        else:
+            run = feed.start(verb, rewrite=lose)
+        feed.succeeds(command := run.wait())
+        feed.expect(json.loads(command.stdout).get("records") == rows, f"{verb} should know its commit for its own")
+    feed.finish()
+
+
+def _once_struck(trial: Trial, earlier: int) -> Trap:
+    return Trap("before", lambda _: trial.struck["table-commit"] > earlier)
+
+
+@in_places(4, {"": (0, 1, 2, 3), "catalog": (1, 2)})
+def append_overtaken_at_its_commit(trial: Trial) -> None:
+    """The rival takes the same file, one more, or another with another new column; or it follows the commit."""
+    feed, turn = _table(trial, trial.rng.randrange(3)), trial.seed % 4
+    feed.arrive("first")
+    held = _held(trial, feed, "append", Trap("after" if turn == 3 else "before", committing))
+    later = feed.arrive("second") if turn else ""
+    feed.run("append", f"--include {later}" if turn == 2 else "")
+    feed.finish(held)
+
+
+@in_places(6, {"": (0,), "catalog": (1,)})
+def append_or_compact_commits_after_its_death(trial: Trial) -> None:
+    """The request arrives once a rival has committed, while that stands at its own commit, or after a `--restart`."""
+    feed, verb, turn = _table(trial, 2), ("append", "compact")[trial.seed % 2], trial.seed // 2 % 3
+    feed.arrive()
+    dead = _held(trial, feed, verb, Trap("before", committing))
+    dead.signal(signal.SIGKILL)
+    feed.arrive("later")
+    rival = feed.start(verb, "--restart" * (turn == 2), Trap("before", committing))
+    rival.trapped() if turn == 1 else rival.wait()
+    assert dead.trap and dead.gate
+    traffic, sent = dead.gate.traffic, len(dead.gate.traffic)
+    dead.trap.release()
+    feed.expect(wait_until(lambda: any(it["status"] for it in traffic[sent:])), "the late commit should be answered")
+    dead.wait()
+    feed.look()
+    feed.succeeds(rival.wait())
+    feed.finish()
+
+
+@in_places(4, {"": (0, 1), "catalog": (0, 2)})
+def compact_overtaken_at_its_commit(trial: Trial) -> None:
+    """By an append, by a compaction of the same files, or by both; or it overtakes an append."""
+    feed, turn = _table(trial, 2), trial.seed % 4
+    feed.arrive("later")
+    held = _held(trial, feed, "append" if turn == 3 else "compact", Trap("before", committing))
+    if turn in (0, 2):
+        feed.run()
+    if turn:
+        feed.run("compact", "--restart" * (turn == 2))
+    if turn == 2:
+        feed.fails(held.wait(), "another writer has removed")
+    else:
+        feed.succeeds(held.wait())
+    feed.finish()
+
+
+@in_places(4, {"catalog": (0, 1, 2, 3)}, ("catalog", "catalog-cloud"))
+def append_or_compact_overtaken_by_another_tool(trial: Trial) -> None:
+    """pyiceberg appends rows, which must stay, or deletes some, which must not return."""
+    feed, verb, deletes = _table(trial, 2), ("append", "compact")[trial.seed % 2], trial.seed // 2 % 2
+    feed.arrive("later")
+    held = _held(trial, feed, verb, Trap("before", committing))
+    feed.delete_as_another_tool(0) if deletes else feed.append_as_another_tool()
+    if deletes and verb == "compact":
+        feed.fails(held.wait(), "another writer has removed")
+    else:
+        feed.succeeds(held.wait())
+    feed.run("compact")
+    feed.finish()
+
+
+@in_places(2, {"cloud": (0,), "catalog-cloud": (1,)}, ("cloud", "catalog-cloud"))
+def append_or_compact_commits_what_its_cloud_driver_finished(trial: Trial) -> None:
+    feed, verb = _table(trial, 2), ("append", "compact")[trial.seed % 2]
+    feed.arrive()
+    _held(trial, feed, verb, Trap("after", _sees_a_driver)).kill()
+    is_sorted = wait_until(lambda: len({it.key for it in feed.history().stored(r"/_manifest\.json$")}) == 3, every=0.2)
+    feed.expect(is_sorted, "the sort should outlive its command")
+    parts = _parts_written(feed)
+    feed.expect(feed.run(verb) and _parts_written(feed) == parts, "the finished sort should be committed as it is")
+    feed.finish()
+
+
+@scenario(repeats=1)
+def append_that_has_lost_is_killed(trial: Trial) -> None:
+    """A rival commits its files and clears its batch away, just before its job is stored."""
+    feed = _table(trial, 1)
+    feed.arrive()
+    turn, overtaken = threading.Lock(), threading.Event()
+
+    def overtake(exchange: Exchange) -> None:
+        if writing(r"\.job\.json$")(exchange) and not exchange.status:
+            # A write that is held up is sent again. Each copy waits for the one rival.
+            with turn:
+                if not overtaken.is_set():
+                    feed.run("append", "--restart")
+                    overtaken.set()
+
+    _held(trial, feed, "append", Trap("after", writing("/_SUCCESS$")), overtake).kill()
+    feed.settle()
+
+
+def _sees_a_driver(exchange: Exchange) -> bool:
+    return exchange.key.endswith("bulletin.json") and exchange.status in (200, 206)
+
+
+def _newest_job(feed: Feed) -> str:
+    return feed.history().stored(r"\.job\.json$")[-1].key.partition("_job/")[0]
+
+
+@in_places(6, {"": (1,), "catalog": (2,)})
+def append_meets_cancel_or_clean(trial: Trial) -> None:
+    """They strike its job as that begins, before the table's commit, or after it."""
+    feed, turn = _table(trial, 1), trial.seed % 3
+    feed.arrive()
+    begins = Trap("after", lambda exchange: invoking(exchange) or _sees_a_driver(exchange))
+    held = _held(trial, feed, "append", (begins, Trap("before", committing), Trap("after", committing))[turn])
+    wait_until(lambda: len(feed.history().stored(r"\.job\.json$")) > 1, every=0.1)
+    for verb in ("cancel", "clean")[trial.seed // 3 % 2 :]:
+        feed.launch([verb, feed.store.address(_newest_job(feed))]).wait()
+    if held.wait().exit:
+        feed.fails(held.wait(), "cancelled")
+        feed.expect(not turn, "a finished sort should be committed")
+        feed.run("append", "--restart")
+    feed.finish()
+
+
+@in_places(6, {"": (0,), "catalog": (3,)})
+def append_or_compact_finds_its_finished_sort_damaged(trial: Trial) -> None:
+    """A file is deleted, flipped or cut between a death and the next run, which mends it or says how to go on."""
+    feed, verb = _table(trial, 2), ("append", "compact")[trial.seed % 2]
+    feed.arrive()
+    _held(trial, feed, verb, Trap("before", committing)).kill()
+    feed.await_calm()
+    assert isinstance(feed.store, Bucket)
+    key = trial.rng.choice(sorted(filter(PART.search, feed.store.versions(_newest_job(feed)))))
+    sound = feed.store.get(key) or b""
+    spoilt = (None, sound[:20] + bytes([sound[20] ^ 1]) + sound[21:], sound[:-100])[trial.seed // 2 % 3]
+    with feed.intervening(key):
+        feed.store.put(key, spoilt, feed.store.metadata(key)) if spoilt else feed.store.delete(key)
+    if (command := feed.start(verb).wait()).exit:
+        feed.fails(command, "--restart")
+        feed.run(verb, "--restart")
+    feed.finish()
+
+
+@in_places(2, {"catalog": (0,)})
+def append_and_compact_pass_a_sort_of_their_table(trial: Trial) -> None:
+    """The sort is killed once it has begun, and `resume` must keep to its snapshot."""
+    feed, copy_root = _table(trial, 2), "copy/"
+    feed.record.neighbours.append(copy_root)
+    output = feed.store.address(copy_root)
+    arguments = ["sort", feed.table[0], output, *feed.table[1:], "--by", "id", "--driver", "laptop"]
+    run = feed.launch(arguments, Trap("before", invoking))
+    trial.struck["table-commit"] += run.trapped()
+    run.kill()
+    feed.arrive("later")
+    feed.run()
+    feed.run("compact")
+    feed.succeeds(feed.launch(["resume", output]).wait())
+    paths = [it["path"] for it in json.loads(feed.store.get(f"{copy_root}_manifest.json") or "")["files"]]
+    rows = pa.concat_tables(pq.ParquetFile(io.BytesIO(feed.store.get(copy_root + it) or b"")).read() for it in paths)
+    found = compare(rows, feed.inputs)
+    feed.expect(found == {"whole": [0, 1], "wrong": []}, f"the sort should have the first two files, not {found}")
+    feed.settle()
+
+
+@in_places(4, {}, (*PLACES, "local"), "driver-killed")
 def append_free_for_all(trial: Trial) -> None:
-    """Files arrive, commands overlap and are killed, and workers and the store fail. Any that lives must succeed."""
-    trial.start_cloud("--kill 10% --invoke-twice 20% --double-event 50%")
-    feed, runs = Feed(trial), []
-    trial.cloud.set_faults(MILD_MIX)
-    for _ in range(6):
-        feed.arrive(trial.rng.choice(("value", "other", "third")))
-        runs.append(feed.start("--driver", ("laptop", "cloud")[trial.seed % 2]))
-        time.sleep(trial.rng.uniform(0, 4))
+    """Files arrive, commands overlap and are killed, and workers, the store and the catalog fail.
+
+    Any that lives must succeed, but for a compaction that another has overtaken.
+    """
+    if trial.form != "local":
+        trial.start_cloud("--kill 10% --invoke-twice 20% --double-event 50% --catalog-faults 20%")
+    feed, runs = _table(trial, 1), []
+    if feed.cloud:
+        feed.cloud.set_faults(MILD_MIX)
+    for _ in range(8):
+        if (verb := trial.rng.choice(("append", "append", "compact"))) == "append":
+            feed.arrive(trial.rng.choice(("value", "other", "third")))
+        runs.append(feed.start(verb))
+        time.sleep(trial.rng.uniform(0, 4 if feed.cloud else 0.2))
         if trial.rng.random() < 0.4:
-            with runs.pop(trial.rng.randrange(len(runs))) as run:
-                trial.struck["driver-killed"] += run.poll() is None
-                run.kill()
-    for run in runs:
-        feed.finish(run)
-    trial.cloud.wait_for_workers()
-    trial.cloud.set_faults("")
-    feed.finish(feed.start())
-    trial.cloud.wait_for_workers()
-    feed.check()
+            run = runs.pop(trial.rng.randrange(len(runs)))
+            trial.struck["driver-killed"] += not run.ended()
+            run.kill(group=True)
+            feed.look()
+    for command in [run.wait() for run in runs]:
+        if command.arguments[0] == "append" or "another writer has removed" not in command.stderr:
+            feed.succeeds(command)
+    feed.await_calm()
+    feed.run()
+    feed.run("compact")
+    feed.settle()
+
+
+def _snapshot(record: Record, place: int) -> Json:
+    snapshots: list[Json] = record.views[-1]["snapshots"]
+    return snapshots[place]
+
+
+def _version(requests: list[Json]) -> Json:
+    return next(it for it in requests if it["op"] == "put" and it["key"].endswith("/v2.metadata.json"))
+
+
+#: They forge the record of two appends, a compaction, and an append that finds nothing new.
+FORGERIES: dict[str, Callable[[Record, list[Json]], object]] = {
+    "snapshots_hold_whole_files_once": lambda record, _: _snapshot(record, 1)["wrong"].append([0, 1]),
+    "commits_are_never_undone": lambda record, _: _snapshot(record, 2)["whole"].pop(),
+    "versions_are_created_once": lambda _, requests: _version(requests).pop("if_none_match"),
+    "success_means_taken": lambda record, _: record.views[1]["snapshots"].pop(),
+    "no_file_is_taken_twice": lambda record, _: _snapshot(record, 1)["whole"].remove(0),
+    "commits_are_reported_once": lambda record, _: setattr(record.commands[-1], "stdout", record.commands[0].stdout),
+    "files_are_sorted_and_truly_listed": lambda record, _: next(iter(_snapshot(record, 0)["files"].values())).update(
+        is_stable=False
+    ),
+    "compaction_leaves_one_run": lambda record, _: record.views[2].update(snapshots=record.views[1]["snapshots"]),
+    "taken_files_bad_rows_are_kept_once": lambda record, _: record.arrivals[0]["bad_rows"].append({}),
+    "only_the_table_is_touched": lambda record, requests: _version(requests).update(key=record.input),
+    "only_the_table_is_left": lambda record, _: record.views[-1]["objects"].append("data/x/part-x.parquet"),
+}
+
+
+@scenario(repeats=1)
+def append_rules_can_fail(trial: Trial) -> None:
+    """Checks the checker: each rule must object to a forged record, and the reader to rows that are not the input's."""
+    feed = _table(trial, 2)
+    feed.run("compact")
+    feed.settle()
+    for rule in (it for it in TABLE_RULES if it not in SHARED_RULES):
+        record, requests = copy.deepcopy((feed.record, trial.cloud.requests()))
+        FORGERIES[rule.__name__](record, requests)
+        findings = list(rule(record, History(record, requests, [], complete=True, skew_seconds=0)))
+        feed.expect(findings, f"{rule.__name__} should object to its forgery")
+    rows = [row for row in feed.inputs[0] if "user" in row]
+    for forged in (rows[1:], rows + rows[:1], [rows[0] | {"value": -1}, *rows[1:]]):
+        feed.expect(compare(pa.Table.from_pylist(forged), [rows])["wrong"], "the reader should see a forged row")

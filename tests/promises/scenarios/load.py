@@ -7,7 +7,7 @@ from ..history import CELL, OCCASIONAL
 from ..job import Job
 from ..record import Json, Tariff
 from ..steps import reaches
-from ..trial import SCENARIOS, Scenario, Trial, scenario
+from ..trial import Trial, scenario
 
 #: A driver's session lists at most this many running workers.
 LISTED_WORKERS = 256
@@ -115,14 +115,10 @@ def more_workers_than_a_session_lists(trial: Trial) -> None:
     _many_workers(trial, is_live_bill_judged=False)
 
 
+@scenario(repeats=2, quick_turns=(), known_issues=("bill-is-true: command 1, status",))
 def live_bill_of_many_workers(trial: Trial) -> None:
     """A known issue: it misses 5% in some trials. The simulator's twin of it fails every time."""
     _many_workers(trial, is_live_bill_judged=True)
-
-
-SCENARIOS["live-bill-of-many-workers"] = Scenario(
-    "live-bill-of-many-workers", live_bill_of_many_workers, repeats=2, needs=None, quick=False
-)
 
 
 @scenario(repeats=4)

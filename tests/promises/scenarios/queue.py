@@ -9,10 +9,11 @@ import time
 from collections.abc import Iterator
 
 from ..data import STANDARD
-from ..job import Job, Run
+from ..job import Job
 from ..processes import wait_until
 from ..record import Json
 from ..stores import Bucket
+from ..subject import Run, Subject
 from ..trial import Trial, scenario
 
 QUOTA = 4
@@ -34,9 +35,9 @@ def _job(trial: Trial, megabytes: float) -> Job:
     return trial.job(trial.dataset(megabytes, STANDARD, "uniform"), options)
 
 
-def _listed(job: Job) -> dict[str, Json]:
+def _listed(job: Subject) -> dict[str, Json]:
     """What `jobs` says of each OUTPUT, in its order."""
-    command = job.run("jobs", "--json")
+    command = job.launch(["jobs", "--json"]).wait()
     job.succeeds(command)
     return {entry["output"]: entry for entry in json.loads(command.stdout)["jobs"]}
 

@@ -5,10 +5,11 @@ import time
 
 from ..data import STANDARD
 from ..gate import Trap
-from ..job import Job, Run, ending
+from ..job import Job
 from ..processes import wait_until
 from ..record import Command
 from ..steps import STEPS, before_commit, changing, lose_a_part, reaches
+from ..subject import Run, ending
 from ..trial import Trial, scenario
 
 
@@ -138,7 +139,12 @@ def restart_overtakes(trial: Trial) -> None:
     old.trapped()
     if step == "before-outcome":
         lose_a_part(trial, job)
-    new = job.start("sort", f"--restart {trial.options('2')}")
+    new = job.start("sort", restart := f"--restart {trial.options('2')}")
+    # The old workers run on, and may have stored the last part.
+    if not reaches(job, new, r"\.outcome\.json") and "too late to give up" in new.wait().stderr:
+        lose_a_part(trial, job)
+        new = job.start("sort", restart)
+        reaches(job, new, r"\.outcome\.json")
     if trial.seed % 2:
         new.wait()
     else:
@@ -173,7 +179,8 @@ def rival_killed_halfway(trial: Trial) -> None:
     old = job.start("sort", trap=STEPS[trial.rng.choice(("eighth-reply", "before-outcome"))]())
     old.trapped()
     old.kill()
-    if job.keys("part-"):
+    # A small job can be finished and cleaned up before its eighth reply. Nothing could then make the part again.
+    if job.keys("part-") and not job.keys("sweep-"):
         trial.cloud.wait_for_workers()
         lose_a_part(trial, job)
     verb, extra = (("cancel", ""), ("sort", "--restart"))[trial.seed % 2]

@@ -1,16 +1,21 @@
 """Parts that are made again as later editions, while drivers and workers disagree on which edition counts."""
 
 import signal
+import threading
 import time
 
 from ..data import STANDARD
+from ..gate import Exchange
 from ..history import PART
-from ..steps import STEPS, reaches
+from ..job import Job
+from ..processes import wait_until
+from ..steps import STEPS, alter, reaches
 from ..trial import Trial, scenario
 from .commit import spoil_a_part
 from .workers import freeze_workers, signal_workers
 
 COMMIT_STEPS = ("before-outcome", "after-outcome", "before-manifest", "after-manifest")
+DAMAGE = "--corrupt-object 100% --damage-keys part-"
 
 
 @scenario(repeats=12, needs="corrupt-object")
@@ -51,7 +56,6 @@ def drivers_choose_different_editions(trial: Trial) -> None:
 def editions_are_written_after_the_commit(trial: Trial) -> None:
     """Workers sleep in the last pass. They wake to names that the clean-up has left free, and a store that damages."""
     trial.start_cloud("--link 4MiB")
-    # A damaged part is read ten times, so the parts are small.
     job = trial.job(trial.dataset(8, STANDARD), "--workers 4 --passes 2 --file-size 300KB")
     job.record.damaged = True
     trial.cloud.set_faults("--corrupt-object 50% --damage-keys part-")
@@ -61,3 +65,57 @@ def editions_are_written_after_the_commit(trial: Trial) -> None:
     signal_workers(frozen, signal.SIGCONT)
     job.settle()
     trial.struck["late-edition"] += sum(part.request["at"] > woken for part in job.history().stored(PART))
+
+
+def _committed_and_damaged(trial: Trial, count: int) -> tuple[Job, list[str]]:
+    """A job whose driver died after its commit, and those of its parts that are damaged under their sound ETags."""
+    job = trial.job(trial.dataset(8, STANDARD), "--workers 4 --passes 2 --file-size 300KB")
+    run = job.start("sort", trap=STEPS["after-outcome"]())
+    run.trapped()
+    run.kill()
+    trial.cloud.wait_for_workers()
+    keys = trial.rng.sample(job.keys("part-"), count)
+    trial.cloud.set_faults(DAMAGE)
+    for key in keys:
+        alter(trial, job, key, job.store.get(key))
+    trial.cloud.set_faults("")
+    for record in job.keys("/attempts/"):
+        alter(trial, job, record, None)
+    return job, keys
+
+
+@scenario(repeats=6, needs="invoke-twice", quick_turns=())
+def menders_race(trial: Trial) -> None:
+    """Every worker runs twice, for two commands, and the store damages some of what they mend."""
+    trial.start_cloud("--invoke-twice 100%")
+    job, _ = _committed_and_damaged(trial, 3)
+    trial.cloud.set_faults("--corrupt-object 20% --damage-keys part- --lost-reply 10% --fault-keys part-")
+    runs = [job.start(verb) for verb in ("sort", "resume")]
+    job.succeeds(runs[0].wait())
+    job.finish(runs[1])
+
+
+@scenario(repeats=3, needs="late-mending", quick_turns=())
+def mending_lands_after_the_job_has_ended(trial: Trial) -> None:
+    """The first write to mend a committed part is held, and its worker killed.
+
+    It arrives once another has succeeded, at a store that would damage it.
+    """
+    job, [key] = _committed_and_damaged(trial, 1)
+    held, released, answered = (threading.Event() for _ in range(3))
+    trial.cleanup.callback(released.set)
+
+    def hold(exchange: Exchange) -> None:
+        if exchange.key == key and exchange.op in ("put", "post") and "if-match" in exchange.headers:
+            (answered if exchange.status else held).set()
+            released.wait()
+
+    run = job.start("sort", "--local --memory 64MiB", rewrite=hold)
+    wait_until(lambda: held.is_set() or run.ended())
+    job.expect(held.is_set(), "a worker should come to mend the part")
+    run.kill(group=True)
+    job.finish()
+    trial.cloud.set_faults(DAMAGE)
+    released.set()
+    trial.struck["late-mending"] += held.is_set() and wait_until(answered.is_set)
+    job.settle()

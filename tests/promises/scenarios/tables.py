@@ -6,6 +6,8 @@ from dataclasses import replace
 
 from .. import rows, table
 from ..data import Ties
+from ..gate import Exchange
+from ..history import PART, SESSION
 from ..job import Job
 from ..processes import wait_until
 from ..steps import STEPS, alter, before_commit, reaches, spoil, stop_at
@@ -35,6 +37,7 @@ from .store import MILD_MIX
 #: The scenarios that make or forge fixed-width bytes themselves, or that rely on the plan of such a job.
 FIXED_WIDTH_ONLY = (
     "tiny",
+    "probe-lands-*",
     "extreme-layouts",
     "input-is-one-object",
     "result-sorted-again-by-another-key",
@@ -59,6 +62,7 @@ FIXED_WIDTH_ONLY = (
     "waiting-job-is-cancelled",
     "slow-workers-raise-flags",
     "append-*",
+    "compact-*",
     "cloud-driver*",
     "watcher*",
     "many-parts-*",
@@ -83,6 +87,8 @@ QUICK = {
 for _name in list(SCENARIOS):
     if not any(fnmatch.fnmatch(_name, pattern) for pattern in FIXED_WIDTH_ONLY):
         in_forms(_name, QUICK.get(_name, ()))
+# Its workers are too small for a table.
+in_forms("live-bill-of-many-workers", (), ("ties", "zstd", "packed"))
 
 
 def _damaged_for_a_while(folder: str, form: str, keys: str | None, ties: Ties) -> None:
@@ -128,15 +134,45 @@ def blanks_damaged_around_the_commit(trial: Trial) -> None:
     job.finish(run if survives else None)
 
 
+@scenario(repeats=6, needs="altered", quick_turns=())
+def result_loses_every_record_of_its_empty_cells(trial: Trial) -> None:
+    """It has no outcome, and its session is set back to the first. No command may take its gaps for missing parts."""
+    form = "partitioned" if trial.seed % 2 else trial.rng.choice(table.FORMS)
+    job = trial.job(trial.draw_table(form, "few", Ties(unique=True)), trial.options(trial.rng.choice("23")))
+    oldest: dict[str, bytes] = {}
+
+    def remember(exchange: Exchange) -> None:
+        if exchange.op == "put" and SESSION.search(exchange.key) and not oldest:
+            oldest[exchange.key] = exchange.body
+
+    run = job.start("sort", trap=before_commit(), rewrite=remember)
+    run.trapped()
+    run.kill()
+    trial.cloud.wait_for_workers()
+    for key in job.keys(r"/blanks/|/attempts/|\.session-"):
+        alter(trial, job, key, oldest.get(key))
+    parts = job.keys("part-")
+    command = job.run(*(("cancel", ""), ("sort", "--restart"), ("clean", ""))[trial.seed % 3])
+    if command.exit:
+        job.fails(command, "files are kept")
+    job.expect(job.keys("part-") == parts, "a whole result should be kept")
+    job.finish()
+
+
 @scenario(repeats=4, needs="altered")
 def blank_stands_for_a_full_file(trial: Trial) -> None:
     """A file of the result is lost, and a copy of another cell's blank has that cell's name."""
     trial.start_cloud("--scratch-buckets 0")
-    job = trial.job(trial.draw_table(trial.rng.choice(table.FORMS), "few", Ties(unique=True)), trial.options("2"))
-    run = job.start("sort", trap=before_commit())
-    run.trapped()
-    run.kill()
-    trial.cloud.wait_for_workers()
+    # Now and then a job has no empty cell.
+    for _ in range(5):
+        job = trial.job(trial.draw_table(trial.rng.choice(table.FORMS), "few", Ties(unique=True)), trial.options("2"))
+        run = job.start("sort", trap=before_commit())
+        run.trapped()
+        run.kill()
+        trial.cloud.wait_for_workers()
+        if job.keys("/blanks/"):
+            break
+        job.finish()
     part, blank = trial.rng.choice(job.keys("part-")), job.keys("/blanks/")[0]
     alter(trial, job, part, None)
     number = part.rpartition("-")[2].partition(".")[0]
@@ -301,3 +337,12 @@ def table_damaged_after_the_commit(trial: Trial) -> None:
     spoil(trial, job, [key])
     for verb in ("cat", "verify"):
         job.fails(job.run(verb), re.escape(key.removeprefix(job.output)))
+
+
+@scenario(repeats=2, needs="kill-after-put")
+def partitioned_cells_keep_their_stored_files(trial: Trial) -> None:
+    """Workers die between the files of one cell."""
+    trial.start_cloud("--kill-after-put 5% --kill-keys part-")
+    job = trial.job(trial.draw_table("partitioned", "uniform"), trial.options("2"))
+    job.finish()
+    job.expect(not any(map(PART.search, job.history().redone(0))), "a stored file should not be uploaded again")

@@ -59,6 +59,21 @@ fn a_job_commits_across_three_handovers_after_its_laptop_is_killed() {
 }
 
 #[test]
+fn a_driver_whose_log_is_slow_to_store_keeps_rewriting_its_bulletin() {
+    let (world, sort, expected) = slow(10, "--stall 100% --stall-time 3s --fault-keys .log-");
+    world.run(&format!("{sort} --log sort.log")).ok();
+    world.assert_result("out", &expected);
+    let mut writes = world.requests();
+    writes.retain(|it| it["op"] == "put");
+    let count = |text| {
+        let keys = writes.iter().filter_map(|it| it["key"].as_str());
+        keys.filter(|key| key.contains(text)).count()
+    };
+    let (beats, pages) = (count(".bulletin"), count(".log-"));
+    assert!(beats > 2 * pages, "{beats} beats, {pages} pages");
+}
+
+#[test]
 fn the_laptop_says_what_it_would_as_the_driver_and_leaves_no_record_of_the_relay() {
     let world = cloud("");
     let expected = world.input(10_000);
@@ -151,6 +166,20 @@ fn ctrl_c_stops_every_driver_of_the_job_and_leaves_it_to_resume() {
     assert_eq!(status(&world)["running"], false);
     world.run("resume @out/").fails(0, &["resuming the job"]);
     world.assert_result("out", &expected);
+}
+
+#[test]
+fn so_it_does_just_as_its_own_driver_has_left_the_job_to_another() {
+    let (world, sort, _) = slow(60, "");
+    drop(start(&world, &sort));
+    let again = world.start(&sort);
+    until(|| world.names(".bulletin").len() == 2 || !drivers(&world).is_empty());
+    again.signal(Signal::STOP);
+    until(|| !drivers(&world).is_empty());
+    again.signal(Signal::INT);
+    again.wake().fails(130, &["the job holds", "To resume"]);
+    assert_eq!(world.names(".brief"), [""; 0]);
+    assert_eq!(status(&world)["running"], false);
 }
 
 #[test]

@@ -330,3 +330,20 @@ fn a_double_that_pandas_wrote_with_noise_is_stored_as_a_double() {
     let world = converted(&json(&["1234567.8899999999", "9.5"]));
     assert_eq!(type_of_x(&world, "one"), "Float64");
 }
+
+#[test]
+fn a_key_of_json_merges_a_number_with_its_string_only_as_text() {
+    for value in ["1", "true"] {
+        let rows = json(&[value, "\"word\"", &format!("\"{value}\"")]);
+        let nested = rows.replace("\"x\":", "\"o\":{\"x\":").replace('}', "}}");
+        for (rows, key) in [(rows, "x"), (nested, "o.x")] {
+            let world = world_with(&[("in", &rows)]);
+            let refused = world.run(&format!("sort in no --by id,{key} --to parquet"));
+            refused.fails(1, &["both with quotes and without", &format!("{key}:text")]);
+            world
+                .run(&format!("sort in out --by id,{key}:text --to parquet"))
+                .ok();
+            world.run("sort in apart --by id --to parquet").ok();
+        }
+    }
+}

@@ -135,3 +135,15 @@ fn the_report_names_the_first_of_them() {
     let is_named = |name: &String| page.contains(&format!(">{}<", &name["in/".len()..]));
     assert!(names[..100].iter().all(is_named) && !is_named(&names[100]));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn workers_list_an_input_that_is_not_the_jobs_for_verify() {
+    let world = World::cloud("");
+    many_files(&world);
+    world.put("whole/0", &DATA.records(FILES));
+    world.run("sort @whole/ @out/").ok();
+    world.run("verify @out/ --input @in/").ok();
+    let pages = listed_by_driver(&world);
+    assert!(pages <= 1, "known issue: the driver listed {pages} pages");
+}

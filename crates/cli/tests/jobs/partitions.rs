@@ -107,6 +107,29 @@ fn files_of_one_cell_are_repaired_one_by_one_before_and_after_the_commit() {
 }
 
 #[test]
+fn a_successor_uploads_only_the_files_that_are_missing_or_damaged() {
+    let mut world = World::cloud("");
+    let expected = input(&world, 1000, 100);
+    world.run_until_upload(SORT, "outcome");
+    delete_all(&world, &["/attempts/", "/blanks/"]);
+    let [flipped, lost] = [20, 90].map(|it| world.names(&format!("shop={it}/")).remove(0));
+    world.edit(&flipped, |bytes| bytes[20] ^= 1);
+    world.delete(&lost);
+    let (mut stored, before) = (parts(&world), world.requests().len());
+    stored.retain(|it| *it != flipped);
+    world.run_to_rest(SORT).ok();
+    assert_result(&world, &expected);
+    assert!(parts(&world).contains(&next_edition(&flipped)));
+    for request in &world.requests()[before..] {
+        let is_upload = request["op"] == "put" && !request["worker"].is_null();
+        assert!(
+            !is_upload || stored.iter().all(|it| request["key"] != *it),
+            "{request}"
+        );
+    }
+}
+
+#[test]
 fn a_cell_that_has_only_some_of_its_files_is_unfinished() {
     for line in ["resume @out/", &format!("{SORT} --restart"), "cancel @out/"] {
         let mut world = World::cloud("");
@@ -123,6 +146,106 @@ fn a_cell_that_has_only_some_of_its_files_is_unfinished() {
         match line {
             "cancel @out/" => assert_eq!(parts(&world), [""; 0]),
             _ => assert_result(&world, &expected),
+        }
+    }
+}
+
+#[test]
+fn a_cell_that_has_its_list_is_unfinished_only_if_it_lacks_every_edition_of_a_file() {
+    for options in ["", " --unique"] {
+        let mut world = World::cloud("");
+        input(&world, 1000, 30);
+        world.run_until_upload(&format!("{SORT}{options}"), "outcome");
+        let part = world.names("shop=20/").remove(0);
+        world.copy(&part, &next_edition(&part));
+        world.delete(&part);
+        let whole = parts(&world);
+        world.run("cancel @out/").fails(1, &["its files are kept"]);
+        assert_eq!(parts(&world), whole);
+        world.delete(&next_edition(&part));
+        world.run("cancel @out/").ok();
+        assert_eq!(parts(&world), [""; 0]);
+    }
+}
+
+#[test]
+fn a_lost_manifest_is_stored_again_only_if_all_its_files_are_there() {
+    let world = World::cloud("");
+    let expected = input(&world, 20_000, 30);
+    world.run_to_rest(SORT).ok();
+    let manifest = world.get("out/_manifest.json");
+    for line in ["cancel @out/", "clean @out/"] {
+        world.delete("out/_manifest.json");
+        world.run(line);
+        assert!(world.get("out/_manifest.json") == manifest);
+    }
+    world.delete("out/_manifest.json");
+    world.delete(&world.names("shop=20/")[0]);
+    let rest = parts(&world);
+    for line in ["cancel @out/", "clean @out/"] {
+        world.run(line).fails(1, &["has committed, but"]);
+        assert_eq!(world.names("_manifest.json"), [""; 0]);
+        assert_eq!(parts(&world), rest);
+    }
+    world.run_to_rest(SORT).ok();
+    assert_result(&world, &expected);
+}
+
+#[test]
+fn lost_files_take_no_listing_each() {
+    let mut world = World::cloud("");
+    let expected = input(&world, 1000, 30);
+    world.run_until_upload(SORT, "outcome");
+    delete_all(&world, &["/part-"]);
+    let before = world.requests().len();
+    world.run_to_rest(SORT).ok();
+    assert_result(&world, &expected);
+    for request in &world.requests()[before..] {
+        assert!(
+            request["op"] != "list" || !request["key"].as_str().unwrap().contains("shop=20/"),
+            "{request}"
+        );
+    }
+}
+
+#[test]
+fn a_local_result_that_has_lost_its_manifest_is_blamed_for_no_file_that_it_never_had() {
+    let world = World::local();
+    let expected = input(&world, 1000, 3);
+    world.run(SORT).ok();
+    world.delete("out/_manifest.json");
+    let first = &parts(&world)[0];
+    world.run("clean @out/").fails(1, &[first, "the same sort"]);
+    world.run(SORT).ok();
+    assert_result(&world, &expected);
+}
+
+#[test]
+fn a_lost_manifest_is_stored_again_beside_empty_cells_but_a_lost_file_passes_for_none() {
+    for options in [
+        "--partition-by shop --where user=5000",
+        "--unique",
+        "--keep-together",
+        "--partition-by shop --unique",
+    ] {
+        let world = World::cloud("");
+        let rows = (0..6000).map(|it| format!("{},{},{it:080}x\n", it % 2, it % 3));
+        world.put(
+            "in/a.csv",
+            format!("shop,user,page\n{}", String::from_iter(rows)).as_bytes(),
+        );
+        let line = format!("sort @in/ @out/ --by user --workers 4 --file-size 40kB {options}");
+        world.run_to_rest(&line).ok();
+        let manifest = world.get("out/_manifest.json");
+        world.delete("out/_manifest.json");
+        world.run("clean @out/").ok();
+        assert!(world.get("out/_manifest.json") == manifest, "{options}");
+        if let Some((lost, rest)) = parts(&world).split_first() {
+            world.delete("out/_manifest.json");
+            world.delete(lost);
+            world.run("clean @out/").fails(1, &["has committed, but"]);
+            assert_eq!(world.names("_manifest.json"), [""; 0]);
+            assert_eq!(parts(&world), rest);
         }
     }
 }
@@ -165,6 +288,35 @@ fn patterns_that_choose_new_files_leave_a_partitioned_result_whole() {
     world
         .run("sort @out/ @one/ --by user --include shop=1/**")
         .fails(1, &["all or none"]);
+}
+
+#[test]
+fn the_forecast_has_a_write_for_each_partition() {
+    let world = World::cloud("");
+    for (name, step) in [("ordered", 1), ("shuffled", 7919)] {
+        let rows = (0..72_000u64).map(|it| {
+            let hour = it * step % 72_000 / 100;
+            format!(
+                "2026-12-{:02}T{:02}:00:00Z,{it}\n",
+                hour / 24 + 1,
+                hour % 24
+            )
+        });
+        for (number, rows) in Vec::from_iter(rows).chunks(8000).enumerate() {
+            let text = format!("ts,user\n{}", rows.concat());
+            world.put(&format!("{name}/{number}.csv"), text.as_bytes());
+        }
+    }
+    world.run("sort @ordered/ @out/ --by ts --to parquet").ok();
+    for input in ["ordered", "shuffled", "out"] {
+        let [one, many] = ["year", "hour"].map(|period| {
+            let options = format!("--by user --partition-by t={period}(ts) --dry-run --json");
+            let plan = world.run(&format!("sort @{input}/ @new/ {options}")).ok();
+            plan.json()["dollars"].as_f64().unwrap()
+        });
+        let writes = (many - one) / 5e-6;
+        assert!((600.0..1000.0).contains(&writes), "{input}: {writes}");
+    }
 }
 
 #[test]
@@ -248,4 +400,81 @@ fn what_cannot_be_a_partition_is_refused_by_name() {
         world.run(&line).fails(code, &[cause]);
     }
     assert_eq!(parts(&world), [""; 0]);
+}
+
+#[test]
+fn a_column_of_text_with_no_values_gives_parquet_in_the_folder_of_nulls() {
+    for (name, text, option, rows) in [
+        ("a.csv", "id,k\n1,\n2,\n", "", 2),
+        ("a.csv", "id,k\n1,\n2,7\n", "--where id=1", 1),
+        ("a.csv", "id,k\n1,\n2,7\n", "--where id=3", 0),
+        ("a.jsonl", "{\"id\":1,\"k\":null}\n{\"id\":2}\n", "", 2),
+    ] {
+        let world = World::local();
+        world.put(&format!("in/{name}"), text.as_bytes());
+        let options = format!("--by id --partition-by k --to parquet --json {option}");
+        for places in ["@in/ @out/", "@out/ @again/"] {
+            let sorted = world
+                .run(format!("sort {places} {options}").trim())
+                .ok()
+                .json();
+            assert_eq!(sorted["records"], rows);
+        }
+        assert!(
+            world
+                .manifest("out")
+                .files
+                .iter()
+                .all(|it| it.partition == [None])
+        );
+        world.run("verify @out/ --input @in/").ok();
+    }
+}
+
+#[test]
+fn text_with_no_values_is_partitioned_beside_parquet() {
+    for (stored, text, folders) in [
+        ("id\n9\n", "id,k\n1,\n2,\n", &[None][..]),
+        ("id,k\n9,7\n", "id,k\n1,NA\n", &[Some("7"), None]),
+    ] {
+        let world = World::local();
+        if !stored.is_empty() {
+            put_parquet(&world, "a", stored);
+        }
+        world.put("in/b.csv", text.as_bytes());
+        world
+            .run("sort @in/ @out/ --by id --partition-by k --to parquet")
+            .ok();
+        let files = world.manifest("out").files;
+        let found = Vec::from_iter(files.iter().map(|it| it.partition[0].as_deref()));
+        assert_eq!(found, folders, "{stored}{text}");
+        world.run("verify @out/ --input @in/").ok();
+    }
+}
+
+#[test]
+fn a_code_in_parquet_that_was_not_sampled_is_refused_beside_empty_text() {
+    let world = World::local();
+    for name in ["a", "b", "c", "e"] {
+        put_parquet(&world, name, "id\n9\n");
+    }
+    put_parquet(&world, "d", "id,k\n9,007\n");
+    for name in ["f", "g", "h"] {
+        world.put(&format!("in/{name}.csv"), b"id,k\n1,\n");
+    }
+    world
+        .run("sort @in/ @out/ --by id --partition-by k --to parquet")
+        .fails(1, &["k:text"]);
+}
+
+/// Stores the rows of `csv` as `in/NAME.parquet`.
+fn put_parquet(world: &World, name: &str, csv: &str) {
+    world.put("source.csv", csv.as_bytes());
+    world
+        .run(&format!(
+            "sort @source.csv @made-{name}/ --by id --to parquet"
+        ))
+        .ok();
+    let part = world.names(&format!("made-{name}/part-")).remove(0);
+    world.put(&format!("in/{name}.parquet"), &world.get(&part));
 }

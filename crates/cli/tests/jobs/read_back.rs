@@ -2,6 +2,11 @@
 //! result that is too much to read is not called damaged.
 
 use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use aws_sdk_s3::types::ChecksumAlgorithm;
 use rustix::process::Signal;
@@ -11,7 +16,7 @@ use skysort_core::formats::sealed::seal;
 use skysort_core::names::{JobId, next_edition};
 
 use crate::evidence::{delete_all, run_until_mark};
-use crate::world::{SMALL_CELLS, World, until};
+use crate::world::{Running, SMALL_CELLS, World, until};
 
 /// What a driver downloads itself.
 const DRIVER_BYTES: usize = 64 << 10;
@@ -64,7 +69,10 @@ fn a_part_that_is_kept_damaged_and_was_never_read_back_is_not_committed() {
         let faults = "--corrupt-object 100% --damage-keys part-";
         store_again(&world, &part, faults, ChecksumAlgorithm::Crc32);
         delete_all(&world, &["/attempts/"]);
-        let stored = parts_of(&resume(&world), "put");
+        let requests = resume(&world);
+        let stored = ["put", "complete-multipart"]
+            .map(|op| parts_of(&requests, op))
+            .concat();
         world.assert_result("out", &expected);
         // Only the commit fixes a part's name.
         let repaired = match has_manifest {
@@ -162,9 +170,8 @@ fn a_result_that_is_too_much_to_download_is_not_called_damaged() {
     world.run(&sort()).fails(0, &unread);
 }
 
-/// Whether a repair writes over a part that is mended, under the same ETag, while `faults` hold its
-/// worker up.
-fn is_written_over_once_mended(faults: &str) -> bool {
+/// A committed job, its sorted input, and a part that is damaged under the ETag of its copy `sound`.
+fn harmed_after_the_commit() -> (World, Vec<u8>, String) {
     let mut world = World::cloud("");
     let expected = world.input(10_000);
     world.run_until_upload(&sort(), "_manifest");
@@ -173,6 +180,13 @@ fn is_written_over_once_mended(faults: &str) -> bool {
     let damage = "--corrupt-object 100% --damage-keys part-";
     store_again(&world, &part, damage, ChecksumAlgorithm::Crc32);
     delete_all(&world, &["/attempts/"]);
+    (world, expected, part)
+}
+
+/// Whether a repair writes over a part that is mended, under the same ETag, while `faults` hold its
+/// worker up.
+fn is_written_over_once_mended(faults: &str) -> bool {
+    let (world, expected, part) = harmed_after_the_commit();
     world.set_faults(faults);
     let before = world.requests().len();
     let driver = world.start(&sort());
@@ -184,7 +198,11 @@ fn is_written_over_once_mended(faults: &str) -> bool {
     // The job may have ended without the worker that was held up.
     world.settle();
     world.assert_result("out", &expected);
-    let is_stored = |it: &Value| it["op"] == "put" && it["key"] == part && it["status"] == 200;
+    let is_stored = |it: &Value| {
+        (it["op"] == "put" || it["op"] == "complete-multipart")
+            && it["key"] == part
+            && it["status"] == 200
+    };
     world.requests()[before..].iter().any(is_stored)
 }
 
@@ -194,15 +212,94 @@ fn a_late_repair_does_not_write_over_a_part_that_has_been_mended() {
     assert!(!is_written_over_once_mended(faults));
 }
 
-/// This is a limit that docs/promises.md states: the part was harmed after the commit had fixed its name.
-#[test]
-#[should_panic(expected = "known issue")]
-fn nor_does_one_whose_write_is_held_up() {
-    let faults = "--request-timeout 100% --fault-keys /part-";
-    assert!(!is_written_over_once_mended(faults), "known issue");
+/// Runs the sort until a worker asks to replace a part, and then kills it. Gives the store's address and
+/// that request, which has not reached it.
+fn hold_up_a_repair(world: &World) -> (String, Vec<u8>) {
+    let mut command = world.command(&format!("{} --local", sort()));
+    let endpoint = command.get_envs().find(|it| it.0 == "AWS_ENDPOINT_URL");
+    let store = endpoint.and_then(|it| it.1?.to_str()?.strip_prefix("http://"));
+    let store = store.unwrap().to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    command.env(
+        "AWS_ENDPOINT_URL",
+        format!("http://{}", listener.local_addr().unwrap()),
+    );
+    let ((hold, held), target) = (mpsc::channel(), store.clone());
+    thread::spawn(move || {
+        for mut near in listener.incoming().map(Result::unwrap) {
+            let (mut far, hold) = (TcpStream::connect(&target).unwrap(), hold.clone());
+            let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                let mut bytes = [0; 1 << 14];
+                while let Ok(count @ 1..) = near.read(&mut bytes) {
+                    let text = String::from_utf8_lossy(&bytes[..count]);
+                    let is_write = ["PUT", "POST"]
+                        .iter()
+                        .any(|it| text.starts_with(&format!("{it} /bucket/out/part-")));
+                    if is_write && text.contains("if-match:") {
+                        return drop(hold.send((near, bytes[..count].to_vec())));
+                    }
+                    let _ = far.write_all(&bytes[..count]);
+                }
+            });
+        }
+    });
+    let driver = Running::from(command);
+    let (mut rest, mut request) = held.recv_timeout(Duration::from_secs(180)).unwrap();
+    let rest = thread::spawn(move || {
+        let _ = rest.read_to_end(&mut request);
+        request
+    });
+    // Its body follows at once.
+    thread::sleep(Duration::from_secs(1));
+    drop(driver);
+    (store, rest.join().unwrap())
 }
 
-/// Another worker may have read an earlier write, and its receipt would vouch for the last.
+/// The store would keep that write damaged, and its worker is no longer there to notice.
+#[test]
+fn a_repair_that_lands_after_the_job_has_ended_harms_nothing() {
+    for (is_restored, line) in [(false, &sort()[..]), (true, &sort()), (true, "clean @out/")] {
+        let (world, expected, part) = harmed_after_the_commit();
+        let (store, request) = hold_up_a_repair(&world);
+        if is_restored {
+            world.copy("sound", &part);
+        }
+        world.run(line).ok();
+        world.set_faults("--corrupt-object 100% --damage-keys part-");
+        let (mut store, mut answer) = (TcpStream::connect(store).unwrap(), [0; 12]);
+        store.write_all(&request).unwrap();
+        store.read_exact(&mut answer).unwrap();
+        world.set_faults("");
+        world.run("verify @out/").ok();
+        world.assert_result("out", &expected);
+        assert_eq!(&answer, b"HTTP/1.1 404", "{line}");
+    }
+}
+
+/// Each of the two workers ends the other's claim.
+#[test]
+fn a_mended_part_that_the_store_loses_is_stored_again() {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    world.run_until_upload(&sort(), "_manifest");
+    world.restart_cloud_with("--invoke-twice 100%");
+    for part in world.names("out/part-") {
+        world.put(&part, b"damaged");
+    }
+    world.set_faults("--lose-object 40% --corrupt-object 40% --damage-keys part-");
+    world.run(&sort()).ok();
+    world.settle();
+    world.assert_result("out", &expected);
+    let (s3, runtime) = world.s3();
+    let open = s3
+        .list_multipart_uploads()
+        .bucket("bucket")
+        .prefix("out/part-");
+    assert_eq!(runtime.block_on(open.send()).unwrap().uploads(), []);
+}
+
 #[test]
 fn a_worker_does_not_soon_give_up_on_a_committed_part_that_it_has_written() {
     let mut world = World::cloud("");

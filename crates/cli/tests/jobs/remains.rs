@@ -162,10 +162,15 @@ fn a_late_part_does_not_hold_up_the_next_job() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_late_lease_does_not_hold_up_the_next_job() {
     let world = World::local();
-    world.input(1000);
+    let expected = world.input(1000);
     world.put("out/_job/000001.session-lease.json", b"{}");
-    assert!(!world.run(SORT).err.contains("other files"), "known issue");
+    world.run(SORT).ok();
+    world.assert_result("out", &expected);
+    for world in World::both() {
+        let expected = empty_but_for(&world, |name| name.contains("session-lease"));
+        world.run(SORT).ok();
+        world.assert_result("out", &expected);
+    }
 }

@@ -50,6 +50,20 @@ fn a_part_that_the_store_keeps_damaged_is_never_written_over_before_the_commit()
     writes.retain(|it| it["op"] == "put" && is_part(it));
     assert!(writes.len() > listed(&world).len());
     assert!(writes.iter().all(|it| it["if_none_match"] == "*"));
+    let mut reads = world.requests();
+    reads.retain(|it| {
+        it["op"] == "get" && is_part(it) && it["key"].as_str().unwrap().ends_with("00000001.dat")
+    });
+    let by_one_worker = |read: &Value| {
+        reads
+            .iter()
+            .filter(|it| it["worker"] == read["worker"])
+            .count()
+    };
+    assert!(
+        matches!(reads.iter().map(by_one_worker).max(), Some(2..10)),
+        "{reads:?}"
+    );
 
     world.set_faults("");
     world.run("verify @out/ --input @in/").ok();

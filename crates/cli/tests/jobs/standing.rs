@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::formats::session::Session;
 
+use crate::evidence::delete_all;
 use crate::lifecycle::lose_a_part;
 use crate::world::{SMALL_CELLS, World};
 
@@ -93,6 +94,8 @@ fn a_job_at_its_cost_limit_is_not_joined_again() {
     let mut world = World::cloud("");
     let expected = world.input(10_000);
     world.run_until_parts(&sort());
+    // A resume goes by the sessions. `status` would add what workers have spent since the last save.
+    delete_all(&world, &["/attempts/"]);
     let dollars = || world.run("status @out/ --json").ok().json()["dollars"].clone();
     let (spent, records) = (dollars(), world.names("out/_job/"));
     let contents = || Vec::from_iter(records.iter().map(|name| world.get(name)));

@@ -224,7 +224,13 @@ impl World {
         let ended_before = self.invocations().len();
         let ran = self.run(line);
         let count = invoked() - invoked_before;
-        until(|| self.invocations().len() >= ended_before + count);
+        let have_ended = |but| self.invocations().len() + but >= ended_before + count;
+        // A copy that was being invoked as its step ended is counted, but may never have been sent.
+        let returned = Instant::now();
+        until(|| have_ended(usize::from(returned.elapsed() > HANG / 6)));
+        if !have_ended(0) {
+            self.settle();
+        }
         ran
     }
 

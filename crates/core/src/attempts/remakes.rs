@@ -1,13 +1,55 @@
-//! The parts that may have been made again: as a repair, or afresh by a second run or driver.
+//! What has been made again: as a repair, or afresh by a second run or driver. No listing shows that,
+//! so a driver learns it from the table.
 //!
 //! Such a part can have the ETag of the one before it, and so seem to have been read back. Only the
 //! receipt of an attempt that is known to have come no sooner than every fresh start vouches for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::attempt::Ticket;
+use super::attempt::{Attempt, Ticket};
 use super::table::AttemptTable;
-use crate::formats::session::Reason;
+use crate::formats::session::{AttemptEntry, Reason};
+use crate::names::Series;
+use crate::step::{Kind, StepId};
+
+/// A cell that is repaired or checked more often than this is going round in circles.
+const MOST_REVISITS: u32 = 5;
+
+impl Attempt {
+    /// Whether it is writing over an intermediate, for all that is known. A part's repair has a name
+    /// that only its own driver knows.
+    pub(crate) fn is_repairing(&self) -> bool {
+        let is_at_work = !(self.has_ended() || self.is_stopped || self.is_silent());
+        is_at_work
+            && self.launch.reason == Reason::Repair
+            && self.launch.series != Some(Series::Parts)
+    }
+}
+
+impl AttemptTable {
+    /// The cells that have been repaired or are being repaired, in the order of their attempts.
+    pub fn repairs(&self) -> Vec<(StepId, u32)> {
+        let open = (self.open.iter()).map(|(ticket, it)| (ticket, &it.entry, it.is_repairing()));
+        let closed = self.closed.iter().map(|(ticket, it)| (ticket, it, false));
+        let repairs = closed.chain(open).filter_map(|(ticket, it, is_repairing)| {
+            let counts = is_repairing || it.reason == Reason::Repair && it.done > 0;
+            counts.then_some((ticket, (it.step as StepId, it.first_cell)))
+        });
+        BTreeMap::from_iter(repairs).into_values().collect()
+    }
+
+    /// How many repairs and checks have been done. They are progress that stores no new cell.
+    pub fn revisits(&self) -> u32 {
+        let is_revisit = |it: &&AttemptEntry| {
+            it.done > 0 && (it.reason == Reason::Repair || it.kind == Kind::Tally)
+        };
+        let mut counts = BTreeMap::<_, u32>::new();
+        for it in self.closed.values().filter(is_revisit) {
+            *counts.entry((it.pass, it.step, it.first_cell)).or_default() += 1;
+        }
+        counts.into_values().map(|it| it.min(MOST_REVISITS)).sum()
+    }
+}
 
 /// The cells of the last pass that were begun more than once.
 pub struct Remakes {
@@ -73,7 +115,6 @@ mod tests {
     use super::*;
     use crate::attempts::tests::launch;
     use crate::formats::session::Launch;
-    use crate::step::Kind;
 
     #[test]
     fn only_an_attempt_that_follows_every_start_vouches_for_a_part() {

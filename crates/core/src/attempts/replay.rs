@@ -174,7 +174,9 @@ impl AttemptTable {
             self.apply(ticket, Event::Heard(report));
             let attempt = self.open.get_mut(&ticket).expect("it is still open");
             attempt.heard = self.now.min(written + CLOCK_SLACK);
-            attempt.begun_by = written.saturating_sub(report.elapsed) + CLOCK_SLACK;
+            // The age is a listing's, and so may be that of the record before.
+            let written_by = self.now.min(written + attempt.renewal_pause());
+            attempt.begun_by = written_by.saturating_sub(report.elapsed) + CLOCK_SLACK;
         }
     }
 

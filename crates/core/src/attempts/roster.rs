@@ -148,6 +148,16 @@ impl Roster {
         }
     }
 
+    /// Takes in that `driver` has died, and so is not frozen.
+    pub fn note_death(&mut self, driver: u32) {
+        if let Some(line) = self.line(driver) {
+            self.hear(
+                driver,
+                DriverLine::presumed(line.likely(Duration::MAX), line.at),
+            );
+        }
+    }
+
     /// Takes in that no driver has reached the store from `start` until `now`. Those that fell silent
     /// just then were cut off, and any whose time has run out since had no way to say so.
     pub fn note_outage(&mut self, start: Duration, now: Duration) {
@@ -172,8 +182,13 @@ impl Roster {
     }
 
     /// Takes in the Unix `seconds` in which workers have reached the store. A driver that stayed silent
-    /// through one of those was not cut off, but killed.
+    /// through one of those, or while another driver spoke, was not cut off, but killed.
     pub fn rule_out_outages(&mut self, seconds: &BTreeSet<u64>) {
+        self.rule_out_outages_in(seconds);
+        self.rule_out_outages_in(&self.0.values().map(|it| it.at.as_secs()).collect());
+    }
+
+    fn rule_out_outages_in(&mut self, seconds: &BTreeSet<u64>) {
         for line in self.0.values_mut() {
             if let Sequel::CutOff {
                 silence: (start, end),
@@ -243,6 +258,17 @@ mod tests {
             lines.rule_out_outages(&[written].into());
             lines.merge(&earlier);
             assert_eq!(lines.likely(100 * SECOND).gb_seconds, billed);
+        }
+    }
+
+    #[test]
+    fn so_does_another_drivers_line() {
+        for (spoke, billed) in [(12, 60.0), (20, 11.0), (65, 60.0)] {
+            let mut lines = roster();
+            lines.note_outage(11 * SECOND, 70 * SECOND);
+            lines.hear(2, line(spoke, Sequel::Left));
+            lines.rule_out_outages(&BTreeSet::new());
+            assert_eq!(lines.line(1).unwrap().usage.gb_seconds, billed);
         }
     }
 

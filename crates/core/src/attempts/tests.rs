@@ -38,6 +38,7 @@ pub fn launch(ticket: u64, cells: u32) -> Launch {
         usual_s: 10.0,
         has_copies: false,
         dollars: None,
+        deaths: 0,
     }
 }
 
@@ -344,6 +345,14 @@ fn a_death_that_is_told_long_after_the_last_record_counts() {
     reader.replay_entry(0, &old.take_unsaved()[0]);
     reader.replay_record(0.into(), &report(Phase::Ended, 4, 4, 100), SECOND);
     assert_eq!(reader.entries_of(0)[0].fate, Fate::Lost);
+}
+
+#[test]
+fn a_record_that_was_renewed_after_its_listing_does_not_end_its_worker_early() {
+    let mut table = table(1);
+    table.replay_record(0.into(), &report(Phase::Working, 80, 1, 9), 10 * SECOND);
+    let deadline = table.open[&0.into()].deadline(TIMEOUT);
+    assert!(deadline >= START - 80 * SECOND + TIMEOUT);
 }
 
 #[test]

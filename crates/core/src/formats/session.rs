@@ -4,6 +4,7 @@
 //! A driver rewrites its [`Session`] every few seconds. To keep that write small, it moves
 //! finished attempts into [`AttemptPage`]s, which are written once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::de::Error;
@@ -14,6 +15,7 @@ use crate::attempts::Roster;
 use crate::cost::{InputReads, Prices, Requests, Usage};
 use crate::input::Filter;
 use crate::names::{JobId, Scratch, Series};
+use crate::relay::Call;
 use crate::spec::JobSpec;
 use crate::step::Kind;
 
@@ -120,6 +122,9 @@ pub struct Leader {
     pub since: f64,
     /// How much longer than usual that term is, because the store is slow to answer its driver.
     pub extra: Duration,
+    /// What started that driver, if its death would be heard of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub call: Option<Call>,
 }
 
 /// What one command asked of a job.
@@ -275,6 +280,24 @@ pub struct Launch {
     /// The most that it may cost, if that is limited.
     #[serde(default, skip_serializing_if = "is_default")]
     pub dollars: Option<f64>,
+    /// A bit for each of the 64 tickets before it, the latest lowest, which is set if its driver has heard
+    /// that worker die. The driver may die too before it can save that.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub deaths: u64,
+}
+
+impl Launch {
+    /// The numbers of the tickets that its `deaths` stand for.
+    pub fn dead(self) -> impl Iterator<Item = u64> {
+        let bits = (0..64).filter(move |bit| self.deaths >> bit & 1 == 1);
+        bits.filter_map(move |bit| self.ticket.checked_sub(bit + 1))
+    }
+
+    /// Sets its `deaths` from the numbers of all the `dead`.
+    pub fn set_dead(&mut self, dead: &BTreeSet<u64>) {
+        let recent = dead.range(self.ticket.saturating_sub(64)..self.ticket);
+        self.deaths = recent.map(|number| 1 << (self.ticket - 1 - number)).sum();
+    }
 }
 
 /// One invocation, as a line of the bill and of the report. The fields that it shares with

@@ -35,6 +35,7 @@ mod splits;
 mod stretch;
 mod survey;
 mod table_log;
+pub mod taken;
 mod testimony;
 mod waivers;
 mod width;

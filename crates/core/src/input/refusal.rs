@@ -115,6 +115,14 @@ pub enum Refusal {
         "{0} has no checksum and the endpoint has no TLS, so bytes that are changed on the way could go unnoticed"
     )]
     Unchecked(String),
+    #[error(
+        "{0} has changed since the table took its rows. Put it back as it was, or leave it out with --exclude, and put any new rows in a file of their own"
+    )]
+    ChangedSinceTaken(String),
+    #[error(
+        "{0}. It lists the files that the table has taken. Restore it, or else remove the table's property skysort.taken and name only new files from then on"
+    )]
+    TakenUnknown(String),
     #[error("{0}")]
     Table(String),
 }

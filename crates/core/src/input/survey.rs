@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::taken::Sieve;
 use super::{Files, Filter, InputFile, Refusal, Share, Skipped, Stretch, StretchTask, Testimony};
 use crate::form::Form;
 use crate::formats::compression::Compressor;
@@ -33,6 +34,9 @@ pub struct SurveyTask {
     /// The stretch to survey, if it is not the whole input.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stretch: Option<StretchTask>,
+    /// Makes its findings testimonies of the files that are [new](Testimony::new_files).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sieve: Option<Box<Sieve>>,
 }
 
 /// How a survey ended.
@@ -92,6 +96,9 @@ pub struct Sample {
     pub packing: Option<Packing>,
     /// The share of the input that crosses the workers' links twice, for want of a CRC.
     pub reread_share: f64,
+    /// About how many partitions the result will have, or 0 if it is not partitioned.
+    #[serde(default, skip_serializing_if = "crate::group::is_zero")]
+    pub partitions: u64,
 }
 
 /// What a forecast needs to know of a [`Sample`].
@@ -101,6 +108,9 @@ pub struct Sampled {
     pub ratios: Ratios,
     /// Its [`reread_share`](Sample::reread_share).
     pub reread_share: f64,
+    /// Its [`partitions`](Sample::partitions).
+    #[serde(default, skip_serializing_if = "crate::group::is_zero")]
+    pub partitions: u64,
 }
 
 impl Default for Sampled {
@@ -108,6 +118,7 @@ impl Default for Sampled {
         Self {
             ratios: Ratios::NONE,
             reread_share: 0.0,
+            partitions: 0,
         }
     }
 }
@@ -191,6 +202,7 @@ impl Sample {
                 .then(|| Packing::new(layout, blocks, &sorted))
                 .flatten(),
             reread_share: 0.0,
+            partitions: 0,
         }
     }
 
@@ -210,6 +222,7 @@ impl Sample {
         Sampled {
             ratios: self.ratios(),
             reread_share: self.reread_share,
+            partitions: self.partitions,
         }
     }
 

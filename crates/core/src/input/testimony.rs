@@ -23,6 +23,9 @@ pub struct Testimony {
     pub reread_share: f64,
     /// How it differs from the files that it was compared with.
     pub difference: Option<String>,
+    /// Those of its files that have passed the task's sieve, if that has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_files: Option<Vec<InputFile>>,
 }
 
 /// What a stretch has of one INPUT.

@@ -112,6 +112,21 @@ impl Forecast {
             usage: model.usage,
         }
     }
+
+    /// The same, with the requests for the files in the folders of partitions. Plans are compared
+    /// without those, since no plan avoids them.
+    pub fn with_partitions(problem: &Problem, platform: &Platform, plan: &Plan) -> Self {
+        let mut forecast = Self::new(problem, platform, plan);
+        if let Some(borders) = problem.partitions.checked_sub(1) {
+            // Each cell has a file besides its list, and one more for each border in it.
+            let passes = pass::passes(problem, platform, plan);
+            let files = passes[passes.len() - 1].objects as u64 + borders;
+            // A file is looked for, stored and read back.
+            forecast.usage.requests.put += files;
+            forecast.usage.requests.get += 2 * files;
+        }
+        forecast
+    }
 }
 
 struct Model<'a> {

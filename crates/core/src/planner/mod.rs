@@ -83,6 +83,8 @@ pub struct Problem {
     pub file_bytes: Option<u64>,
     /// What the last merge does about equal keys.
     pub ties: Ties,
+    /// About how many partitions the result has, or 0 if it is not partitioned.
+    pub partitions: u64,
 }
 
 /// Which of time and money matters more.
@@ -166,6 +168,7 @@ impl Problem {
             passes: None,
             file_bytes: None,
             ties: Ties::default(),
+            partitions: 0,
         }
     }
 

@@ -92,7 +92,13 @@ pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
             .filter(pays)
         {
             let passes = (2..=MAX_PASSES).filter(allows);
-            plans.extend(passes.filter_map(|passes| search.descend(passes, codec)));
+            // Once another pass is no gain, yet more are none either.
+            let mut last_rank = f64::INFINITY;
+            let deeper = passes.filter_map(|passes| search.descend(passes, codec));
+            plans.extend(deeper.take_while(|plan| {
+                let rank = search.rank(plan);
+                rank <= std::mem::replace(&mut last_rank, rank)
+            }));
         }
     }
     // One pass takes one worker, so if more were asked for, it is only for input too small to

@@ -349,14 +349,18 @@ fn merges(
                 _ => choice.merged_block_factor,
             },
         };
-        let block_bytes = blocks.size()?;
         let budget = Budget::new(layout, memory_bytes);
-        let room = budget.merge_cell_bytes(fan_in, block_bytes);
         // A table's ratio is only an estimate, so files whose rows do not fit are made smaller.
         let asked_bytes = file_bytes.min(problem.file_bytes.map(|bytes| layout.fit(bytes)));
-        if room < (2 * block_bytes).max(asked_bytes.unwrap_or(0).min(problem.bytes)) {
-            return None;
-        }
+        let with_room = |block_bytes: u64| {
+            let room = budget.merge_cell_bytes(fan_in, block_bytes);
+            let needed = (2 * block_bytes).max(asked_bytes.unwrap_or(0).min(problem.bytes));
+            (room >= needed).then_some((block_bytes, room))
+        };
+        // Larger blocks only save time, so they give way where no worker is large enough for them.
+        let is_largest = memory_bytes >= platform.memory_bytes;
+        let (block_bytes, room) = (blocks.size(blocks.handed_bytes()).and_then(with_room))
+            .or_else(|| blocks.size(0).filter(|_| is_largest).and_then(with_room))?;
         let room = match file_bytes {
             Some(_) => room,
             None => room_beside_sips(budget, fan_in, block_bytes).clamp(room / 2, room),
@@ -415,7 +419,17 @@ struct BlockNeeds<'a> {
 }
 
 impl BlockNeeds<'_> {
-    fn size(&self) -> Option<u64> {
+    /// The size from which handing a table's blocks between threads costs little.
+    fn handed_bytes(&self) -> u64 {
+        let stream_bytes = self.share_bytes / u64::from(self.fan_in);
+        match self.problem.layout.is_fixed() {
+            true => 0,
+            false => (HANDOVER_BYTES.saturating_mul(stream_bytes).isqrt()).min(MOST_HANDED_BYTES),
+        }
+    }
+
+    /// Their size, if at least `handed_bytes` are wanted.
+    fn size(&self, handed_bytes: u64) -> Option<u64> {
         let Self {
             budget,
             indexed_bytes,
@@ -437,11 +451,7 @@ impl BlockNeeds<'_> {
             .min(budget.usable_bytes() / 10 / fan_in)
             .min(self.cell_bytes / fan_in);
         let wanted = (best.min(most) as f64 * self.factor) as u64;
-        let handed = match layout.is_fixed() {
-            true => 0,
-            false => (HANDOVER_BYTES.saturating_mul(self.share_bytes / fan_in)).isqrt(),
-        };
-        let wanted = wanted.max(handed.min(MOST_HANDED_BYTES));
+        let wanted = wanted.max(handed_bytes);
         let bytes = layout.fit(wanted.min(most)).max(least);
         let fits = bytes <= budget.largest_block_bytes()
             && Index::size_hint(&layout, indexed_bytes, bytes) <= budget.index_bytes();

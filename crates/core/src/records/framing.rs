@@ -90,6 +90,22 @@ pub(super) fn same_key_bits(a: u128, b: u128) -> bool {
     (a ^ b) >> 32 == 0
 }
 
+/// Starts to load `length` bytes from `bytes[at]` on into the cache, or as many as it takes for the
+/// processor to go on by itself.
+#[inline(always)]
+pub(super) fn prefetch(bytes: &[u8], at: usize, length: usize) {
+    const LINE_BYTES: usize = 64;
+    const MOST_BYTES: usize = 1024;
+    // Four lines at a time, so that records of like size take the same branches.
+    let mut done = 0;
+    while done < length.min(MOST_BYTES) {
+        for line in 0..4 {
+            prefetch_index::prefetch_index(bytes, at + done + line * LINE_BYTES);
+        }
+        done += 4 * LINE_BYTES;
+    }
+}
+
 /// How many bytes `a` and `b` start with in common.
 #[inline]
 pub(crate) fn common_prefix(a: &[u8], b: &[u8]) -> usize {

@@ -3,7 +3,7 @@
 use cmov::Cmov as _;
 use serde::{Deserialize, Serialize};
 
-use super::framing::{Framing, RowFraming, same_key_bits};
+use super::framing::{Framing, RowFraming, prefetch, same_key_bits};
 use super::{Fixed, Layout, Packed, code};
 
 /// Where a block starts in a source, which is a sequence of objects.
@@ -40,7 +40,8 @@ pub struct Block<B> {
 /// The tag of a source that has run out. It loses to every record, since no source has this number.
 const SPENT: u128 = u128::MAX;
 
-/// How far ahead of a source's next record its bytes are loaded into the cache.
+/// How far ahead of a source's next record its bytes are loaded into the cache. Hundreds of streams are
+/// too many for the processor to follow by itself.
 const PREFETCH_RECORDS: usize = 3;
 
 /// Merges sorted sources of blocks, stably, with a tree of losers.
@@ -201,7 +202,7 @@ where
             }
             let record_bytes = record.len();
             let rest = &head.rest()[record_bytes..];
-            prefetch(rest, PREFETCH_RECORDS * record_bytes);
+            prefetch(rest, PREFETCH_RECORDS * record_bytes, record_bytes);
             let mut winner = if rest.is_empty() {
                 self.leave_block(framing, source)?
             } else {
@@ -273,12 +274,4 @@ fn tag(framing: impl Framing, bytes: &[u8], before: Option<&[u8]>, source: usize
         None => code::first(key),
     };
     code | source as u128
-}
-
-/// Starts to load the two cache lines from `bytes[at]` on: hundreds of streams are too many for the
-/// processor to follow by itself.
-#[inline]
-fn prefetch(bytes: &[u8], at: usize) {
-    prefetch_index::prefetch_index(bytes, at);
-    prefetch_index::prefetch_index(bytes, at + 64);
 }

@@ -1,15 +1,15 @@
 //! The sort kernel.
 
 use super::Layout;
-use super::framing::{Framing, RowFraming, TAG_KEY_BYTES, common_prefix, same_key_bits};
+use super::framing::{Framing, RowFraming, TAG_KEY_BYTES, common_prefix, prefetch, same_key_bits};
 
 /// Fewer tags than this are not worth the tables of a counting sort.
 const FEWEST_COUNTED: usize = 512;
 /// How far ahead records are loaded into the cache as they are taken out in order. Without that,
 /// three quarters of the time went to waiting for each row's size.
 const PREFETCH_RECORDS: usize = 16;
-/// A record of 100 bytes lies in up to this many lines of the cache.
-const PREFETCH_LINES: usize = 3;
+/// How far ahead a chunk is loaded as its tags are made. Each row's size must be read to find the next.
+const PREFETCH_BYTES: usize = 4096;
 /// So few records are compared by their keys sooner than they are given new tags.
 const MOST_COMPARED: usize = 4;
 
@@ -56,7 +56,9 @@ impl Sorter {
         while offset < chunk.len() {
             let rest = &chunk[offset..];
             self.tags.push(framing.tag(rest, 0, offset as u32));
-            offset += framing.record(rest).len();
+            let record_bytes = framing.record(rest).len();
+            prefetch(rest, PREFETCH_BYTES, record_bytes);
+            offset += record_bytes;
         }
         sort_tags(&mut self.tags, &mut self.scratch);
         if !framing.tags_decide() {
@@ -107,13 +109,12 @@ pub struct Sorted<'a> {
 impl<'a> Sorted<'a> {
     #[inline]
     fn peek(&self) -> Option<&'a [u8]> {
-        if let Some(&later) = self.tags.as_slice().get(PREFETCH_RECORDS) {
-            for line in 0..PREFETCH_LINES {
-                prefetch_index::prefetch_index(self.chunk, later as u32 as usize + 64 * line);
-            }
-        }
         let offset = *self.tags.as_slice().first()? as u32 as usize;
-        Some(self.layout.record(&self.chunk[offset..]))
+        let record = self.layout.record(&self.chunk[offset..]);
+        if let Some(&later) = self.tags.as_slice().get(PREFETCH_RECORDS) {
+            prefetch(self.chunk, later as u32 as usize, record.len());
+        }
+        Some(record)
     }
 
     /// Copies the next records into `out`, and returns how many bytes that was. It stops only at

@@ -65,6 +65,15 @@ pub struct Encoded {
 }
 
 impl Totals {
+    /// What is left of these without `part` of them.
+    #[must_use]
+    pub fn without(self, part: Self) -> Self {
+        Self {
+            records: self.records.saturating_sub(part.records),
+            checksum: Checksum(self.checksum.0.wrapping_sub(part.checksum.0)),
+        }
+    }
+
     /// Those of the one record that has this `payload`.
     #[inline]
     pub fn of(payload: &[u8]) -> Self {

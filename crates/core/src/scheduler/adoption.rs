@@ -33,8 +33,14 @@ impl Scheduler<'_> {
             let attempt = self.table.open.get_mut(&ticket).expect("the row is open");
             (attempt.role, attempt.span) = (role, span);
             (attempt.tries, attempt.slow_tries) = (0, 0);
-            (attempt.replace, attempt.demand) = (false, Demand::default());
-            self.schedule_check(ticket);
+            attempt.replace = attempt.owns() && attempt.is_repairing();
+            attempt.demand = Demand::default();
+            let attempt = &self.table.open[&ticket];
+            // Checks grow rarer as a silence lasts, and this driver may not live until the next.
+            match attempt.owns() && self.now >= self.silent_at(attempt) {
+                true => self.checks.add(ticket, self.now, false),
+                false => self.schedule_check(ticket),
+            }
         }
     }
 
@@ -53,7 +59,10 @@ impl Scheduler<'_> {
         if attempt.has_ended() {
             return (Role::Dismissed, span);
         }
-        match self.board.adopt(&span) {
+        if attempt.is_repairing() {
+            (self.board).handle_damage(span.step, span.cells.start, attempt.started);
+        }
+        match self.board.adopt(&span, attempt.is_repairing()) {
             Some(span) => (Role::Owner { has_backup: false }, span),
             None => (Role::Dismissed, span),
         }

@@ -257,11 +257,12 @@ impl Board {
     }
 
     /// Hands out what is open of `span` to a worker that is already at it, up to the first cell that
-    /// another has or that is damaged. Gives nothing if that leaves it no work.
-    pub fn adopt(&mut self, span: &Span) -> Option<Span> {
+    /// another has, or that is damaged unless it `replaces` that. Gives nothing if it is left no work.
+    pub fn adopt(&mut self, span: &Span, replaces: bool) -> Option<Span> {
         let (step, states) = (span.step, &self.cells[span.step].states);
-        let is_free =
-            |&cell: &u32| states[cell as usize] != State::Claimed && !self.is_damaged(step, cell);
+        let is_free = |&cell: &u32| {
+            states[cell as usize] != State::Claimed && (replaces || !self.is_damaged(step, cell))
+        };
         let free = span.cells.clone().take_while(is_free);
         let open: Vec<_> = free
             .filter(|&cell| states[cell as usize] == State::Open)
@@ -339,6 +340,7 @@ impl Board {
             return false;
         }
         self.repairs.insert((step, cell), None);
+        self.completed.retain(|&it| it != step);
         self.cells[step].set(cell, State::Open);
         self.requeue(step);
         self.refresh();

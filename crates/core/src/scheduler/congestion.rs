@@ -157,7 +157,11 @@ impl Congestion {
         // Both shares are noisy, and more so the larger they are.
         if excess > self.tuning.tolerated + self.background() / 2.0 {
             if !self.undo_vain_cuts(refused, delivered) {
-                self.cut(excess, was_saturated);
+                // A long first round has a fleet that started together, and then asked for little.
+                let was_start = self.previous.reads.total() == 0.0
+                    && now > self.round.started + 2 * self.tuning.round;
+                let is_overloaded = excess > self.tuning.overloaded && !was_start;
+                self.cut(excess, was_saturated || is_overloaded);
                 self.last_cut = Some(now);
             }
         } else {
@@ -220,7 +224,7 @@ impl Congestion {
     /// Lowers the rate, after the load has caused an `excess` share of reads to be refused.
     fn cut(&mut self, excess: f64, was_saturated: bool) {
         let best = self.deliveries.iter().copied().fold(0.0, f64::max);
-        let ceiling = if was_saturated || excess > self.tuning.overloaded {
+        let ceiling = if was_saturated {
             best.min(self.rate)
         } else {
             self.rate
@@ -336,6 +340,24 @@ mod tests {
         };
         (path.congestion).on_requests(TUNING.round, reads, Outcomes::default(), load);
         assert_eq!(path.congestion.rate(), 2000.0);
+    }
+
+    #[test]
+    fn the_refusals_of_a_fleet_that_starts_together_are_no_overload() {
+        let mut congestion = Congestion::new(5000.0, TUNING);
+        let reads = Outcomes {
+            served: 200.0,
+            refused: 800.0,
+        };
+        let load = Load {
+            steady: 1000.0,
+            expected: 0.0,
+            backlog_since: None,
+        };
+        congestion.on_requests(6 * TUNING.round, reads, Outcomes::default(), load);
+        assert!(congestion.rate() > 4500.0);
+        congestion.on_requests(7 * TUNING.round, reads, Outcomes::default(), load);
+        assert!(congestion.rate() <= 1000.0);
     }
 
     #[test]

@@ -108,6 +108,7 @@ impl Scheduler<'_> {
             has_copies: step.series == Some(Series::Parts)
                 && self.platform.copies(step.cell_bytes as f64),
             dollars: None,
+            deaths: 0,
         }
     }
 
@@ -159,6 +160,7 @@ impl Scheduler<'_> {
         );
         let ticket = self.table.new_ticket();
         let mut launch = self.launch(ticket.number, &span, reason);
+        launch.set_dead(&self.dead);
         launch.dollars = (self.table).allot(&launch, self.sharers(launch.pass, tries));
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());

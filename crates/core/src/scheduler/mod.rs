@@ -71,7 +71,7 @@ mod tests;
 mod tuning;
 mod turns;
 
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use admission::Admission;
@@ -140,6 +140,8 @@ pub struct Scheduler<'t> {
     leftovers: BTreeMap<Ticket, Leftover>,
     /// The longest that a worker has lived, and then died without storing the first of its cells.
     lives: BTreeMap<(StepId, u32), Duration>,
+    /// The numbers of the tickets whose workers it has heard die.
+    dead: BTreeSet<u64>,
     /// How many slots the job could use at each recent moment, oldest first.
     recent_needs: VecDeque<(Duration, u32)>,
     actions: VecDeque<Action>,
@@ -193,6 +195,7 @@ impl<'t> Scheduler<'t> {
             flags: Flags::new(tuning),
             leftovers: BTreeMap::new(),
             lives: BTreeMap::new(),
+            dead: BTreeSet::new(),
             recent_needs: VecDeque::new(),
             actions: VecDeque::new(),
             next_search: Duration::ZERO,

@@ -41,6 +41,7 @@ impl Scheduler<'_> {
                 self.take_report(ticket, report);
             }
             Reply::Died(error) => {
+                self.dead.insert(ticket.number);
                 self.has_faults = true;
                 self.dismiss(ticket, Reason::Retry, Some(Stop::Retry(error.clone())));
             }
@@ -327,7 +328,7 @@ impl Scheduler<'_> {
         }
     }
 
-    fn silent_at(&self, attempt: &Attempt) -> Duration {
+    pub(super) fn silent_at(&self, attempt: &Attempt) -> Duration {
         if self.config.has_records {
             self.speculation
                 .silent_at(attempt, self.admission.background())

@@ -93,11 +93,15 @@ impl Scheduler<'_> {
         if let Some(error) = (attempt.report.trouble.clone()).filter(|_| !attempt.is_replayed) {
             self.patience.on_outage(Some(error));
         }
-        // So may what halted it. If that lasts, a worker of this driver meets it too.
+        // So may what halted it, and its command may have allowed less than this one. If the cause
+        // lasts, a worker of this driver meets it too.
         let stop = match stop {
-            Some(Stop::Halt(error) | Stop::Absent(error)) if attempt.is_replayed => {
-                Some(Stop::Retry(error))
-            }
+            Some(
+                Stop::Halt(error)
+                | Stop::Absent(error)
+                | Stop::Untyped(error)
+                | Stop::BadRows(error),
+            ) if attempt.is_replayed => Some(Stop::Retry(error)),
             stop => stop,
         };
         let owned = attempt.owns();

@@ -293,6 +293,8 @@ fn in_whole_cells(
     fractions.sort_by(|a, b| b.total_cmp(a));
     // The spans with a larger fraction than this one each take one of the odd cells.
     match fractions.get(odd as usize).filter(|it| it.is_finite()) {
+        // With no odd cell, a horizon in the middle of a cell could round a span up, and leave a slot idle.
+        Some(&fraction) if odd < 1.0 && fraction < 0.5 => level,
         Some(&fraction) => (level + cell / 2).saturating_sub(cell.mul_f64(fraction)),
         None => level,
     }
@@ -407,6 +409,18 @@ mod tests {
         let level = in_whole_cells(level, &free_at, work, opening, cell);
         let cells = |slot| (level - opening * slot).div_duration_f64(cell).round();
         assert_eq!([0, 8, 10, 99].map(cells), [11.0, 11.0, 10.0, 10.0]);
+    }
+
+    #[test]
+    fn cells_that_divide_evenly_leave_no_span_near_one_more() {
+        let (opening, cell) = (Duration::from_micros(30), Duration::from_millis(640));
+        for (slots, each) in [(8, 1), (6, 1), (8, 4), (32, 2)] {
+            let free_at = vec![Duration::ZERO; slots as usize];
+            let work = (cell * slots * each).mul_f64(1.0 + TUNING.fault_margin);
+            let level = water_fill(&free_at, work, opening, cell / 2);
+            let cells = in_whole_cells(level, &free_at, work, opening, cell).div_duration_f64(cell);
+            assert!((cells - f64::from(each)).abs() < 0.1, "{cells}");
+        }
     }
 
     #[test]

@@ -53,7 +53,8 @@ impl Speculation {
         let report = &attempt.report;
         // Only the store's refusals and outages excuse a worker. Its streams also stall when its link is slow.
         let is_refused = fleet.is_refusing && report.usage.throttled > 0;
-        if speeds.basis(step) == Basis::Guess || is_refused && report.trouble.is_some() {
+        let awaits_store = report.is_jammed || is_refused && report.trouble.is_some();
+        if speeds.basis(step) == Basis::Guess || awaits_store {
             return false;
         }
         let cells = attempt.span.count();
@@ -92,6 +93,9 @@ impl Speculation {
         step: &Step,
         speeds: &Speeds,
     ) -> bool {
+        if attempt.report.is_jammed {
+            return false;
+        }
         let mut end = attempt.estimated_end(step, speeds);
         // A merger whose uploads are slow has soon read all of a short span, so each of its records
         // would put that end off.
@@ -338,6 +342,18 @@ mod tests {
             assert!(is_slow(report.clone(), 0));
             report.usage.throttled = 1;
             assert!(!is_slow(report, 0));
+        }
+    }
+
+    #[test]
+    fn one_whose_store_is_jammed_is_neither_slow_nor_overdue() {
+        let speculation = Speculation::new(&platform(), 32, TUNING);
+        for is_jammed in [false, true] {
+            let mut attempt = attempt(0..10);
+            attempt.report = working(2.0, 10.0);
+            attempt.report.is_jammed = is_jammed;
+            let is_overdue = speculation.is_overdue(VANISHED, &attempt, &merge(10), &peers());
+            assert_eq!([is_overdue, is_slow(attempt.report, 0)], [!is_jammed; 2]);
         }
     }
 

@@ -472,6 +472,30 @@ fn after_a_fault_a_short_span_gets_a_backup() {
 }
 
 #[test]
+fn an_adopted_worker_that_has_long_been_silent_is_replaced_at_once() {
+    let mut table = inherited(std::iter::once(0..1));
+    let now = Duration::from_secs(40);
+    (1..=40).for_each(|step| table.advance(now * step / 40));
+    let mut rig = Rig::with_table(table, 1, 4);
+    rig.now = now;
+    rig.run(0.5);
+    assert_eq!(rig.revoked, [of_another(0)]);
+    assert_eq!(rig.invoked[0].span.cells, 0..1);
+}
+
+#[test]
+fn a_launch_names_the_workers_that_were_heard_to_die_and_no_others() {
+    let mut rig = Rig::new(64, 8);
+    rig.run(0.1);
+    rig.reply(0, Reply::Lost("cut".to_owned()));
+    rig.reply(1, Reply::Died("killed".to_owned()));
+    rig.reply(3, Reply::Died("killed".to_owned()));
+    rig.run(0.5);
+    let dead = rig.invoked.last().unwrap().launch.dead();
+    assert_eq!(Vec::from_iter(dead), [3, 1]);
+}
+
+#[test]
 fn an_adopted_span_with_a_stored_cell_gets_no_backup() {
     let mut rig = Rig::with_table(inherited([0..2, 2..4]), 4, 8);
     rig.scheduler.mark_done(0, &[0], false);

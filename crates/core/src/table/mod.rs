@@ -238,6 +238,9 @@ pub struct Target {
     pub last_id: i32,
     /// Whether the input is its own files, whose columns are then found by id and not by name.
     pub is_source: bool,
+    /// The columns that it has been fed without before. Their names are not misspelt, so the input may lack them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dropped: Vec<String>,
 }
 
 /// How the parts of one earlier result of text are written.
@@ -273,6 +276,9 @@ pub struct Guesses {
     /// The columns that options name and that it lacked. The job fails unless some row has each.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unseen: Vec<String>,
+    /// Those of them that no row need have, since they are only to be [dropped again](Target::dropped).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub excused: Vec<String>,
     /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
     /// not read.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -293,7 +299,7 @@ pub struct Guesses {
     /// has [both kinds](Self::kind_bits): floats and doubles.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub compared_floats: Vec<String>,
-    /// The partitions of JSON that Parquet stores as strings by a guess. The job fails if one has
+    /// The keys of JSON that Parquet stores as strings by a guess. The job fails if one has
     /// [both kinds](Self::kind_bits): numbers or booleans, and strings that read as such.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unquoted: Vec<String>,
@@ -351,6 +357,9 @@ pub struct Guesses {
     /// for where. Rows refer to these by their places. They affect no result.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub leads: Vec<(u16, String)>,
+    /// The partitions that the table is to have. Until the sample has been read, only advice knows of them.
+    #[serde(skip)]
+    pub partitions: Vec<Partition>,
 }
 
 impl Guesses {

@@ -179,6 +179,49 @@ impl Table {
         key::encode(&self.keys, &values).ok()
     }
 
+    /// The option that has asked for its key at `index`.
+    pub fn option_of(&self, index: usize) -> &'static str {
+        match self.asked_partitions().nth(index) {
+            Some(_) => "--partition-by",
+            None => "--by",
+        }
+    }
+
+    /// That option as a shell takes it, with all its keys, but with `key_type` for this one.
+    pub fn option_with(&self, index: usize, key_type: KeyType) -> String {
+        let (option, mut levels) = (self.option_of(index), self.asked_partitions());
+        let words = self.keys.iter().enumerate().filter_map(|(at, key)| {
+            let key_type = if at == index { key_type } else { key.key_type };
+            let word = match levels.next() {
+                Some(Partition {
+                    name,
+                    period: Some(period),
+                }) if key_type == KeyType::Timestamp => {
+                    format!("{name}={period}({})", key.name)
+                }
+                _ => Key {
+                    key_type,
+                    ..key.clone()
+                }
+                .to_string(),
+            };
+            (self.option_of(at) == option).then_some(word)
+        });
+        let list = Vec::from_iter(words).join(",");
+        match list
+            .chars()
+            .all(|it| it.is_alphanumeric() || "_-.,:".contains(it))
+        {
+            true => format!("{option} {list}"),
+            false => format!("{option} '{}'", list.replace('\'', r"'\''")),
+        }
+    }
+
+    /// Its partitions, even while its sample is being read.
+    pub fn asked_partitions(&self) -> impl Iterator<Item = &Partition> {
+        self.partitions.iter().chain(&self.guesses.partitions)
+    }
+
     /// Its partitions, as a user would ask for them.
     pub fn partition_requests(&self) -> impl Iterator<Item = PartitionRequest> {
         let levels = self.partitions.iter().cloned().zip(&self.keys);

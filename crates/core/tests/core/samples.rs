@@ -121,6 +121,7 @@ pub fn session() -> Session {
         usual_s: 0.0,
         has_copies: false,
         dollars: None,
+        deaths: 0,
     };
     let attempt = AttemptEntry {
         done: 3,

@@ -10,14 +10,16 @@ use skysort_core::commit::{
     CheckedFile, Destination, FileList, Inspection, Label, Receipt, chosen_edition,
 };
 use skysort_core::formats::Damage;
-use skysort_core::names::{Series, edition_of, first_edition, split_part};
-use skysort_core::records::Summary;
+use skysort_core::names::{
+    Series, edition_of, first_edition, next_edition, split_part, split_partition,
+};
+use skysort_core::records::{Encoded, Summary};
 use skysort_core::safeguard::Safeguard;
 use tokio::time::sleep;
 
 use super::inspector::{CHANGED, MISSING, Objection, Verdict, damaged, label_of};
 use super::{Inspector, Listing, Parts, Proof, Result, read_if_sound};
-use crate::store::Head;
+use crate::store::{Head, Store};
 
 /// How many files of one cell are inspected side by side.
 const FILES_AT_ONCE: usize = 16;
@@ -67,6 +69,7 @@ impl Parts {
         let is_unchanged = |file: &CheckedFile| {
             let object = listed.get(&file.name).filter(|it| it.etag == file.etag);
             object.is_some_and(|it| self.fits(cell, &file.name, &file.summary, it.bytes))
+                || self.presumed.contains(&cell)
                 || Safeguard::LastLook.is_removed()
         };
         let proof = match known {
@@ -111,6 +114,7 @@ impl Parts {
                 None => return Ok(None),
             }
         }
+        files.sort_by(|a, b| a.summary.first_key.cmp(&b.summary.first_key));
         Ok(Some(match first_error {
             Some(error) => Inspection::Damaged { at: wanting, error },
             None => Inspection::Sound(Receipt { files }),
@@ -138,9 +142,65 @@ impl Parts {
             ));
         }
         let listed = self.listed.iter().flat_map(|it| it.files_of(cell));
-        Ok(Vec::from_iter(
-            listed.map(|it| (first_edition(&it.path), None)),
-        ))
+        let found = self.found.get(&cell).into_iter().flatten().cloned();
+        let names = listed.map(|it| first_edition(&it.path)).chain(found);
+        Ok(names.map(|it| (it, None)).collect())
+    }
+
+    /// Lets the files in the folders of partitions stand in for the lists that a clean-up has deleted.
+    /// Only the CRC of a committed manifest can then show that they are all there.
+    pub async fn find_files(&mut self) -> Result<()> {
+        let (job, form) = (self.expected.job, &self.expected.form);
+        for object in self.store.objects(&form.prefix(Some(job))).await? {
+            let first = first_edition(&object.path);
+            if let Some(cell) = Series::Parts.cell(job, &first)
+                && split_partition(&first).1 == self.expected.name(cell)
+            {
+                self.found.entry(cell).or_default().insert(first);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the `wanting` cells for empty ones whose blanks a clean-up has deleted, and says whether they
+    /// can be. Only the CRC of a committed manifest can then show that they were.
+    pub fn presume_empty(&mut self, wanting: &[(u32, Destination)]) -> bool {
+        let is_bare = |(cell, at): &(u32, Destination)| {
+            at.occupant.is_none() && at.name == self.expected.name(*cell)
+        };
+        let are_bare = !self.expected.is_plain() && wanting.iter().all(is_bare);
+        let Some(read) = self.expected.read.filter(|_| are_bare) else {
+            return false;
+        };
+        let cells = Vec::from_iter(wanting.iter().map(|it| it.0));
+        self.forget(&cells);
+        let others = self
+            .files(self.cells())
+            .filter_map(|it| Some(it.summary.encoded.as_ref()?.taken));
+        // They have dropped all that no file accounts for. A manifest has only the sum of that.
+        let mut rest = read.without(others.sum());
+        if rest.records > 0 && !self.expected.ties.unique {
+            return false;
+        }
+        for cell in cells {
+            let taken = std::mem::take(&mut rest);
+            let encoded = Encoded {
+                taken,
+                dropped: taken,
+                ..Encoded::default()
+            };
+            let blank = CheckedFile {
+                name: Series::Blanks.name(self.expected.job, cell),
+                summary: Summary {
+                    encoded: Some(Box::new(encoded)),
+                    ..Summary::default()
+                },
+                etag: String::new(),
+            };
+            self.receipts.insert(cell, blank.into());
+            self.presumed.insert(cell);
+        }
+        true
     }
 
     /// Inspects the edition that counts of the part `first`, or else the blank of its `cell`. If that is
@@ -174,8 +234,11 @@ impl Parts {
                 }
             }
         }
+        // A cell may lack thousands of files, and a listing costs as much as to store one.
+        let is_one_of_many = blank.is_none();
         if !self.editions.are_fixed
-            && let Some(name) = self.last_edition(&first).await?
+            && (!is_one_of_many || self.store.head(&next_edition(part)).await?.is_some())
+            && let Some(name) = last_edition(&self.store, &first).await?
             && edition_of(&name) > edition_of(part)
             && let Some(head) = self.store.head(&name).await?.map(labelled)
         {
@@ -184,20 +247,13 @@ impl Parts {
                 .await?;
             return Ok(self.inspection(&name, head.etag, verdict));
         }
+        let is_unlisted = blank.is_some() && self.expected.form.partitioned().is_some();
         let (occupant, damage) = wanting.unwrap_or((None, Damage::new(MISSING)));
-        Ok(Some(self.damage_at(part, occupant, &damage)))
-    }
-
-    /// The name of the last edition of the part `first` that is stored.
-    async fn last_edition(&self, first: &str) -> Result<Option<String>> {
-        let names = self
-            .store
-            .objects(split_part(first).0)
-            .await?
-            .into_iter()
-            .map(|it| it.path);
-        let editions = names.filter(|name| first_edition(name) == first);
-        Ok(editions.max_by_key(|name| edition_of(name)))
+        let mut inspection = self.damage_at(part, occupant, &damage);
+        if is_unlisted && let Inspection::Damaged { error, .. } = &mut inspection {
+            *error = format!("the list of the folders that have a {first} is lost");
+        }
+        Ok(Some(inspection))
     }
 
     /// What the `verdict` on the object with this `name` and `etag` shows, if anything.
@@ -281,4 +337,12 @@ impl Parts {
         };
         is_as_known && summary.file_bytes(&self.expected.form.layout()) == bytes
     }
+}
+
+/// The name of the last edition of the part `first` that is stored.
+pub(crate) async fn last_edition(store: &Store, first: &str) -> Result<Option<String>> {
+    let objects = store.objects(split_part(first).0).await?;
+    let names = objects.into_iter().map(|it| it.path);
+    let editions = names.filter(|name| first_edition(name) == first);
+    Ok(editions.max_by_key(|name| edition_of(name)))
 }

@@ -8,6 +8,7 @@ use skysort_core::commit::{CheckedFile, Etags, Label, Receipt};
 use skysort_core::formats::Damage;
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::CrcKind;
+use skysort_core::names::WORK;
 use skysort_core::records::{Layout, Summary};
 
 use super::{READS_OF_A_TALLY, Result};
@@ -60,6 +61,10 @@ pub(crate) struct Inspector<'a> {
     /// How much more it may download.
     left_bytes: AtomicU64,
     pub(super) reads_at_once: usize,
+    /// Whether it [fences](Store::fence) each part before it reads it, as it must to vouch for a committed one.
+    pub fences: bool,
+    /// Whether a part that it takes for damaged is only made again, and kept if that finds it sound.
+    pub(super) is_before_commit: bool,
 }
 
 /// What reading a part has shown.
@@ -78,6 +83,8 @@ impl<'a> Inspector<'a> {
             layout,
             left_bytes: AtomicU64::new(most_bytes),
             reads_at_once: READS_OF_A_TALLY,
+            fences: false,
+            is_before_commit: false,
         }
     }
 
@@ -221,11 +228,18 @@ impl<'a> Inspector<'a> {
         {
             return Ok(Err(Objection::Unread));
         }
+        if self.fences && !name.starts_with(WORK) {
+            self.store.fence(name).await?;
+        }
         let mut rereads = Rereads::none();
+        let mut may_mend = |wrong| match self.is_before_commit {
+            true => rereads.may_mend_soon(wrong),
+            false => rereads.may_mend(wrong),
+        };
         loop {
             match self.read(name, head, is_summarized).await {
                 Ok(reading) if fits(&reading) => return Ok(Ok(reading)),
-                Ok(reading) if !is_local && rereads.may_mend(reading.crc32) => {}
+                Ok(reading) if !is_local && may_mend(reading.crc32) => {}
                 Err(StoreError::Missing(_)) => return Ok(damaged(MISSING)),
                 Ok(_) | Err(StoreError::Changed(_)) => return Ok(damaged(CHANGED)),
                 Err(error) => return Err(error),

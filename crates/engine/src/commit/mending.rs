@@ -1,83 +1,97 @@
-//! Making a part again after the commit, when its name can no longer change. Nothing else ever writes
-//! over a part.
+//! Making a file again whose name can no longer change, as a part's after the commit. Nothing else ever
+//! writes over a part, and this does so only under a [`Claim`](crate::store::Claim).
+
+use std::time::Duration;
 
 use skysort_core::commit::Destination;
+use skysort_core::names::JobId;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::Result;
-use super::read_back::{Kept, holds, read_back};
-use crate::store::{Condition, Head, Payload, Store, Written};
+use super::read_back::{Kept, examine};
+use crate::store::{Condition, Payload, Store, Written};
 
-/// How often a part is written again before it is left to the driver. That is a last resort: another
-/// worker may have read an earlier write, whose receipt fits this one too.
+/// How often a file is written again before it is left to the driver.
 const MOST_REWRITES: u32 = 20;
+/// The longest that a worker leaves a file to another that has claimed it.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
-/// Stores `payload` at `destination`. Gives how its first write ended, and what the store has kept.
+/// Stores `payload` at `destination`. Gives whether another worker had filled its free place first, and
+/// what the store has kept.
 pub(crate) async fn mend(
     store: &Store,
     destination: &Destination,
     payload: Payload,
-) -> Result<(Written, Kept)> {
+) -> Result<(bool, Kept)> {
     // A try whose reply is lost may have landed, so no write is abandoned before it is read.
     let payload = Payload {
         abandon: CancellationToken::new(),
         ..payload
     };
     let Destination { name, occupant } = destination;
-    let written = match occupant {
-        Some(etag) => write_over(store, name, &payload, etag.clone()).await?,
-        None => store.write(name, &payload, &Condition::Absent).await?,
+    let condition = match occupant {
+        None => Condition::Absent,
+        // A local file's ETag is never that of another.
+        Some(etag) if store.is_local() => Condition::Matches(etag.clone()),
+        Some(_) => {
+            return Ok((
+                false,
+                rewrite_until_kept(store, name, &payload, false).await?,
+            ));
+        }
     };
-    let kept = match store.is_local() {
-        true => Kept::locally(&written),
-        false => rewrite_until_kept(store, name, &payload, written.clone()).await?,
+    // A partitioned cell is made again whole, though most of its files are there.
+    let looks = JobId::of_part(name).is_some() && name.contains('/') && !store.is_local();
+    let written = match looks && store.aside().head(name).await?.is_some() {
+        true => Written::Conflict,
+        false => store.write(name, &payload, &condition).await?,
     };
-    Ok((written, kept))
-}
-
-/// Writes `payload` over the part `name`, which had `etag` when it was found damaged.
-///
-/// Another worker may have mended it since. That leaves the ETag as it was if the store had received
-/// the right bytes, so only reading the part can tell.
-async fn write_over(store: &Store, name: &str, payload: &Payload, etag: String) -> Result<Written> {
-    let is_alike = |head: Head| head.etag == etag && head.label == payload.label;
-    if !store.is_local()
-        && store.aside().head(name).await?.is_some_and(is_alike)
-        && holds(store, name, &etag, payload).await?
-    {
-        return Ok(Written::Stored { etag });
+    let is_own = matches!(written, Written::Stored { .. });
+    if store.is_local() {
+        return Ok((!is_own, Kept::locally(&written)));
     }
-    store.write(name, payload, &Condition::Matches(etag)).await
+    store.aside().fence(name).await?;
+    let kept = match examine(store, name, &payload).await? {
+        whole @ Kept::Whole(_) => whole,
+        _ => rewrite_until_kept(&store.aside(), name, &payload, is_own).await?,
+    };
+    Ok((!is_own, kept))
 }
 
-/// Writes the part `name` again until the store has kept it whole. No driver may be left to look at it.
+/// Writes the file `name` until the store has kept it whole. If it is gone, only a worker that
+/// `has_stored` it does so, since OUTPUT may have been emptied.
 async fn rewrite_until_kept(
     store: &Store,
     name: &str,
     payload: &Payload,
-    mut written: Written,
+    mut has_stored: bool,
 ) -> Result<Kept> {
-    for rewrites in 0..=MOST_REWRITES {
-        let condition = match read_back(store, name, payload, &written).await? {
-            whole @ Kept::Whole(_) => return Ok(whole),
-            Kept::Damaged(etag) => Condition::Matches(etag),
-            Kept::Lost => Condition::Absent,
-            Kept::Unknown => break,
+    let mut clashes = 0;
+    for _ in 0..=MOST_REWRITES {
+        let started = Instant::now();
+        let claim = store.claim(name, payload).await?;
+        let written = match examine(store, name, payload).await {
+            Ok(Kept::Damaged(etag)) => claim.replace(&etag).await?,
+            kept => match claim.release().await.and(kept)? {
+                Kept::Lost if has_stored => store.write(name, payload, &Condition::Absent).await?,
+                kept => return Ok(kept),
+            },
         };
-        // Two workers that both mended it would write over what the other has read.
-        let is_own = matches!(written, Written::Stored { .. });
-        if !is_own || rewrites == MOST_REWRITES {
-            break;
+        if let Written::Stored { .. } = written {
+            has_stored = true;
+        } else {
+            // Two workers that took turns would end each other's claims for ever.
+            clashes += 1;
+            let turns = rand::random_range(1.0..=f64::from(2 * clashes));
+            sleep(started.elapsed().mul_f64(turns).min(LONGEST_PAUSE)).await;
         }
-        written = store.aside().write(name, payload, &condition).await?;
     }
     Ok(Kept::Unknown)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tempfile::TempDir;
 
     use super::*;
@@ -109,26 +123,5 @@ mod tests {
         sound.abandon.cancel();
         mend(&store, &destination, sound).await.unwrap();
         assert_eq!(std::fs::read(folder.path().join("part")).unwrap(), [1]);
-    }
-
-    #[tokio::test]
-    async fn a_lost_write_is_made_again() {
-        let (folder, store, [_, sound]) = setting();
-        let written = store.write("part", &sound, &Condition::Absent).await;
-        std::fs::remove_file(folder.path().join("part")).unwrap();
-        let kept = rewrite_until_kept(&store, "part", &sound, written.unwrap()).await;
-        assert!(matches!(kept.unwrap(), Kept::Whole(_)));
-        assert!(folder.path().join("part").exists());
-    }
-
-    #[tokio::test]
-    async fn only_the_worker_that_has_stored_a_part_writes_it_again() {
-        let (folder, store, [damaged, sound]) = setting();
-        let own = store.write("part", &damaged, &Condition::Absent).await;
-        for (written, byte) in [(Written::Conflict, 0), (own.unwrap(), 1)] {
-            let kept = rewrite_until_kept(&store, "part", &sound, written).await;
-            assert_eq!(matches!(kept.unwrap(), Kept::Whole(_)), byte == 1);
-            assert_eq!(std::fs::read(folder.path().join("part")).unwrap(), [byte]);
-        }
     }
 }

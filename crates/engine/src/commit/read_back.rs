@@ -47,17 +47,33 @@ pub(crate) async fn read_back(
             _ => return Ok(Kept::Unknown),
         },
     };
-    let read = is_kept(&store, name, &etag, payload.crc32);
-    match payload.abandon.run_until_cancelled(read).await {
-        Some(Ok(true)) => Ok(Kept::Whole(etag)),
-        Some(Ok(false)) => {
-            tracing::warn!(name, "the store has not kept a part as it was written");
-            Ok(Kept::Damaged(etag))
-        }
-        Some(Err(StoreError::Missing(_))) => Ok(Kept::Lost),
-        None | Some(Err(StoreError::Changed(_))) => Ok(Kept::Unknown),
-        Some(Err(error)) => Err(error),
+    let mut rereads = Rereads::none();
+    let read = judge(&store, name, etag, payload.crc32, |it| {
+        rereads.may_mend_soon(it)
+    });
+    let kept = payload.abandon.run_until_cancelled(read).await;
+    kept.unwrap_or(Ok(Kept::Unknown))
+}
+
+/// Whether the object `name` is `payload`, whoever has stored it. It may be written over if it is called
+/// damaged, so only readings that agree show that.
+pub(super) async fn examine(store: &Store, name: &str, payload: &Payload) -> Result<Kept> {
+    let store = store.aside();
+    let Some(head) = store.head(name).await? else {
+        return Ok(Kept::Lost);
+    };
+    if (head.bytes, &head.label) != (payload.bytes(), &payload.label) {
+        return Ok(Kept::Damaged(head.etag));
     }
+    let mut rereads = Rereads::none();
+    let kept = judge(&store, name, head.etag, payload.crc32, |it| {
+        rereads.may_mend(it)
+    })
+    .await?;
+    if let Kept::Damaged(_) = kept {
+        rereads.check_agreement(&store.url(name))?;
+    }
+    Ok(kept)
 }
 
 /// Whether the object `name` still has `etag`, and holds the bytes of `payload`.
@@ -73,14 +89,26 @@ pub(crate) async fn holds(
     }
 }
 
-async fn is_kept(store: &Store, name: &str, etag: &str, crc32: u32) -> Result<bool> {
-    let mut rereads = Rereads::none();
+/// Reads the object with this `name` and `etag` until it has `crc32`, or no further reading `may_mend` it.
+async fn judge(
+    store: &Store,
+    name: &str,
+    etag: String,
+    crc32: u32,
+    mut may_mend: impl FnMut(u32) -> bool,
+) -> Result<Kept> {
     loop {
-        match read_crc(store, name, etag).await? {
-            found if found == crc32 => return Ok(true),
-            found if !rereads.may_mend(found) => return Ok(false),
-            _ => {}
-        }
+        return match read_crc(store, name, &etag).await {
+            Ok(found) if found == crc32 => Ok(Kept::Whole(etag)),
+            Ok(found) if may_mend(found) => continue,
+            Ok(_) => {
+                tracing::warn!(name, "the store has not kept a part as it was written");
+                Ok(Kept::Damaged(etag))
+            }
+            Err(StoreError::Missing(_)) => Ok(Kept::Lost),
+            Err(StoreError::Changed(_)) => Ok(Kept::Unknown),
+            Err(error) => Err(error),
+        };
     }
 }
 

@@ -73,7 +73,7 @@ impl Ending {
         Self {
             outcome: Outcome::Committed { manifest_crc32 },
             manifest: Some(whole.manifest.into()),
-            etags: Some(whole.etags),
+            etags: Some(whole.checked.etags),
             at: Instant::now(),
         }
     }
@@ -285,7 +285,9 @@ impl<'a> Committer<'a> {
             manifest_crc32: crc32,
         };
         let renamed = self.parts.editions.renamed.clone();
-        let outcome = output.decide(stored, offer.clone(), &renamed).await?;
+        let outcome = output
+            .decide(stored, offer.clone(), renamed.clone())
+            .await?;
         if outcome != offer {
             return Ok(Phase::after(outcome));
         }
@@ -335,7 +337,7 @@ impl<'a> Committer<'a> {
         let earlier = fate::checked_etags(&self.output.store, self.stored.generation, self.job.id);
         if let Some(checked) = self.parts.are_as_listed(&manifest, earlier.await?).await? {
             self.output.store.delete(&checked.superseded).await?;
-            return Ok(Some(Whole::new(manifest, checked.etags)));
+            return Ok(Some(Whole { manifest, checked }));
         }
         self.parts.listed = Some(manifest);
         Ok(None)

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use rustix::io::Errno;
 use skysort_core::commit::Etags;
-use skysort_core::formats::job::{Cause, Outcome};
+use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::Overview;
 use skysort_core::formats::sealed::seal;
 use skysort_core::lifecycle::{
@@ -70,8 +70,8 @@ impl Errand<'_> {
             }
             (Action::Publish(crc32), _) => match output.result(stored, crc32).await {
                 Ok(whole) => {
-                    let fact = self.checked(whole.unread);
-                    (self.checked, self.whole) = (Some(whole.etags), Some(whole));
+                    let fact = self.checked(whole.checked.unread);
+                    (self.checked, self.whole) = (Some(whole.checked.etags), Some(whole));
                     return Ok(fact);
                 }
                 Err(error) => return self.object(error),
@@ -102,11 +102,7 @@ impl Errand<'_> {
 
     async fn offer(&self, offer: Outcome) -> Result<Outcome> {
         let (output, stored) = (self.output, self.stored);
-        let offer = async || {
-            output
-                .decide(stored, offer.clone(), &Default::default())
-                .await
-        };
+        let offer = || output.decide(stored, offer.clone(), Default::default());
         match (offer().await, stored.id()) {
             // The outcome needs room too. Should the job commit first, these can be made again.
             (Err(error), Some(job)) if output.store.is_local() && is_disk_full(&error) => {
@@ -134,11 +130,13 @@ impl Errand<'_> {
                 engine.map_or("", |it| it)
             )),
             Refusal::Unfinished => ErrorKind::Output
-                .error(format!("the job at {url} has not ended and needs its files"))
+                .error(format!(
+                    "the job at {url} has not ended and needs its files"
+                ))
                 .with_remedy(Remedy::FinishOrCancel(url)),
             Refusal::Complete => ErrorKind::Output.error(format!(
-                "it is too late to give up the job at {url}: it has stored its result, so its files \
-                 are kept.{} To be rid of it, first delete {}",
+                "it is too late to give up the job at {url}: nothing shows that its result lacks a \
+                 record, so its files are kept.{} To be rid of it, first delete {}",
                 engine.map_or(String::new(), |engine| format!(
                     " The same sort of unchanged input finishes it, with skysort {engine}."
                 )),
@@ -158,10 +156,9 @@ impl Errand<'_> {
     fn words(&self, doubt: &Doubt) -> String {
         match doubt {
             Doubt::Unreadable(error) => error.clone(),
-            Doubt::WasPublished => format!(
-                "the job at {} has committed, but has lost its manifest and the record of that outcome",
-                self.output.url()
-            ),
+            Doubt::WasPublished => {
+                (self.output).committed_but("has lost its manifest and the record of that outcome")
+            }
         }
     }
 
@@ -170,7 +167,7 @@ impl Errand<'_> {
         let Some(job) = self.stored.id() else {
             return Ok(None);
         };
-        let prefix = self.output.prefix(self.stored, job).await?;
+        let prefix = self.stored.prefix(&self.output.store, job).await?;
         let has_any = !self.output.store.list(&prefix).await?.is_empty();
         Ok(has_any.then_some(prefix))
     }
@@ -258,15 +255,16 @@ impl Output {
         Ok(errand.sweep)
     }
 
-    /// An `error` with other advice, if it advises a restart that would not replace the job.
-    pub async fn reconsider(&self, stored: &StoredJob, error: Error) -> Error {
-        if error.remedies().contains(&Remedy::Restart)
-            && self.is_complete(stored).await == Ok(true)
-            && let Ok(kept) = self.errand(stored, 0).refuse(Refusal::Complete).await
+    /// `result`, with other advice if its error advises a restart that would not replace the job.
+    pub async fn reconsider<T>(&self, stored: &StoredJob, result: Result<T>) -> Result<T> {
+        if let Err(error) = &result
+            && error.remedies().contains(&Remedy::Restart)
+            && Box::pin(self.is_complete(stored)).await == Ok(true)
+            && let Ok(kept) = Box::pin(self.errand(stored, 0).refuse(Refusal::Complete)).await
         {
-            return error.kind().error(format!("{error}; {kept}"));
+            return Err(error.kind().error(format!("{error}; {kept}")));
         }
-        error
+        result
     }
 
     /// The error of a committed job that cannot make a lost part again, because of `cause`.
@@ -300,8 +298,10 @@ impl Output {
         let confirmed = self.confirm(stored).await;
         if let Some(job) = stored.id().filter(|_| confirmed == Err(self.removed()))
             && fate::record(&self.store, stored.generation, job).await? == Record::Foreign
-            // A job takes its lease only once it has found no other job's files.
-            && self.store.head(&stored.generation.lease()).await?.is_some()
+            && let Ok(next) = fate::sealed::<Job>(&self.store, &stored.generation.job()).await
+            // A driver saves its session only once it has found no other job's files.
+            && next.id != job
+            && self.has_session(stored.generation, Some(next.id)).await?
             && matches!(fate::listing(&self.store, Some(job)).await?.0, Listing::Own(_))
         {
             self.store.delete(&[MANIFEST.to_owned()]).await?;

@@ -1,12 +1,10 @@
 //! What a library needs of a client, to build commands of its own on sorts.
 
-use skysort_core::input::Roster;
 use skysort_core::spec::JobSpec;
 
 use super::{Client, Settings, SortOptions, SortRequest};
 use crate::error::Result;
 use crate::store::{Location, Stores};
-use crate::worker::list::Capacity;
 
 impl Client {
     /// What it was made with.
@@ -25,12 +23,5 @@ impl Client {
         self.access(&request.output, &request.inputs.locations)
             .await?;
         Ok(request.spec)
-    }
-
-    /// Lists from this machine the files that `spec` would sort.
-    pub async fn roster(&self, spec: &JobSpec, stores: &Stores) -> Result<Roster> {
-        let SortRequest { inputs, layout, .. } = SortRequest::new(spec, SortOptions::default())?;
-        let found = inputs.roster(stores, &layout, Capacity::ANY).await?;
-        Ok(found.expect("there is no limit to exceed").0)
     }
 }

@@ -4,6 +4,7 @@
 //! does the whole [survey](crate::worker::list) itself. Otherwise workers do, so that the
 //! driver's traffic does not grow with the number of files.
 
+mod new_files;
 mod surveying;
 
 use std::time::Duration;
@@ -81,17 +82,28 @@ impl Listing {
         })
     }
 
+    /// That of the input of `request`, which is left to workers.
+    fn unread(stores: &Stores, request: &SortRequest) -> Self {
+        Self {
+            stores: stores.clone(),
+            inputs: request.inputs.clone(),
+            layout: request.layout,
+            waivers: request.spec.waivers(),
+            examined: None,
+        }
+    }
+
     /// Whether the files are too many for the driver to have examined them.
     pub fn is_long(&self) -> bool {
         self.examined.is_none()
     }
 
     /// Does all the tasks of the survey that begins with `task`, over the driver's own link.
-    async fn survey_here(&self, task: SurveyTask, output: &Store) -> Result<Survey> {
+    async fn inquire_here(&self, task: SurveyTask, output: &Store) -> Result<Inquiry> {
         let mut inquiry = Inquiry::new(task);
         let capacity = Capacity::OVER_SLOW_LINK;
         (inquiry.work_through(&self.stores, output, &self.inputs, self.waivers, capacity)).await?;
-        self.conclude(inquiry).await
+        Ok(inquiry)
     }
 
     async fn conclude(&self, inquiry: Inquiry) -> Result<Survey> {
@@ -113,6 +125,7 @@ impl Listing {
             pinned: pinned.cloned(),
             keep,
             stretch: None,
+            sieve: None,
         }
     }
 }
@@ -138,10 +151,11 @@ impl Client {
         let task = listing.task(pinned, keep);
         // The first releases kept any number of files in a job's record.
         let exceeds_task = pinned.is_some_and(|it| it.inline().len() > Files::MOST_INLINE);
-        match is_busy || exceeds_task {
-            true => listing.survey_here(task, output).await,
-            false => self.delegate(&listing, task, output, fleet, ledger).await,
-        }
+        let inquiry = match is_busy || exceeds_task {
+            true => listing.inquire_here(task, output).await?,
+            false => self.delegate(&listing, task, output, fleet, ledger).await?,
+        };
+        listing.conclude(inquiry).await
     }
 
     /// The folder and the files of `listing`, in a form that workers can read although nothing is
@@ -163,7 +177,8 @@ impl Client {
                 .all(|list| stored.iter().any(|it| it.path == list.name))
             {
                 let task = listing.task(pinned, false);
-                let survey = self.delegate(&listing, task, output, fleet, ledger).await?;
+                let inquiry = self.delegate(&listing, task, output, fleet, ledger).await?;
+                let survey = listing.conclude(inquiry).await?;
                 if survey.difference.is_none() {
                     return Ok((survey.folder, survey.files));
                 }
@@ -196,7 +211,7 @@ impl Client {
         }
     }
 
-    /// The survey that workers make.
+    /// The inquiry that workers make.
     ///
     /// There is no job yet to keep their records in, so their replies are the only sign of them. If
     /// those are late, the driver starts to list as well, and the first to finish wins.
@@ -207,7 +222,7 @@ impl Client {
         output: &Store,
         fleet: &Fleet,
         ledger: &mut Ledger,
-    ) -> Result<Survey> {
+    ) -> Result<Inquiry> {
         let (mut workflow, steps) = (Surveying::new(task.clone()), Surveying::steps());
         let news = workflow.news.clone();
         let here = async {
@@ -216,7 +231,7 @@ impl Client {
             self.notice(
                 "no worker has listed the input yet, so it is listed from here too".to_owned(),
             );
-            listing.survey_here(task.clone(), output).await
+            listing.inquire_here(task.clone(), output).await
         };
         let run = Run {
             waivers: listing.waivers,
@@ -225,18 +240,18 @@ impl Client {
         let ran = tokio::select! {
             biased;
             ran = self.run_once(fleet, run, ledger) => ran,
-            survey = here => {
+            inquiry = here => {
                 ledger.end_run();
-                return survey;
+                return inquiry;
             }
         };
         match ran {
-            Ok(_) => listing.conclude(workflow.inquiry).await,
+            Ok(_) => Ok(workflow.inquiry),
             Err(error) if matches!(error.kind(), ErrorKind::Outage | ErrorKind::Worker) => {
                 self.notice(format!(
                     "no worker could list the input, so it is listed from here: {error}"
                 ));
-                listing.survey_here(task, output).await
+                listing.inquire_here(task, output).await
             }
             Err(error) => Err(error),
         }
@@ -248,13 +263,7 @@ pub(super) struct Comparison(Listing);
 
 impl Comparison {
     pub fn new(stores: &Stores, request: &SortRequest) -> Self {
-        Self(Listing {
-            stores: stores.clone(),
-            inputs: request.inputs.clone(),
-            layout: request.layout,
-            waivers: request.spec.waivers(),
-            examined: None,
-        })
+        Self(Listing::unread(stores, request))
     }
 
     /// The work of comparing with `pinned`. It also restores a stored list that has been lost.
@@ -306,6 +315,7 @@ impl From<Refusal> for Error {
                     .flatten()
                     .fold(error, Error::with_remedy)
             }
+            Refusal::TakenUnknown(_) => ErrorKind::Damaged.error(&refusal),
             Refusal::Unchecked(_) => error.with_remedy(Remedy::AllowUnchecked),
             _ => error,
         }

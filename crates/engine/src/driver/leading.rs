@@ -39,7 +39,9 @@ impl Client {
         loop {
             let now = ledger.recorder.clock.now();
             let left = watch.time_left(ledger.recorder.sessions(), now);
-            if let Some(left) = left.filter(|_| !open.is_new) {
+            let leaders_call = ledger.recorder.sessions().leaders_call();
+            let is_orphaned = self.call().is_some_and(|it| it.outlives(leaders_call));
+            if let Some(left) = left.filter(|_| !open.is_new && !is_orphaned) {
                 if !std::mem::replace(&mut is_following, true) {
                     (self.observer)(Event::OtherDriver);
                 }
@@ -71,6 +73,7 @@ impl Client {
         let (store, generation) = (&open.output.store, open.stored.generation);
         let session = ledger.table.session();
         let mut lease = Lease::new(store, generation, session, etag, &ledger.recorder.clock);
+        lease.sign(self.call());
         if open.is_new {
             lease.grant_first_term(start_of(open.stored.job()?, ledger.recorder.clock.now()));
         } else {

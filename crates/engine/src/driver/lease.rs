@@ -1,8 +1,8 @@
 //! One driver leads a job: the one that holds its lease.
 //!
 //! Each write of the lease reserves all the job's slots for one term, and a driver invokes workers
-//! only within its term. Another takes over by a conditional write, once the lease has lapsed or
-//! its holder's session has ended. By then each worker that the holder started has a record.
+//! only within its term. Another takes over by a conditional write, once the lease has lapsed, its holder is known
+//! to have died, or its holder's session has ended. By then each worker that the holder started has a record.
 //!
 //! A term runs from when its write was sent. Where writes are slow it is made longer, or it would be
 //! over by the time of the reply. The lease says by how much, and a successor waits that much more.
@@ -16,6 +16,7 @@ use std::time::Duration;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::Leader;
 use skysort_core::names::Generation;
+use skysort_core::relay::Call;
 use tokio::time::sleep;
 
 use super::clock::Clock;
@@ -92,10 +93,16 @@ impl Lease {
                 session,
                 since: clock.now().as_secs_f64(),
                 extra: Duration::ZERO,
+                call: None,
             },
             etag,
             term,
         }
+    }
+
+    /// Has it say which `call` started its holder.
+    pub fn sign(&mut self, call: Option<Call>) {
+        self.leader.call = call;
     }
 
     /// The creator of a job has a term for nothing, which saves a round trip. Other drivers count it

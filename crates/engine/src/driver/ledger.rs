@@ -244,10 +244,12 @@ impl Ledger {
 
     fn closing_dollars(&self, job: &Job) -> f64 {
         let writes = CLOSING_WRITES.0 + CLOSING_WRITES.1 * job.scratch.count;
-        let winding_up = match self.recorder.shift {
+        let mut winding_up = match self.recorder.shift {
             Some(_) => expected_usage(WINDING_UP.as_secs_f64()),
             None => Usage::default(),
         };
+        // It looks for two editions of each partition's file.
+        winding_up.requests.get += 2 * job.sampled.as_ref().map_or(0, |it| it.partitions);
         writes_dollars(self.prices(), writes) + self.prices().dollars(&winding_up)
     }
 
@@ -272,11 +274,12 @@ impl Ledger {
         Ok(&job.sessions)
     }
 
-    /// Closes every row by its worker's record and saves them, and then has `delete` remove the
-    /// job's intermediates with the records that it is given. A driver that this one followed may have
-    /// done so.
+    /// Stores the `mark`, closes every row by its worker's record and saves them, and then has `delete`
+    /// remove the job's intermediates with the records that it is given. A driver that this one followed
+    /// may have done so.
     pub async fn clean_up(
         &mut self,
+        mark: impl Future<Output = Result<()>>,
         delete: impl AsyncFnOnce(&[String]) -> Result<u64>,
     ) -> Result<u64> {
         if self.recorder.sessions().have_cleaned() && self.recorder.term.is_none() {
@@ -284,6 +287,7 @@ impl Ledger {
             return Ok(0);
         }
         self.look(Purpose::Archive).await?;
+        mark.await?;
         self.table.end_job();
         if !self.save_and_wait().await {
             // The records are the only other copy of the bill.
@@ -302,8 +306,9 @@ impl Ledger {
                 .deliver(self.recorder.advance(&mut self.table))
                 .await;
         }
-        if let Some(shift) = &self.recorder.shift {
-            shift.meter.close();
+        if let Some(shift) = self.recorder.shift.clone() {
+            let unseen = self.table.unseen_drivers_dollars();
+            shift.meter.close(unseen > self.bill().dollars() / 100.0);
         }
         if let Some(sessions) = self
             .recorder

@@ -134,11 +134,7 @@ impl JobHandle<'_> {
     pub async fn status_with_files(&self) -> Result<Status> {
         let mut status = self.status().await?;
         if status.manifest.is_some() {
-            let read = async {
-                let output = self.client.access(&self.location, &[]).await?.output();
-                output.manifest().await
-            };
-            let manifest = self.client.interruptible(read).await?;
+            let manifest = self.with_output(async |it| it.manifest().await).await?;
             status.result_files = manifest.map(|it| it.files).unwrap_or_default();
         }
         Ok(status)
@@ -146,11 +142,8 @@ impl JobHandle<'_> {
 
     /// The result, if its files exist and have their sizes. This needs none of the job's records.
     pub async fn result(&self) -> Result<Manifest> {
-        let read = async {
-            let output = self.client.access(&self.location, &[]).await?.output();
-            Ok(committed(&output).await?.0)
-        };
-        self.client.interruptible(read).await
+        let (manifest, ..) = self.with_output(async |it| committed(&it).await).await?;
+        Ok(manifest)
     }
 
     /// Ends the job for good, unless it has ended, and cleans up. Returns the outcome that stands.
@@ -165,6 +158,29 @@ impl JobHandle<'_> {
             Ok(outcome.expect("a job that is not ended is an error"))
         })
         .await
+    }
+
+    /// Ends any job in a folder that the caller is about to delete, however far it has come. It deletes
+    /// what only that folder leads to: the intermediates, and the place in the queue.
+    pub async fn discard(&self) -> Result<()> {
+        // There may be no job, or it may be too late to cancel it.
+        if self.cancel().await.is_ok() {
+            return Ok(());
+        }
+        let work = async |output: Output| {
+            if let Some(stored) = output.latest().await?
+                && let Some(job) = stored.id()
+            {
+                let output = output.of(&stored);
+                output
+                    .delete_work((&stored, job), None, &[], false)
+                    .await?
+                    .all()?;
+                output.leave_queue(&stored).await;
+            }
+            Ok(())
+        };
+        self.with_output(work).await
     }
 
     /// Deletes what the ended jobs in the folder have left.
@@ -199,11 +215,15 @@ impl JobHandle<'_> {
         &self,
         work: impl AsyncFnOnce(&Output, &StoredJob) -> Result<T>,
     ) -> Result<T> {
-        let work = async {
-            let output = self.client.access(&self.location, &[]).await?.output();
+        let work = async |output: Output| {
             let stored = output.existing().await?;
             work(&output.of(&stored), &stored).await
         };
+        self.with_output(work).await
+    }
+
+    async fn with_output<T>(&self, work: impl AsyncFnOnce(Output) -> Result<T>) -> Result<T> {
+        let work = async { work(self.client.access(&self.location, &[]).await?.output()).await };
         self.client.interruptible(work).await
     }
 }

@@ -17,6 +17,7 @@ mod committing;
 mod ending;
 mod environment;
 mod files;
+mod footers;
 mod front_ends;
 mod generate;
 mod input;

@@ -87,7 +87,7 @@ impl Errand<'_> {
     /// deleted manifest that is too new to be an earlier job's.
     async fn was_published(&self, job: JobId) -> Result<bool> {
         let (store, generation) = (&self.output.store, self.stored.generation);
-        let parts = self.output.prefix(self.stored, job).await?;
+        let parts = self.stored.prefix(store, job).await?;
         // The end of a job waits for no session.
         let seen = fate::was_seen_published(store, "", generation, job);
         let (is_swept, is_hidden, seen) = tokio::join!(

@@ -113,12 +113,10 @@ impl Client {
             _ => true,
         };
         let resumed = latest.as_ref().filter(|_| is_resumed);
-        if let Some(stored) = resumed
-            && let Err(error) = stored.job()
-        {
-            return Err(Box::pin(output.of(stored).reconsider(stored, error)).await);
-        }
-        let resumed_job = resumed.map(StoredJob::job).transpose()?;
+        let resumed_job = match resumed {
+            Some(stored) => Some(output.of(stored).reconsider(stored, stored.job()).await?),
+            None => None,
+        };
         let same_job = resumed_job.filter(|job| {
             job.form.layout() == layout || job.form.table().is_some() && inputs.table.is_some()
         });
@@ -187,9 +185,8 @@ impl Client {
             previous,
             comparison,
         };
-        if let Err(error) = open.check_same(request, &input) {
-            return Err(Box::pin(open.output.reconsider(&open.stored, error)).await);
-        }
+        let is_same = open.check_same(request, &input);
+        open.output.reconsider(&open.stored, is_same).await?;
         Ok((open, input, ledger))
     }
 
@@ -442,7 +439,7 @@ impl OpenJob {
 
 impl Estimate {
     pub fn new(job: &Job, problem: &Problem, platform: &Platform, prices: Prices) -> Self {
-        let mut forecast = Forecast::new(problem, platform, &job.plan);
+        let mut forecast = Forecast::with_partitions(problem, platform, &job.plan);
         // The clean-up lists each of the job's scratch buckets twice.
         forecast.usage.requests.list += 2 * u64::from(job.scratch.count);
         if platform.driver_slots > 0 {
@@ -531,8 +528,7 @@ async fn check_claim(
         (_, None) => return Ok(()),
     };
     // Another driver may be at work on the job, or have ended or replaced it, and made what was found.
-    let sessions = output.files_in_sessions(claimed.generation).await?;
-    if sessions.iter().any(|it| Some(it.job) == claimed.id())
+    if output.has_session(claimed.generation, claimed.id()).await?
         || output.outcome(claimed).await?.is_some()
     {
         return Ok(());

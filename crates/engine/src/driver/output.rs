@@ -4,6 +4,7 @@
 mod parts;
 mod probe;
 mod result;
+mod shortfall;
 
 use std::sync::OnceLock;
 
@@ -149,9 +150,7 @@ impl Output {
         let mut errand = self.errand(&stored, 0);
         match (first, stored.id()) {
             (Ok(Some(first)), Some(job)) if !first.is_of(job) => {}
-            (first, _) => errand
-                .known
-                .push((Observe(Question::Outcome), recorded(first)?)),
+            (first, _) => errand.known = vec![(Observe(Question::Outcome), recorded(first)?)],
         }
         (_, stored.outcome) = errand.run(Command::Look).await?;
         Ok(stored)
@@ -174,10 +173,15 @@ impl Output {
         &self,
         stored: &StoredJob,
         outcome: Outcome,
-        renamed: &Renamed,
+        renamed: Renamed,
     ) -> Result<Outcome> {
+        let decision = Decision {
+            job: stored.id(),
+            renamed,
+            outcome,
+        };
         for _ in 0..MOST_OFFERS {
-            match self.offer(stored, outcome.clone(), renamed.clone()).await? {
+            match self.offer(stored, &decision).await? {
                 Some(standing) => return Ok(standing),
                 // The store has lost the record, unless OUTPUT has been emptied.
                 None if stored.record.is_ok() => self.confirm(stored).await?,
@@ -189,20 +193,10 @@ impl Output {
     }
 
     /// One try at that. Gives nothing if the record is gone when it is read back.
-    async fn offer(
-        &self,
-        stored: &StoredJob,
-        outcome: Outcome,
-        renamed: Renamed,
-    ) -> Result<Option<Outcome>> {
-        let (generation, job) = (stored.generation, stored.id());
-        let decision = Decision {
-            job,
-            renamed,
-            outcome,
-        };
-        let mut is_first = self.create(&generation.outcome(), None, &decision).await?;
-        if !is_first && let Some(job) = job {
+    async fn offer(&self, stored: &StoredJob, decision: &Decision) -> Result<Option<Outcome>> {
+        let generation = stored.generation;
+        let mut is_first = self.create(&generation.outcome(), None, decision).await?;
+        if !is_first && let Some(job) = decision.job {
             match self.outcome(stored).await? {
                 Some(standing) => return Ok(Some(standing)),
                 None => self.confirm(stored).await?,
@@ -210,7 +204,7 @@ impl Output {
             // The usual name holds the outcome of another job, unless it has just been deleted.
             let first = fate::decision(&self.store, &generation.outcome()).await?;
             is_first = first.is_some_and(|first| !first.is_of(job))
-                && (self.create(&generation.spare_outcome(job), None, &decision)).await?;
+                && (self.create(&generation.spare_outcome(job), None, decision)).await?;
         }
         tracing::info!(outcome = ?decision.outcome, is_first, "offered the job's outcome");
         // Every outcome is read back. If a cancel's record is lost, the job can still commit. If a
@@ -376,7 +370,8 @@ impl Output {
     /// Where the files are of a job whose record is damaged: as a session says, or the record's
     /// label.
     async fn recover_files(&self, generation: Generation) -> Result<Option<JobFiles>> {
-        if let Some(files) = self.files_in_sessions(generation).await?.into_iter().next() {
+        let mut sessions = fate::sessions(&self.store, "", generation).await?;
+        if let Some(files) = sessions.find_map(|it| it.files) {
             return Ok(Some(files));
         }
         let label = self
@@ -389,10 +384,10 @@ impl Output {
         Ok(job.map(|job| JobFiles { job, scratch }))
     }
 
-    /// The job that each driver of `generation` says it has worked on.
-    pub async fn files_in_sessions(&self, generation: Generation) -> Result<Vec<JobFiles>> {
-        let sessions = fate::sessions(&self.store, "", generation).await?;
-        Ok(sessions.filter_map(|it| it.files).collect())
+    /// Whether a driver of `generation` says that it has worked on `job`.
+    pub async fn has_session(&self, generation: Generation, job: Option<JobId>) -> Result<bool> {
+        let mut sessions = fate::sessions(&self.store, "", generation).await?;
+        Ok(sessions.any(|it| it.files.is_some_and(|it| Some(it.job) == job)))
     }
 
     /// Whether this write made the record. If not, an earlier try of it may have.
@@ -418,8 +413,8 @@ pub(super) fn files_of(job: &Job) -> JobFiles {
 }
 
 /// Empty markers, what file managers and killed writers leave, the list of an input whose
-/// job was never started, a relay's records, and a session or an index that was saved after OUTPUT was
-/// emptied.
+/// job was never started, a relay's records, and a session, a lease or an index that was saved after
+/// OUTPUT was emptied.
 pub(super) fn is_harmless(file: &InputFile) -> bool {
     let is_marker = file.bytes == 0
         && (file.path.is_empty() || file.path.ends_with('/') || file.path == SUCCESS);

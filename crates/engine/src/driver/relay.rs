@@ -24,7 +24,7 @@ mod watching;
 
 pub(super) use duty::Shift;
 pub use records::CloudDrivers;
-pub(super) use records::Relay;
+pub(super) use records::{Relay, Tallies};
 use serde::{Deserialize, Serialize};
 pub(super) use starting::Subject;
 

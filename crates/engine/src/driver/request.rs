@@ -76,6 +76,7 @@ impl SortRequest {
         Problem {
             ratios: sampled.ratios,
             reread_share: sampled.reread_share,
+            partitions: sampled.partitions,
             prefer: self.options.prefer,
             passes: self.options.passes,
             file_bytes: self.spec.sink.file_bytes,

@@ -82,10 +82,7 @@ impl Client {
             .await?
             .ok_or_else(|| output.removed())?;
         let output = output.of(&stored);
-        let job = match stored.job() {
-            Ok(job) => job,
-            Err(error) => return Err(output.reconsider(&stored, error).await),
-        };
+        let job = output.reconsider(&stored, stored.job()).await?;
         let sessions = fate::sessions(&output.store, "", stored.generation).await?;
         let is_own = |it: &Session| it.files.as_ref().is_none_or(|it| it.job == job.id);
         let mut sessions = Vec::from_iter(sessions.filter(is_own));

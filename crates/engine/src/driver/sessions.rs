@@ -3,25 +3,30 @@
 //! A *session* is one run of a driver. It rewrites its own record every few seconds, through a
 //! [`writer`]. What its workers have done since is in their records, and nowhere else.
 
+mod copies;
 mod writer;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub(super) use copies::{Bundle, Copies};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
-use skysort_core::attempts::{AttemptTable, Roster, Ticket};
+use skysort_core::attempts::{AttemptTable, Event, Roster, Ticket};
 use skysort_core::cost::{Architecture, Prices};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, PageWithDrivers, Session};
 use skysort_core::names::{Generation, JobId};
+use skysort_core::relay::Call;
 use skysort_core::report::Report;
 use skysort_core::scheduler::PassProgress;
+use tokio::time::timeout;
 pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Writer};
 
 use super::lease::LAPSE;
-use crate::commit::{read_briefly, read_if_sound};
+use crate::commit::{RECORD_PATIENCE, read_briefly, receipts};
 use crate::store::{Condition, Object, Store, StoreError};
 
 type Result<T> = std::result::Result<T, StoreError>;
@@ -35,6 +40,11 @@ pub(super) struct Sessions {
     store: Store,
     generation: Generation,
     job: JobId,
+    copies: Copies,
+    /// The attempts that other drivers have closed with an estimate.
+    lost: BTreeSet<Ticket>,
+    /// Those whose records have been found to hold receipts.
+    with_receipts: BTreeSet<Ticket>,
     /// By name, of all that has been read.
     etags: BTreeMap<String, String>,
     /// The other drivers' sessions, each with the time since it was saved.
@@ -111,6 +121,9 @@ impl Sessions {
             store: store.clone(),
             generation,
             job,
+            copies: Copies::current(),
+            lost: BTreeSet::new(),
+            with_receipts: BTreeSet::new(),
             etags: BTreeMap::new(),
             stored: BTreeMap::new(),
             drivers: Roster::default(),
@@ -202,6 +215,11 @@ impl Sessions {
         Some(session)
     }
 
+    /// What started that leader, if a watcher did.
+    pub fn leaders_call(&self) -> Option<Call> {
+        self.leader?.call
+    }
+
     /// How far that leader has saved each pass to be, if it has, and how many workers run.
     pub fn leaders_passes(&self, table: &AttemptTable) -> Option<(Vec<PassProgress>, u32)> {
         let leader = self.leader().filter(|it| !it.progress.is_empty())?;
@@ -241,6 +259,11 @@ impl Sessions {
         sessions
     }
 
+    /// Whether the worker of `ticket` has died and left no receipt, going by a look at every record.
+    pub fn is_barren(&self, ticket: Ticket) -> bool {
+        self.lost.contains(&ticket) && !self.with_receipts.contains(&ticket)
+    }
+
     /// Reads what is new, beyond what is `known`.
     pub async fn read(&mut self, mut known: Known) -> Result<News> {
         let folder = self.job.attempts_folder();
@@ -258,6 +281,8 @@ impl Sessions {
         known
             .settled
             .extend(settled.map(|(writer, entry)| Ticket::of(*writer, entry)));
+        (self.lost).extend(entries.iter().map(|(writer, it)| Ticket::of(*writer, it)));
+        self.lost.retain(|it| !known.settled.contains(it));
 
         let wanted = records.into_iter().filter_map(|object| {
             let ticket = Ticket::parse(object.path.strip_prefix(&folder)?)?;
@@ -265,13 +290,16 @@ impl Sessions {
             (is_new && known.wants(ticket)).then_some((ticket, object))
         });
         let read = |(ticket, object): (Ticket, Object)| {
-            let store = self.store.clone();
-            async move { Some((ticket, read_briefly(&store, &object.path).await?, object)) }
+            let this = &*self;
+            async move { Some((ticket, this.read_briefly(&object).await?, object)) }
         };
         let reads = stream::iter(Vec::from_iter(wanted.map(read)));
         let found: Vec<_> = reads.buffer_unordered(RECORDS_AT_ONCE).collect().await;
         let mut records = Vec::new();
         for (ticket, report, object) in found.into_iter().flatten() {
+            if receipts(&report).next().is_some() {
+                self.with_receipts.insert(ticket);
+            }
             records.push((ticket, report, object.age.unwrap_or_default()));
             self.etags.insert(object.path, object.etag);
         }
@@ -294,7 +322,10 @@ impl Sessions {
             table.replay_name(id);
         }
         let trusted = leader.filter(|_| news.purpose == Purpose::Follow && !self.have_cleaned());
-        for (&id, (session, age)) in &self.stored {
+        // The first that lists a row dates it, and each later one would make its silence seem shorter.
+        let mut oldest_first = Vec::from_iter(&self.stored);
+        oldest_first.sort_by_key(|(_, (_, age))| Reverse(*age));
+        for (&id, (session, age)) in oldest_first {
             table.replay_session(id, session, *age, trusted == Some(id));
             if news.purpose != Purpose::Run {
                 table.drop_unlisted(id, session);
@@ -309,6 +340,9 @@ impl Sessions {
             if !followed.contains(ticket) {
                 table.replay_record(*ticket, report, *age);
             }
+        }
+        for (ticket, report, _) in &news.records {
+            free_slots_of_dead(table, ticket.session, report);
         }
         if news.purpose != Purpose::Follow {
             table.end_replay(&followed);
@@ -400,11 +434,11 @@ impl Sessions {
     ) -> Result<Vec<(u32, T)>> {
         let mut changed = objects.to_vec();
         changed.retain(|(_, object)| self.has_changed(object));
-        let read = async |name| match purpose {
-            Purpose::Archive => Ok(read_briefly(&self.store, name).await),
-            _ => read_if_sound(&self.store, name).await,
+        let read = async |object| match purpose {
+            Purpose::Archive => Ok(self.read_briefly(object).await),
+            _ => self.copies.read(&self.store, object).await,
         };
-        let reads = changed.iter().map(|(_, it)| read(&it.path));
+        let reads = changed.iter().map(|(_, it)| read(*it));
         let values = try_join_all(Vec::from_iter(reads)).await?;
         let with_ids = changed.iter().zip(values);
         Ok(with_ids
@@ -412,8 +446,26 @@ impl Sessions {
             .collect())
     }
 
+    async fn read_briefly<T: DeserializeOwned>(&self, object: &Object) -> Option<T> {
+        let read = timeout(RECORD_PATIENCE, self.copies.read(&self.store, object));
+        read.await.ok()?.ok()?
+    }
+
     fn has_changed(&self, object: &Object) -> bool {
         self.etags.get(&object.path) != Some(&object.etag)
+    }
+}
+
+/// Frees the slots of the workers that `session` had heard die, when it started the one of this `record`.
+fn free_slots_of_dead(table: &mut AttemptTable, session: u32, record: &Report) {
+    for number in record.launch.into_iter().flat_map(|it| it.dead()) {
+        let ticket = Ticket {
+            session,
+            ..number.into()
+        };
+        if table.is_open(ticket) {
+            table.apply(ticket, Event::Overdue);
+        }
     }
 }
 

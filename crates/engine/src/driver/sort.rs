@@ -94,10 +94,8 @@ impl Client {
             let state = match open.stored.outcome {
                 Some(_) => "has ended",
                 None => {
-                    if let Err(error) = check_resumable(job, &open.fleet.platform) {
-                        let advised = Box::pin(open.output.reconsider(&open.stored, error));
-                        return self.interruptible(async { Err(advised.await) }).await;
-                    }
+                    let resumable = check_resumable(job, &open.fleet.platform);
+                    (self.interruptible(open.output.reconsider(&open.stored, resumable))).await?;
                     "would be resumed"
                 }
             };
@@ -224,40 +222,32 @@ impl Client {
         let ending = self
             .interruptible(self.work(open, request, outline, ledger))
             .await;
-        let (output, job) = (&open.output, open.stored.job()?);
-        if ending.as_ref().is_err_and(|it| *it == output.removed()) {
-            // That error stands, whatever this finds.
-            let _ = (self.interruptible(output.confirm_or_withdraw(&open.stored))).await;
-        }
-        if let Err(error) = &ending
-            && error.is_final()
-        {
-            (self.interruptible(output.record_loss(&open.stored, error))).await?;
-        }
-        // Whatever stops a job short of its outcome and its manifest leaves it to be taken up
-        // again.
-        let Ending {
-            outcome,
-            manifest,
-            etags,
-            at,
-        } = match ending {
+        let (output, stored, job) = (&open.output, &open.stored, open.stored.job()?);
+        let ending = match ending {
             Ok(ending) => ending,
-            Err(error) if ledger.recorder.has_job() && !error.is_final() => {
-                return Err(error.resumable());
-            }
             Err(error) => {
-                let advised = Box::pin(output.reconsider(&open.stored, error));
-                return self.interruptible(async { Err(advised.await) }).await;
+                if error == output.removed() {
+                    // That error stands, whatever this finds.
+                    let _ = self.interruptible(output.confirm_or_withdraw(stored)).await;
+                }
+                if error.is_final() {
+                    (self.interruptible(output.record_loss(stored, &error))).await?;
+                } else if ledger.recorder.has_job() {
+                    // Whatever stops a job short of its outcome and its manifest leaves it to be
+                    // taken up again.
+                    return Err(error.resumable());
+                }
+                return (self.interruptible(output.reconsider(stored, Err(error)))).await;
             }
         };
+        let (outcome, etags, at) = (ending.outcome, ending.etags, ending.at);
         let seconds = ledger.seconds() - at.elapsed().as_secs_f64();
         if matches!(outcome, Outcome::Committed { .. }) {
             ledger.note_commit(seconds);
             self.note_commit(at.elapsed());
         }
         let manifest = async {
-            match (manifest, &outcome) {
+            match (ending.manifest, &outcome) {
                 (None, Outcome::Committed { manifest_crc32 }) => {
                     output.overview(job.id, *manifest_crc32).await
                 }
@@ -265,7 +255,7 @@ impl Client {
             }
         };
         let delete = async |records: &[String]| {
-            let sweep = output.sweep(&open.stored, outcome.clone(), etags, records);
+            let sweep = output.sweep(stored, outcome.clone(), None, records);
             sweep.await?.map_or(Ok(0), Sweep::all)
         };
         let clean = async {
@@ -275,16 +265,16 @@ impl Client {
                     match queue {
                         Some(queue) => queue.leave(job.id).await,
                         // An earlier driver may have had one.
-                        None => output.leave_queue(&open.stored).await,
+                        None => output.leave_queue(stored).await,
                     }
                 };
-                tokio::join!(ledger.clean_up(delete), leave).0
+                let mark = output.mark((stored, job.id), etags);
+                tokio::join!(ledger.clean_up(mark, delete), leave).0
             } else if job.scratch.count > 0 {
                 // The job has been cleaned up, and late writes expire from scratch buckets.
                 Ok(0)
             } else {
-                let sweep =
-                    output.clean_up(&open.stored, outcome.clone(), etags, self.new_session_id());
+                let sweep = output.clean_up(stored, outcome.clone(), etags, self.new_session_id());
                 sweep.await?.map_or(Ok(0), Sweep::all)
             }
         };
@@ -296,7 +286,7 @@ impl Client {
             ));
         }
         // The advice to restart would be of no use, if that would be refused.
-        let (mut ended, restart) = (open.stored.clone(), Command::Restart { is_preview: true });
+        let (mut ended, restart) = (stored.clone(), Command::Restart { is_preview: true });
         ended.outcome = Some(outcome.clone());
         if let Outcome::Failed(_) = outcome
             && let Err(error) = self.interruptible(output.run(&ended, restart)).await

@@ -44,6 +44,8 @@ pub(super) struct Stages<'a> {
     /// Splits that have been read again. A report could be of either reading, so only the label of
     /// the stored object counts.
     reread: BTreeSet<u32>,
+    /// Those that earlier drivers have had read again, oldest first, until this one takes up their round.
+    reread_earlier: Vec<u32>,
     /// The batches whose cells are all stored, and that have no stage yet.
     sorted: BTreeSet<StepId>,
     /// Stages that are being stored.
@@ -76,6 +78,7 @@ impl<'a> Stages<'a> {
             shape: Shape::new(job.form.layout(), Input::from(&job.files), &job.plan),
             facts: BTreeMap::new(),
             reread: BTreeSet::new(),
+            reread_earlier: Vec::new(),
             sorted: BTreeSet::new(),
             offered: BTreeSet::new(),
             requests: FuturesUnordered::new(),
@@ -200,7 +203,7 @@ impl<'a> Stages<'a> {
                 Verdict::ReadAgain(suspects) => {
                     let error =
                         "the input as it was read does not match the store's checksum of it";
-                    for split in suspects {
+                    for split in self.rest_of_round(suspects) {
                         self.read_again(split, error);
                     }
                 }
@@ -306,6 +309,22 @@ impl<'a> Stages<'a> {
             stored.map(Answer::Stage).map_err(store_stop)
         };
         self.requests.push(request.boxed());
+    }
+
+    /// A checksum does not tell which of the `suspects` was misread, so a *round* reads them all again.
+    /// Gives those that earlier drivers have left of their last round, or else all.
+    fn rest_of_round(&mut self, mut suspects: Vec<u32>) -> Vec<u32> {
+        suspects.retain(|&split| self.may_read_again(split));
+        let is_suspect = |split: &mut u32| suspects.binary_search(split).is_ok();
+        let mut round = BTreeSet::new();
+        for split in self.reread_earlier.extract_if(.., is_suspect) {
+            round.insert(split);
+            if round.len() == suspects.len() {
+                round.clear();
+            }
+        }
+        suspects.retain(|split| !round.contains(split));
+        suspects
     }
 
     /// A split whose batch has been offered a stage was shown to be right, and is left as it is.
@@ -417,7 +436,7 @@ fn check_keys(
             *census = Census::default();
         }
     }
-    let doubt = skysort_tables::doubt_about(&table.keys, &untyped, input);
+    let doubt = skysort_tables::doubt_about(table, &untyped, input);
     doubt.map_or(Ok(()), |doubt| Err(Stop::Untyped(doubt)))
 }
 
@@ -455,6 +474,11 @@ impl Workflow for Stages<'_> {
 
     fn objects(&self, step: StepId) -> Vec<String> {
         self.shape.objects(self.job.id, step)
+    }
+
+    fn handle_earlier_repairs(&mut self, cells: Vec<(StepId, u32)>) {
+        let split = |(step, cell)| Some(self.shape.batch(step)?.start + cell);
+        self.reread_earlier = cells.into_iter().filter_map(split).collect();
     }
 
     fn handle_report(&mut self, step: StepId, report: &Report) {

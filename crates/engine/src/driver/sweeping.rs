@@ -47,10 +47,7 @@ impl Sweep {
     /// Deletes the parts of `stored`, if they are `condemned`, and the old versions of all that is gone.
     pub async fn finish(&mut self, stored: &StoredJob, condemned: bool) -> Result<()> {
         let (job, store) = (self.job, &self.store);
-        let output = Output {
-            store: store.clone(),
-        };
-        let (work, parts) = (job.work_folder(), output.prefix(stored, job).await?);
+        let (work, parts) = (job.work_folder(), stored.prefix(store, job).await?);
         if store.is_local() && parts != Series::Parts.prefix(job) {
             // Labels and temporary files lie beside the parts, in folders that a later job may share.
             let hidden = format!(".{}", Series::Parts.prefix(job));
@@ -87,8 +84,25 @@ impl Sweep {
 }
 
 impl Output {
-    /// Begins the clean-up of `job`. If its parts have just been `checked`, it first leaves the mark
-    /// that says so.
+    /// Leaves the mark of `job`, if its parts have just been `checked`. Until then another driver would
+    /// check them again, for which it needs the workers' receipts and the rows of those that still run.
+    pub async fn mark(
+        &self,
+        (stored, job): (&StoredJob, JobId),
+        checked: Option<Etags>,
+    ) -> Result<()> {
+        if let Some(etags) = checked {
+            // The result of an earlier release stays as it is.
+            if stored.protocol() == Protocol::CURRENT {
+                self.declare_success().await?;
+            }
+            let (name, payload) = (stored.generation.sweep(job), seal(&etags).into());
+            self.store.put(&name, &payload, &Condition::Absent).await?;
+        }
+        Ok(())
+    }
+
+    /// Begins the clean-up of `job`, with the [mark](Self::mark) of any parts that were `checked`.
     ///
     /// The workers' `records` go first, which stops the workers. They are small, so one that the store
     /// will not serve keeps nothing else from being deleted, and fails no command.
@@ -114,18 +128,8 @@ impl Output {
         let named = BTreeSet::from_iter(records.iter().map(String::as_str));
         let mut records = pin!(maybe_done(delete));
         // A worker that finds no mark after its last write leaves that to the listing below.
-        let mark = async {
-            if let Some(etags) = checked {
-                // The result of an earlier release stays as it is.
-                if stored.protocol() == Protocol::CURRENT {
-                    self.declare_success().await?;
-                }
-                let (name, payload) = (stored.generation.sweep(job), seal(&etags).into());
-                self.store.put(&name, &payload, &Condition::Absent).await?;
-            }
-            Result::<()>::Ok(())
-        };
-        tokio::try_join!(timeout(RECORD_PATIENCE, &mut records).map(Ok), mark).map(drop)?;
+        self.mark((stored, job), checked).await?;
+        let _ = timeout(RECORD_PATIENCE, &mut records).await;
         let have_gone = matches!(records.as_mut().output_mut(), Some(Ok(_)));
         let is_kept = |name: &str| keeps_blanks && name.starts_with(&blanks);
         let is_due = |name: &str| (have_gone || !named.contains(name)) && !is_kept(name);
@@ -181,11 +185,12 @@ impl Output {
         };
         let store = self.store.other(&original).aside();
         let is_over = async {
-            let (is_removed, is_swept, outcome) = tokio::try_join!(
+            let (is_removed, is_swept, decision) = tokio::try_join!(
                 fate::is_removed(&store, stored.generation, job.id),
                 fate::is_swept(&store, stored.generation, job.id),
-                fate::outcome(&store, stored.generation, job.id)
+                fate::own_decision(&store, stored.generation, job.id)
             )?;
+            let outcome = decision.map(|it| it.outcome);
             let is_given_up = matches!(outcome, Some(Outcome::Cancelled | Outcome::Failed(_)));
             Ok::<_, StoreError>(is_removed || is_swept || is_given_up)
         };

@@ -19,7 +19,7 @@ use skysort_core::table::Profile;
 use skysort_core::task::{ScanTask, Work};
 use tokio::time::Instant;
 
-use super::input::Listing;
+use super::input::{Listing, result_files};
 use super::ledger::Ledger;
 use super::output::Output;
 use super::run::Run;
@@ -315,7 +315,7 @@ async fn list_result(output: &Output) -> Result<(Manifest, Vec<InputFile>, Vec<S
     let unlisted = names.filter(|name| is_part(split_partition(name).1) && !listed.contains(name));
     let unlisted = unlisted.cloned().collect();
     // A job may have committed since the listing began.
-    let files = match output.files(&manifest, all) {
+    let files = match result_files(&output.store, &manifest, &all) {
         Ok(files) => files,
         Err(_) => output.check_files(&manifest).await?,
     };

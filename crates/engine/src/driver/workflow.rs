@@ -31,6 +31,9 @@ pub(super) trait Workflow: Send {
         Vec::new()
     }
 
+    /// Takes in the `cells` that were repaired before this run, or are being repaired, oldest first.
+    fn handle_earlier_repairs(&mut self, _cells: Vec<(StepId, u32)>) {}
+
     /// Takes in what a worker of `step` reported, in its reply or in its record.
     fn handle_report(&mut self, _step: StepId, _report: &Report) {}
 

@@ -26,6 +26,7 @@ use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
+use tokio::sync::Semaphore;
 
 use super::function::{failure, keep, look_up};
 use super::offer::{Offer, alias};
@@ -40,6 +41,9 @@ const REPLY_GRACE: Duration = Duration::from_secs(30);
 const MOST_TASK_BYTES: usize = 6 << 20;
 /// How much of a crashed worker's output its error repeats. The job's records keep each error.
 const MOST_OUTPUT_BYTES: usize = 600;
+/// How many invocations may start in one turn of the runtime. Thousands would keep its threads for
+/// seconds from the requests by which a driver shows that it lives.
+const STARTS_PER_TURN: usize = 16;
 
 /// A deployment's functions.
 pub(crate) struct Lambda {
@@ -55,6 +59,7 @@ pub(crate) struct Lambda {
 /// Sends Invoke requests, and tells what became of them.
 struct Caller {
     connections: Connections,
+    starts: Semaphore,
     /// How long it waits for a reply.
     longest: Duration,
     /// Whether a worker has crashed. Only then do replies bring workers' output, since each would
@@ -112,6 +117,7 @@ impl Caller {
     fn new(config: &SdkConfig, platform: &Platform) -> Self {
         Self {
             connections: Connections::new(config, platform.concurrency),
+            starts: Semaphore::new(STARTS_PER_TURN),
             longest: Duration::from_secs_f64(platform.timeout_s) + REPLY_GRACE,
             has_crashed: AtomicBool::new(false),
         }
@@ -126,6 +132,9 @@ impl Caller {
         kind: Option<InvocationType>,
         payload: Vec<u8>,
     ) -> Result<Result<Vec<u8>, Reply>, Stop> {
+        let start = self.starts.acquire().await;
+        tokio::task::yield_now().await;
+        drop(start);
         let (connection, bytes) = (self.connections.take(), payload.len());
         let invoke = (connection.client)
             .invoke()

@@ -19,7 +19,7 @@ use skysort_core::task::{Group, Stop};
 
 use super::invocation::Invocation;
 use super::stop::{intermediate_stop, store_stop};
-use crate::store::{END, READS_AT_ONCE, StoreError};
+use crate::store::{END, READS_AT_ONCE, Store, StoreError};
 
 /// A stored intermediate, and the cell that must be made again if it is damaged.
 #[derive(Clone, Debug)]
@@ -35,7 +35,11 @@ pub struct Intermediate {
 impl Intermediate {
     /// The object of `cell`.
     pub fn of_cell(invocation: &Invocation, series: Series, cell: u32) -> Self {
-        let name = invocation.name(series, cell);
+        Self::of_job(invocation.task.context.job, series, cell)
+    }
+
+    fn of_job(job: JobId, series: Series, cell: u32) -> Self {
+        let name = series.name(job, cell);
         Self { name, series, cell }
     }
 
@@ -58,9 +62,19 @@ impl Intermediate {
         range: Range<u64>,
         parse: impl Fn(Framer, &[u8]) -> Result<T, Damage>,
     ) -> Result<T, Stop> {
+        self.read(&invocation.output, range, parse).await
+    }
+
+    /// The same, from the job's `store`.
+    pub(crate) async fn read<T>(
+        &self,
+        store: &Store,
+        range: Range<u64>,
+        parse: impl Fn(Framer, &[u8]) -> Result<T, Damage>,
+    ) -> Result<T, Stop> {
         let (framer, start) = (Framer::new(&self.name), range.start);
         let parse = |bytes: &[u8]| parse(framer.reading(start, bytes), bytes);
-        let fetched = invocation.output.fetch(&self.name, range, parse).await;
+        let fetched = store.fetch(&self.name, range, parse).await;
         fetched.map_err(|error| self.stop(error))
     }
 
@@ -145,8 +159,9 @@ pub(super) async fn indexes<T>(
 }
 
 /// The cuts of `group` that have these `numbers`.
-pub(super) async fn cuts(
-    invocation: &Invocation,
+pub(crate) async fn cuts(
+    store: &Store,
+    job: JobId,
     group: &Group,
     numbers: Range<u32>,
 ) -> Result<Vec<Cut>, Stop> {
@@ -161,8 +176,8 @@ pub(super) async fn cuts(
                 .collect()
         };
         let range = start * rows.row_bytes()..end * rows.row_bytes();
-        Intermediate::of_cell(invocation, Series::Cuts(group.id), shard)
-            .fetch(invocation, range, parse)
+        Intermediate::of_job(job, Series::Cuts(group.id), shard)
+            .read(store, range, parse)
             .await
     };
     let shards = numbers.start / group.cuts_per_shard..numbers.end.div_ceil(group.cuts_per_shard);

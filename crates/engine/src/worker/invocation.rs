@@ -23,7 +23,7 @@ use skysort_core::names::Series;
 use skysort_core::records::Layout;
 use skysort_core::report::{Phase, Report};
 use skysort_core::task::{Stop, Task};
-use skysort_core::tuning::{TIME_USED, VANISHED, renewal_pause};
+use skysort_core::tuning::{TAKEOVER, TIME_USED, VANISHED, renewal_pause};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -43,9 +43,6 @@ const LAST_RENEWAL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a worker looks whether its heartbeat has lapsed.
 const LEASE_TICK: Duration = Duration::from_secs(2);
-
-/// The least time from a driver's death until another takes its place.
-const TAKEOVER: Duration = Duration::from_secs(4);
 
 /// One task, being done.
 pub struct Invocation {
@@ -247,6 +244,7 @@ impl Invocation {
             elapsed: self.started.elapsed(),
             record_bytes: self.meter.record_bytes(),
             trouble: self.stores.trouble(),
+            is_jammed: traffic.jammed > 0,
             notices: self.meter.notices().clone(),
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up,

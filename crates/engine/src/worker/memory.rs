@@ -19,7 +19,7 @@ const HUGE_PAGES_FROM_BYTES: usize = 8 << 20;
 
 static KEPT: Mutex<Kept> = Mutex::new(Kept(Vec::new()));
 
-/// Stretches of memory that have been touched, and that nothing uses.
+/// Stretches of memory that have been touched, and that nothing uses, shortest first.
 struct Kept(Vec<BytesMut>);
 
 /// New memory, which takes up room only once it is touched.
@@ -71,15 +71,13 @@ fn kept() -> MutexGuard<'static, Kept> {
 }
 
 impl Kept {
+    /// Takes from the shortest stretch that will do, since the room for a run of rows is kept whole,
+    /// however little of it was touched. If none will, they make way for new memory.
     fn take(&mut self, bytes: usize) -> Option<BytesMut> {
-        while let Some(stretch) = self.0.last_mut() {
-            if stretch.len() >= bytes {
-                return Some(stretch.split_to(bytes));
-            }
-            if let Some(memory) = self.0.pop() {
-                release(memory);
-            }
+        if let Some(stretch) = self.0.iter_mut().find(|it| it.len() >= bytes) {
+            return Some(stretch.split_to(bytes));
         }
+        self.0.drain(..).for_each(release);
         None
     }
 
@@ -93,6 +91,7 @@ impl Kept {
                 _ => self.0.push(piece),
             }
         }
+        self.0.sort_by_key(BytesMut::len);
     }
 
     fn trim(&mut self, mut bytes: usize) {
@@ -155,6 +154,18 @@ mod tests {
         assert_eq!(large.as_ptr(), start);
         assert_eq!(kept.take(1001), None);
         assert_eq!(large, vec![7; 25_000], "releasing its neighbours spares it");
+    }
+
+    #[test]
+    fn pages_come_from_short_stretches_and_leave_the_room_for_a_run_whole() {
+        let (mut run, mut pages) = (own_mapping(30_000), own_mapping(10_000));
+        run.fill(1);
+        pages.fill(2);
+        let mut kept = Kept(Vec::new());
+        kept.add(vec![run, pages]);
+        assert_eq!(kept.take(5000).unwrap(), vec![2; 5000]);
+        assert_eq!(kept.take(30_000).unwrap(), vec![1; 30_000]);
+        assert_eq!(kept.take(5000).unwrap(), vec![2; 5000]);
     }
 
     /// Whether the kernel has been asked for huge pages at `address`.

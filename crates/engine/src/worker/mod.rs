@@ -30,6 +30,7 @@ mod split;
 mod stop;
 mod table;
 
+pub(crate) use fetch::cuts;
 pub use fetch::{Intermediate, packer};
 pub use indexes::unless_lost;
 pub use invocation::Invocation;

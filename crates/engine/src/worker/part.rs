@@ -108,7 +108,7 @@ impl PartWriter {
             };
             divider.take_cell(
                 merger,
-                |key| [self.first_column(key), self.form.identity(key)],
+                |key| [self.form.first_column(key), self.form.identity(key)],
                 skip,
             )?;
             check_seam(layout, &last_key, merger)?;
@@ -132,7 +132,7 @@ impl PartWriter {
                 let part = open.as_mut().expect("a file is open");
                 if ties.unique && !is_dropped {
                     if ties.keep_together && table.is_some() {
-                        let begins_group = !last_key.starts_with(self.first_column(key));
+                        let begins_group = !last_key.starts_with(self.form.first_column(key));
                         part.encoded.edges.push(record.len() as u64, begins_group);
                     }
                     key.clone_into(&mut last_key);
@@ -164,7 +164,7 @@ impl PartWriter {
             };
             divider.take_cell(
                 merger,
-                |key| [self.first_column(key), self.form.identity(key)],
+                |key| [self.form.first_column(key), self.form.identity(key)],
                 take,
             )?;
             let (summary, pages) = open.expect("a file is open").finish()?;
@@ -197,14 +197,6 @@ impl PartWriter {
             error: "the result has too many columns for a worker's memory".to_owned(),
             enough: self.budget.memory_for(fits),
         })
-    }
-
-    /// `key` up to the end of the first column to sort by.
-    fn first_column<'a>(&self, key: &'a [u8]) -> &'a [u8] {
-        match self.form.table() {
-            Some(table) => table.leading(table.partitions.len() + 1, key),
-            None => key,
-        }
     }
 
     /// Begins a file at the end of `pages`.

@@ -250,6 +250,7 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         Work::Audit { group, series } => super::audit::run(invocation, group, series, outbox).await,
         Work::Commit(task) => crate::commit::serve(invocation, task, outbox).await,
         Work::Inspect(task) => crate::commit::inspect(invocation, task, outbox).await,
+        Work::Footers(files) => crate::footers::serve(invocation, files, outbox).await,
         Work::Generate { generator, files } => {
             in_order::generate(invocation, *generator, *files, outbox).await
         }

@@ -7,9 +7,8 @@ use skysort_engine::{Error, ErrorKind, Location, Result};
 
 use super::{Version, blank};
 use crate::batch::RECORDS;
-use crate::objects::{Objects, damaged};
+use crate::objects::{METADATA, Objects, create, damaged};
 
-const METADATA: &str = "metadata/";
 const PREFIX: &str = "metadata/v";
 /// What the names of the versions that a catalog commits start with.
 const OF_CATALOGS: &str = "metadata/0";
@@ -71,10 +70,7 @@ impl Folder {
     pub async fn offer(&self, base: &Version, next: &TableMetadata) -> Result<()> {
         let json = serde_json::to_vec(next).map_err(crate::unfit)?;
         let name = name_of(number_of(base) + 1);
-        self.store
-            .put(&name, &json.into(), &Condition::Absent)
-            .await?;
-        Ok(())
+        create(&self.store, &name, json).await
     }
 
     async fn latest(&self) -> Result<Option<u64>> {

@@ -148,7 +148,7 @@ impl FromStr for Partitions {
 }
 
 /// JSON has no infinity: an unlimited rate travels as `null`.
-mod rate {
+pub(super) mod rate {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     pub fn serialize<S: Serializer>(rate: &f64, serializer: S) -> Result<S::Ok, S::Error> {

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use skysort_units::{parse_share, parse_time};
+use skysort_units::{parse_rate, parse_share, parse_time};
 use twox_hash::XxHash3_64;
 
 use super::{conditions::Conditions, parse::from_arguments};
@@ -76,6 +76,13 @@ pub struct StoreFaults {
     /// How long they stay dead [default: for good]
     #[arg(long, value_parser = parse_time, value_name = "TIME")]
     pub dead_for: Option<Duration>,
+    /// Names, chosen by hash, whose requests wait their turn at one server that refuses none
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub busy_names: f64,
+    /// Bytes a second that it takes in; every request counts as 64 KiB more
+    #[arg(long, default_value = "10MB", value_parser = parse_rate, value_name = "RATE")]
+    #[serde(with = "super::conditions::rate")]
+    pub busy_rate: f64,
     /// The stand-in's first invocation under these faults, once there has been one.
     #[arg(skip)]
     pub first_invocation: Option<SystemTime>,

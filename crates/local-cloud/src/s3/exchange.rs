@@ -21,6 +21,7 @@ use super::{
     log::{Record, RequestLog},
 };
 use crate::{
+    busy::BusyServer,
     clients::{Client, FrontState, HangUp, Line},
     fleet::Fleet,
     messages::{Access, Call, Order, UploadMoment},
@@ -42,6 +43,7 @@ pub struct Shared {
     pub store: Arc<Store>,
     pub buckets: Buckets,
     pub limits: RateLimits,
+    pub busy: BusyServer,
     pub log: Option<RequestLog>,
 }
 
@@ -232,6 +234,13 @@ impl Exchange {
     }
 
     pub async fn latency(&self) {
+        let turn = {
+            let record = self.record.lock().unwrap();
+            (self.shared.busy).queue(&self.faults, &record.key, record.bytes)
+        };
+        if !turn.is_zero() {
+            sleep(turn).await;
+        }
         let median = self.shared.state.conditions.latency;
         if !median.is_zero() {
             let latency = draw_latency(median, &mut self.dice.lock().unwrap());

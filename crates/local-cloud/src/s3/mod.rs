@@ -43,6 +43,7 @@ use self::{
     service::Service,
 };
 use crate::{
+    busy::BusyServer,
     clients::{Client, FrontState, HangUp, Line},
     fleet::Fleet,
     setup::Setup,
@@ -76,6 +77,7 @@ impl S3Endpoint {
             fleet,
             store,
             limits,
+            busy: BusyServer::default(),
             log,
         });
         let mut service = S3ServiceBuilder::new(Service);

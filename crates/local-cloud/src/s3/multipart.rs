@@ -14,7 +14,7 @@ use super::{
     download::{Wanted, copy_source},
     exchange::Exchange,
     parts,
-    upload::Upload,
+    upload::{Upload, may_lose},
     write::{self, new_object},
 };
 use crate::{
@@ -185,7 +185,16 @@ pub async fn complete(
 
     // The settings may have changed since the upload began.
     let settings = exchange.bucket(&input.bucket).await?;
+    let may_damage = input.key.contains(&exchange.faults.damage_keys);
+    let corrupt = || {
+        exchange.strikes_at(
+            "corrupt-object",
+            exchange.faults.corrupt_object,
+            assembly.bytes,
+        )
+    };
     let mut put = Put {
+        corrupt_at: may_damage.then(corrupt).flatten(),
         condition: write::condition(input.if_match, input.if_none_match)?,
         assembly: Some(assembly),
         versioned: settings.versioned,
@@ -204,6 +213,10 @@ pub async fn complete(
     let chunks = bodies.try_flatten().chain(stream::iter([Ok(table.into())]));
     let chunks = chunks.chain(write::unless_outdated(exchange, &input.bucket, &put));
     let summary = store.put(put, chunks.boxed()).await?;
+    exchange.note(|record| record.etag = Some(summary.etag.clone()));
+    if may_damage {
+        may_lose(exchange, upload.object.name.clone(), &summary).await?;
+    }
     upload.discard(store).await?;
     Ok(with_checksum!(
         checksums::counted_fields(summary.checksum.as_ref(), Some(listed.len())),

@@ -96,14 +96,8 @@ impl Upload {
             .put(put, stream::try_unfold(self, Self::next).chain(end).boxed())
             .await?;
         exchange.note(|record| record.etag = Some(summary.etag.clone()));
-        if may_damage && exchange.strikes("lose-object", faults.lose_object) {
-            let action = Action::DeleteVersion(summary.version_id().to_owned());
-            store
-                .change(vec![Change {
-                    action,
-                    ..Change::delete(name)
-                }])
-                .await?;
+        if may_damage {
+            may_lose(&exchange, name, &summary).await?;
         }
         // The write has landed, even if its worker dies before the reply.
         exchange.note(|record| record.status = 200);
@@ -152,4 +146,16 @@ fn request_timeout() -> Refusal {
         S3ErrorCode::RequestTimeout,
         "The upload stood still for too long.",
     )
+}
+
+/// Rolls for the loss of the object `name`, which has just been stored.
+pub async fn may_lose(exchange: &Exchange, name: String, summary: &Summary) -> Result<()> {
+    if exchange.strikes("lose-object", exchange.faults.lose_object) {
+        let loss = Change {
+            action: Action::DeleteVersion(summary.version_id().to_owned()),
+            ..Change::delete(name)
+        };
+        exchange.shared.store.change(vec![loss]).await?;
+    }
+    Ok(())
 }

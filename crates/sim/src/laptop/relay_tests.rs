@@ -1,13 +1,13 @@
 //! One job whose drivers run in functions.
 
-use skysort_core::cost::{Architecture, Prices};
+use skysort_core::cost::{Architecture, Prices, Requests};
 use skysort_engine::{Driver, ErrorKind};
 use skysort_local_cloud::from_arguments;
 
 use super::*;
 use crate::scenario::{Scenario, SimulationError, simulate};
 use crate::time::run;
-use crate::world::World;
+use crate::world::{Faults, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -58,6 +58,74 @@ fn a_job_outlives_its_laptop_and_its_leading_driver() {
     }
     let older = seconds_unattended("--no-driver-function");
     assert!(matches!(older, Err(SimulationError::Waits)), "{older:?}");
+}
+
+#[test]
+fn a_standby_does_not_retire_from_a_driver_that_has_just_died() {
+    for moment in 9..15 {
+        let options =
+            format!("--timeout 30s --kill-first-drivers 1 --strike-drivers-after {moment}s");
+        seconds_unattended(&options).unwrap();
+    }
+}
+
+#[test]
+fn a_laptop_that_hears_of_its_drivers_death_has_another_lead_before_the_lease_lapses() {
+    run(async {
+        let world = World::new(scenario(
+            "--kill-first-drivers 2 --strike-drivers-after 10s",
+        ));
+        let job = Tenant::new(&world, 0, true);
+        Command::new(&job).sort(false).await.unwrap();
+        let renewal = |event| match event {
+            Event::Stored { key, object } if key.ends_with("lease.json") => Some(object.written_at),
+            _ => None,
+        };
+        let renewals = Vec::from_iter(job.log().into_iter().filter_map(renewal));
+        let gap = renewals.windows(2).map(|it| it[1] - it[0]).max().unwrap();
+        assert!((4 * SECOND..7 * SECOND).contains(&gap), "{gap:?}");
+    });
+}
+
+/// What a job costs under two sorts, of which the second has a `limit` on that.
+fn dollars_of_two_sorts(limit: Option<f64>) -> f64 {
+    run(async {
+        let job = job("");
+        let (first, mut second) = (Command::new(&job), Command::new(&job));
+        second.max_dollars = limit;
+        let (first, second) = futures::try_join!(first.sort(false), second.sort(false)).unwrap();
+        assert!(first.manifest == second.manifest && !first.already && !second.already);
+        dollars(&job).await
+    })
+}
+
+#[test]
+fn a_second_sort_keeps_a_driver_of_its_own_only_if_it_asks_for_something_else() {
+    let alone = run(async {
+        let job = job("");
+        Command::new(&job).sort(false).await.unwrap();
+        dollars(&job).await
+    });
+    let [same, other] = [None, Some(100.0)].map(|it| dollars_of_two_sorts(it) / alone);
+    assert!(same < 1.03 && other > 1.08, "{same}, {other}");
+}
+
+#[test]
+fn a_second_sort_finishes_the_job_when_the_first_is_interrupted() {
+    run(async {
+        let job = job("");
+        let (first, second) = (Command::new(&job), Command::new(&job));
+        let later = async {
+            sleep(3 * SECOND).await;
+            let mut sort = pin!(second.sort(false));
+            within(20 * SECOND, &mut sort).await;
+            first.interrupt();
+            sort.await
+        };
+        let (first, second) = futures::join!(first.sort(false), later);
+        assert_eq!(first.unwrap_err().kind(), ErrorKind::Interrupted);
+        second.unwrap();
+    });
 }
 
 #[test]
@@ -225,4 +293,92 @@ fn drivers_that_were_frozen_are_billed_for_that_time() {
 fn drivers_that_are_frozen_until_their_time_limit_are_billed_for_that_time() {
     let share = billed_share("1h");
     assert!(share > 0.95, "known issue: the bill has only {share} of it");
+}
+
+/// A merger makes most of its reads before its first record. If it is killed then, only its reply tells
+/// of it, and none comes from a second delivery or to a driver that has handed over.
+#[test]
+#[should_panic(expected = "known issue")]
+fn unwatched_workers_that_die_before_their_first_records_are_billed() {
+    for seed in 0..8 {
+        run(async {
+            let faults = "--kill-mid-upload 15% --invoke-twice 40%";
+            let options = format!("--link 2MB --timeout 12s --seed {seed} {faults}");
+            let scenario = Scenario {
+                driver: Some(Driver::Cloud),
+                workers: Some(4),
+                worker_link: Some(2e6),
+                passes: Some(2),
+                file_bytes: Some(1_000_000),
+                whole_cores: true,
+                ..Scenario::new(45_000_000, from_arguments(options.split(' ')).unwrap())
+            };
+            let job = Tenant::new(&World::new(scenario), 0, false);
+            Command::new(&job).detach().await.unwrap();
+            dollars(&job).await;
+            let count = |it: Requests| (it.get + it.put + it.list) as f64;
+            let used = count(job.bill.lock().requests);
+            let (_, status) = Command::new(&job).status().await.unwrap();
+            let share = count(status.bill.usage.requests) / used;
+            assert!(
+                share >= 0.95,
+                "known issue: the bill has only {share} of the requests"
+            );
+        });
+    }
+}
+
+/// They pass for drivers that an outage has cut off until their time limit.
+#[test]
+#[should_panic(expected = "known issue")]
+fn two_drivers_that_are_killed_at_one_moment_are_billed_only_until_then() {
+    run(async {
+        // No worker lives to show that the store has answered.
+        let job = job(
+            "--timeout 60s --kill-first-drivers 2 --strike-drivers-after 5s --mass-kill 100% --mass-kill-after 6s",
+        );
+        Command::new(&job).detach().await.unwrap();
+        sleep(90 * SECOND).await;
+        let said = Command::new(&job).wait().await.unwrap().bill;
+        dollars(&job).await;
+        let share = said.usage.gb_seconds / job.bill.lock().gb_seconds;
+        assert!(
+            share <= 1.05,
+            "known issue: the bill is {share} times the true one"
+        );
+    });
+}
+
+/// Each death costs 4 s, and workers that die unseen meanwhile hold their slots for a minute.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_job_whose_drivers_die_every_few_seconds_takes_at_most_twice_as_long() {
+    let seconds = |drivers| {
+        simulate(&scenario(&format!("--kill 30% {drivers}")))
+            .unwrap()
+            .seconds
+    };
+    let ratio = seconds("--kill-driver 100% --strike-drivers-after 2s") / seconds("");
+    assert!(ratio <= 2.0, "known issue: it takes {ratio} times as long");
+}
+
+/// A file's checksum does not say which split was misread, so they are all read again.
+#[test]
+fn a_misread_file_that_takes_longer_than_a_shift_to_read_again_is_sorted() {
+    run(async {
+        let one_file = Scenario {
+            bytes: 1_000_000_000,
+            input_file_bytes: 1_000_000_000,
+            ..scenario("--timeout 16s")
+        };
+        let job = Tenant::new(&World::new(one_file), 0, false);
+        let calm = Faults::from(job.world.conditions());
+        let mut flipping = calm.clone();
+        flipping.store.flip_byte = 0.2;
+        Command::new(&job).detach().await.unwrap();
+        job.world.set_faults(flipping);
+        sleep(60 * SECOND).await;
+        job.world.set_faults(calm);
+        Command::new(&job).wait().await.unwrap();
+    });
 }

@@ -187,6 +187,7 @@ impl Backend for Folder {
         }
         if let Content::Made(marker) = &object.content
             && range.end >= marker.stand_in().len() as u64
+            && range.start <= marker.stand_in().len() as u64
             && !PROBE.contains(&range.start)
         {
             let whole = marker.stand_in();
@@ -257,7 +258,7 @@ impl Backend for Folder {
     fn shows_progress(&self) -> bool {
         let faults = &self.machine.world().faults().store;
         !self.machine.is_worker()
-            || faults.hang_upload + faults.stall + faults.slow_ack > 0.0
+            || faults.hang_upload + faults.stall + faults.slow_ack + faults.busy_names > 0.0
             || *self.machine.next_upload_latency.lock() > UNNOTICED_SILENCE
     }
 
@@ -346,7 +347,7 @@ async fn write(
     mut object: Object,
     condition: Condition,
 ) -> Result<(), Fault> {
-    sleep(latency + request.stall()).await;
+    sleep(latency + request.stall() + request.queue(object.bytes)).await;
     let key = &request.key;
     let tenant = &request.machine.tenant;
     let mut objects = tenant.objects_at(key);

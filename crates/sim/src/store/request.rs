@@ -103,14 +103,20 @@ impl Request {
             .as_millis()
             .max(1) as u64;
         let now = world.elapsed();
-        let latest = now + world.latency() + world.up_to(Duration::from_millis(step));
+        let latest =
+            now + world.latency() + self.queue(0) + world.up_to(Duration::from_millis(step));
         let moment = Duration::from_millis(latest.as_millis() as u64 / step * step);
         sleep(moment.saturating_sub(now)).await;
     }
 
     /// Draws the time that the store takes over a request with no body to send.
     pub fn delay(&self) -> Duration {
-        self.machine.world().latency() + self.stall()
+        self.machine.world().latency() + self.stall() + self.queue(0)
+    }
+
+    /// The time that it waits at a busy server, once its body of `bytes` has arrived.
+    pub fn queue(&self, bytes: u64) -> Duration {
+        (self.machine.world().busy).queue(&self.faults.store, &self.key, bytes)
     }
 
     /// Draws the time for which the request stands still.

@@ -163,7 +163,7 @@ impl Worker<'_> {
             Work::List(_) | Work::Audit { .. } | Work::Commit(_) | Work::Inspect(_) => {
                 Box::pin(produce(self.invocation, self.outbox)).await
             }
-            Work::Generate { .. } | Work::Scan(_) => {
+            Work::Footers(_) | Work::Generate { .. } | Work::Scan(_) => {
                 Err(Stop::Abort("only sorts are simulated".to_owned()))
             }
         }

@@ -24,6 +24,7 @@ pub(super) fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::
             return Err(ErrorKind::AlreadyExists.into());
         }
         Condition::Matches(_) => {}
+        Condition::InUpload(_) => return Err(ErrorKind::NotFound.into()),
         Condition::Absent | Condition::Any => create_folder(folder)?,
     }
     if let Some(label) = &payload.label {
@@ -40,7 +41,7 @@ pub(super) fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::
                 true => ErrorKind::AlreadyExists.into(),
                 false => it.error,
             }),
-        Condition::Matches(_) => replace(file, path),
+        Condition::Matches(_) | Condition::InUpload(_) => replace(file, path),
         Condition::Any => file.persist(path).map_err(io::Error::from),
     };
     let is_vouched_for = payload.label.is_some() || payload.crc64.is_some();

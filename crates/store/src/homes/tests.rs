@@ -206,6 +206,17 @@ async fn an_object_in_a_dead_home_is_lost_within_seconds_and_can_be_made_again()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_dead_bucket_that_has_many_of_the_homes_is_waited_for_once() {
+    let folder = Folder::default();
+    let store = folder.client(2);
+    write(&store, b"old").await;
+    folder.kill_first_home(2, broken);
+    let started = Instant::now();
+    assert_eq!(read(&store).await, None);
+    assert!((SECOND..4 * SECOND).contains(&started.elapsed()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn neither_an_outage_nor_a_busy_home_moves_or_loses_anything() {
     for is_outage in [true, false] {
         let folder = Folder::default();

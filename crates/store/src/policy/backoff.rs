@@ -78,7 +78,7 @@ impl<'a> Backoff<'a> {
     }
 
     /// Counts the request as held up by the store, from now to its end.
-    pub fn hold_up(&mut self) -> &Holdup<'a> {
+    pub fn hold_up(&mut self) -> &mut Holdup<'a> {
         self.holdup
             .get_or_insert_with(|| self.policy.meter.hold_up(self.request))
     }

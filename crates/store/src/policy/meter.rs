@@ -29,6 +29,8 @@ pub struct Traffic {
     pub held_up: Duration,
     /// The part of that in which a request was in trouble, up to the end of the last such time.
     pub troubled: Duration,
+    /// How many requests now wait at a place that has left a second request unanswered too.
+    pub jammed: u32,
 }
 
 /// Whether a client can afford these requests and so many downloaded bytes, in all.
@@ -74,6 +76,7 @@ pub(super) struct Try<'a> {
 pub(crate) struct Holdup<'a> {
     meter: &'a Meter,
     request: u64,
+    is_jammed: bool,
 }
 
 impl Meter {
@@ -155,6 +158,7 @@ impl Meter {
         Holdup {
             meter: self,
             request,
+            is_jammed: false,
         }
     }
 }
@@ -222,6 +226,13 @@ fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
 }
 
 impl Holdup<'_> {
+    /// Says whether it counts among the [`jammed`](Traffic::jammed).
+    pub(super) fn set_jammed(&mut self, is_jammed: bool) {
+        let was_jammed = std::mem::replace(&mut self.is_jammed, is_jammed);
+        let jammed = &mut lock(&self.meter.counts).traffic.jammed;
+        *jammed = *jammed + u32::from(is_jammed) - u32::from(was_jammed);
+    }
+
     pub(super) fn report(&self, trouble: String) {
         let mut counts = lock(&self.meter.counts);
         counts.troubles.insert(self.request, trouble);
@@ -238,6 +249,7 @@ impl Drop for Holdup<'_> {
         {
             counts.traffic.troubled += since.elapsed();
         }
+        counts.traffic.jammed -= u32::from(self.is_jammed);
         counts.holdups -= 1;
         if counts.holdups == 0
             && let Some(since) = counts.held_up_since.take()

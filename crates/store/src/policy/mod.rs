@@ -16,14 +16,15 @@ mod upload;
 mod window;
 
 use std::ops::Range;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 pub(super) use backoff::Backoff;
 pub(super) use doubt::{Doubt, Proof};
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
 use hedging::Hedging;
 use meter::Meter;
 pub use meter::Traffic;
@@ -171,6 +172,7 @@ impl Policy {
         attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Result<T> {
         let mut turn = self.window.turn(backoff.request);
+        let mut eldest = pin!(Fuse::terminated());
         loop {
             let limit = backoff.within_patience(self.limit(op, backoff.failures));
             let limit = match op {
@@ -178,14 +180,23 @@ impl Policy {
                 Op::List => backoff.within_doubt(limit, self.bulk_silence.get() * SILENCES),
                 _ => limit,
             };
-            let (result, took) = match op {
-                Op::Get | Op::List => {
-                    let queued = self.queue(&mut turn, &mut backoff).await;
-                    let (result, took) = self.read(op, limit, &attempt).await;
-                    (result, queued + took)
+            let (result, took) = if matches!(op, Op::Put | Op::Chore) {
+                self.timed(limit, self.counted(op, attempt())).await
+            } else {
+                // A try that has timed out is kept. At a store with a queue, each new one would time out too.
+                let is_late = !eldest.is_terminated();
+                if !is_late {
+                    eldest.set(self.sampled(op, limit, &attempt).fuse());
                 }
-                Op::Delete { .. } => self.hedged(op, limit, &attempt).await,
-                _ => self.timed(limit, self.counted(op, attempt())).await,
+                if backoff.failures > 0 {
+                    backoff.hold_up().set_jammed(is_late);
+                }
+                let second = pin!(self.second_try(op, limit, &attempt, is_late));
+                let race = pin!(self.race(op, limit, eldest.as_mut(), second));
+                match op {
+                    Op::Delete { .. } => race.await,
+                    _ => self.read(&mut turn, &mut backoff, race).await,
+                }
             };
             match result {
                 Ok(value) => {
@@ -237,34 +248,37 @@ impl Policy {
         }
     }
 
-    /// One try of a read, and the time that it took.
-    async fn read<'a, T>(
+    /// Runs the `race` of a read in its turn. Also returns the time that counts against its patience.
+    async fn read<T>(
         &self,
-        op: Op,
-        limit: Duration,
-        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+        turn: &mut Turn<'_>,
+        backoff: &mut Backoff<'_>,
+        race: impl Future<Output = (Result<T, Fault>, Duration)>,
     ) -> (Result<T, Fault>, Duration) {
-        let (result, took) = self.hedged(op, limit, attempt).await;
+        let queued = self.queue(turn, backoff).await;
+        let (result, took) = race.await;
         match result {
             Err(Fault::Throttled) => self.window.refused(),
             Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
             _ => self.window.served(),
         }
-        (result, took)
+        (result, queued + took)
     }
 
-    /// One try of a request that does no harm if it is made twice, and the time that it took.
-    async fn hedged<'a, T>(
+    /// The first answer to either of two tries of a request that does no harm if it is made twice, and
+    /// the time that it took.
+    async fn race<T>(
         &self,
         op: Op,
         limit: Duration,
-        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+        first: Pin<&mut impl Future<Output = Result<T, Fault>>>,
+        second: Pin<&mut impl Future<Output = Option<Result<T, Fault>>>>,
     ) -> (Result<T, Fault>, Duration) {
         let race = async {
             tokio::select! {
                 biased;
-                result = self.sampled(op, limit, attempt()) => result,
-                Some(result) = self.hedge(op, limit, attempt) => result,
+                result = first => result,
+                Some(result) = second => result,
             }
         };
         let awaited = Awaited::default();
@@ -294,14 +308,14 @@ impl Policy {
 
     /// One try, whose own time tells what is usual. The time that a hedge waited is no part of
     /// that.
-    async fn sampled<T>(
+    async fn sampled<'a, T>(
         &self,
         op: Op,
         limit: Duration,
-        attempt: impl Future<Output = Result<T, Fault>>,
+        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Result<T, Fault> {
         let started = Instant::now();
-        let result = self.counted(op, attempt).await;
+        let result = self.counted(op, attempt()).await;
         // A try that took longer than it was allowed was asleep with the laptop.
         let took = started.elapsed().min(limit);
         match (&result, op) {
@@ -316,13 +330,17 @@ impl Policy {
     }
 
     /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles
-    /// the request.
-    async fn hedge<'a, T>(
+    /// the request. Beside one that `is_late`, having timed out, it starts at once and any answer counts.
+    async fn second_try<'a, T>(
         &self,
         op: Op,
         limit: Duration,
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+        is_late: bool,
     ) -> Option<Result<T, Fault>> {
+        if is_late {
+            return Some(self.sampled(op, limit, attempt).await);
+        }
         let delay = || match op {
             Op::Get => self.hedging.delay(),
             Op::Delete { keys } => self.bulk_silence.get() + TIME_PER_DELETED_KEY * keys as u32,
@@ -339,7 +357,7 @@ impl Policy {
             listen(more).await;
             waited += more;
         }
-        let result = self.sampled(op, limit, attempt()).await;
+        let result = self.sampled(op, limit, attempt).await;
         matches!(result, Ok(_) | Err(Fault::Missing)).then_some(result)
     }
 

@@ -402,3 +402,59 @@ async fn a_dead_read_is_given_up_as_soon_on_a_fast_link_as_on_an_idle_one() {
         assert_eq!(took.as_secs(), 2, "{bytes_per_s}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_has_timed_out_keeps_its_place_at_a_store_that_has_turned_slow() {
+    let (stores, store) = Scripted::new([Fate::Served], Fate::AnswersAfter(10 * SECOND)).client(0);
+    read(&store, 1).await.unwrap();
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < 11 * SECOND, "{took:?}");
+    // Its first try, a hedge, and one more at each of two time-outs.
+    assert_eq!(stores.usage().requests.get, 1 + 4);
+}
+
+/// A client whose link has been seen to be fast, so that little silence is put down to its buffers.
+fn fast_client(next: &[Fate], rest: Fate) -> (crate::Stores, Store) {
+    let (stores, store) = Scripted::new(next.to_vec(), rest).client(0);
+    stores.policy.meter.add_read(1 << 40);
+    (stores, store)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upload_is_sent_once_while_all_requests_for_its_name_are_slow() {
+    for seconds in [2, 20, 50] {
+        let (stores, store) = fast_client(&[], Fate::AnswersAfter(seconds * SECOND));
+        let result = create(&store, 100_000).await;
+        assert_eq!(result.is_ok(), seconds * SECOND < PATIENCE / 3);
+        assert_eq!(stores.usage().requests.put, 1, "{seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upload_that_alone_is_silent_gets_a_second_try_within_a_second() {
+    let (_, store) = fast_client(&[Fate::Trickles(FOR_EVER)], Fate::Served);
+    let (result, took) = timed(create(&store, 100_000)).await;
+    assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_is_jammed_only_while_the_store_leaves_a_second_one_unanswered_too() {
+    for is_upload in [false, true] {
+        let (stores, store) = fast_client(&[Fate::Served], Fate::AnswersAfter(10 * SECOND));
+        read(&store, 1).await.unwrap();
+        let request = async {
+            match is_upload {
+                true => create(&store, 100_000).await.map(drop),
+                false => read(&store, 1).await,
+            }
+        };
+        let jammed_after = async |time| {
+            sleep(time).await;
+            stores.traffic().jammed
+        };
+        let looks = join_all([SECOND / 10, 5 * SECOND, 15 * SECOND].map(jammed_after));
+        let (result, jammed) = tokio::join!(request, looks);
+        result.unwrap();
+        assert_eq!(jammed, [0, 1, 0], "{is_upload}");
+    }
+}

@@ -15,6 +15,8 @@ const BUFFERED_BYTES: u64 = 1 << 20;
 /// Bytes whose progress cannot be seen are given time at this rate, unless the link is known to be
 /// faster.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
+/// An upload of up to this size is hardly more work for a store than a look at its name.
+const SMALL_BYTES: u64 = 64 << 10;
 
 /// However short the patience, an upload's first try may be silent this long.
 const SHORTEST_LIMIT: Duration = Duration::from_secs(4);
@@ -26,6 +28,12 @@ pub(crate) struct Upload<'a> {
     pub name: &'a str,
     pub payload: &'a Payload,
     pub condition: &'a Condition,
+}
+
+impl Upload<'_> {
+    fn is_large(&self) -> bool {
+        self.payload.bytes() > SMALL_BYTES
+    }
 }
 
 impl Policy {
@@ -40,13 +48,16 @@ impl Policy {
         let mut backoff = Backoff::new(self).doubting(doubt);
         let mut unanswered = false;
         loop {
-            let is_taken = unanswered && self.is_taken(upload, &mut backoff).await;
+            let obstacle = match unanswered {
+                true => self.obstacle(upload, &mut backoff).await,
+                false => None,
+            };
             let limit = backoff.within_patience(self.limit(Op::Put, backoff.failures));
             let started = Instant::now();
             let result = if upload.payload.abandon.is_cancelled() {
                 Err(Fault::Refused("the upload was abandoned".to_owned()))
-            } else if is_taken {
-                Err(Fault::Condition)
+            } else if let Some(fault) = obstacle {
+                Err(fault)
             } else if upload.backend.shows_progress() {
                 let limit = limit.min(self.patience.max(SHORTEST_LIMIT));
                 let least = self.harmless_silence(upload.payload) * SILENCES;
@@ -75,18 +86,47 @@ impl Policy {
         }
     }
 
-    /// Whether a create is sure to fail. Some stores refuse one by closing the connection while its
-    /// body is being sent. One with no body is left to the store, whose answer may be under test.
-    async fn is_taken(&self, upload: &Upload<'_>, backoff: &mut Backoff<'_>) -> bool {
+    /// Why a create that went unanswered is not worth sending again now. Its name may be taken: some
+    /// stores refuse one by closing the connection while its body is being sent. Or it is large, and the
+    /// store does not even answer a look. One with no body is left to the store, whose answer may be under test.
+    async fn obstacle(&self, upload: &Upload<'_>, backoff: &mut Backoff<'_>) -> Option<Fault> {
         if !matches!(upload.condition, Condition::Absent) || upload.payload.bytes() == 0 {
-            return false;
+            return None;
         }
-        let head = self.counted(Op::Get, upload.backend.head(upload.name));
-        let limit = backoff.within_patience(self.limit(Op::Get, 0));
+        let is_large = upload.is_large();
+        let failures = if is_large { backoff.failures } else { 0 };
+        let limit = backoff.within_patience(self.limit(Op::Get, failures));
         let limit = backoff.within_doubt(limit, Duration::ZERO);
-        let (head, took) = self.timed(limit, head).await;
-        backoff.lose(took);
-        head.is_ok()
+        backoff.hold_up().set_jammed(is_large);
+        let look = self.look(upload, limit).await;
+        backoff.lose(look.map_or(limit, |(_, took)| took));
+        match look {
+            None if is_large => Some(stalled()),
+            Some((true, _)) => Some(Fault::Condition),
+            _ => {
+                backoff.hold_up().set_jammed(false);
+                None
+            }
+        }
+    }
+
+    /// Whether the name of `upload` is taken and how long the store took to answer, if that is within `limit`.
+    async fn look(&self, upload: &Upload<'_>, limit: Duration) -> Option<(bool, Duration)> {
+        let head = self.counted(Op::Get, upload.backend.head(upload.name));
+        let (head, took) = within(limit, head).await?;
+        Some((head.is_ok(), took))
+    }
+
+    /// Returns once the store answers a look at the name of `upload` as promptly as it usually answers a read.
+    /// Until then all requests for that name are slow, and a second body would only make them slower.
+    async fn until_prompt(&self, upload: &Upload<'_>, stall: &mut Backoff<'_>) {
+        let mut pause = Duration::ZERO;
+        while self.look(upload, self.hedging.delay()).await.is_none() {
+            stall.hold_up().set_jammed(true);
+            sleep(pause).await;
+            pause = pause * 2 + self.hedging.delay();
+        }
+        stall.hold_up().set_jammed(false);
     }
 
     /// One try, which fails when it has been silent for `limit`. Long before that a second is
@@ -147,7 +187,7 @@ impl Policy {
         stall.hold_up().report(format!("{}: {STALLED}", url()));
         // Without a condition, the try that loses could still land later, on top of a newer object.
         let may_hedge = match upload.condition {
-            Condition::Any => false,
+            Condition::Any | Condition::InUpload(_) => false,
             Condition::Absent => self.hedges_creates,
             // A cell that is mended can keep its ETag, so there the condition is no fence.
             Condition::Matches(_) => upload.payload.label.is_none(),
@@ -155,13 +195,19 @@ impl Policy {
         tracing::debug!(url = url(), ?silence, may_hedge, "an upload is silent");
         let started = Instant::now();
         let left = || limit.saturating_sub(started.elapsed());
-        let permission = || async move {
-            match may_hedge {
-                true => self.hedging.permission(Op::Put).await,
-                false => std::future::pending().await,
+        while !left().is_zero() {
+            let permission = async {
+                if !may_hedge {
+                    return std::future::pending().await;
+                }
+                if upload.is_large() {
+                    self.until_prompt(upload, &mut stall).await;
+                }
+                self.hedging.permission(Op::Put).await;
+            };
+            if within(left(), permission).await.is_none() {
+                break;
             }
-        };
-        while !left().is_zero() && within(left(), permission()).await.is_some() {
             let progress = Progress::default();
             tokio::select! {
                 biased;
@@ -169,7 +215,7 @@ impl Policy {
                 () = stands_still(&progress, (silence * 2).min(left())) => silence *= 2,
             }
         }
-        Err(Fault::Unanswered(STALLED.to_owned()))
+        Err(stalled())
     }
 
     async fn send(&self, upload: &Upload<'_>, progress: Progress) -> Result<String, Fault> {
@@ -180,6 +226,10 @@ impl Policy {
         let put = upload.backend.put(upload.name, &payload, upload.condition);
         self.counted(Op::Put, put).await
     }
+}
+
+fn stalled() -> Fault {
+    Fault::Unanswered(STALLED.to_owned())
 }
 
 /// Returns when `progress` has not changed for `time`. Like [`within`], it counts short sleeps.

@@ -33,6 +33,11 @@ pub(super) fn may_be_composite(kind: Option<&ChecksumType>, crc: Crc, etag: &str
     kind.is_none() && crc.kind != CrcKind::Crc64Nvme && etag.contains('-')
 }
 
+/// A CRC-32 as a request gives it.
+pub(super) fn text(crc32: u32) -> String {
+    BASE64_STANDARD.encode(crc32.to_be_bytes())
+}
+
 pub(super) fn parse(fields: Fields) -> Option<Crc> {
     let kinds = [CrcKind::Crc64Nvme, CrcKind::Crc32, CrcKind::Crc32c];
     kinds.into_iter().zip(fields).find_map(|(kind, text)| {

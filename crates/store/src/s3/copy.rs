@@ -1,17 +1,24 @@
-//! Copying objects into the parts of a multipart upload.
+//! Multipart uploads: those that objects are copied into, and those that replace one.
 
-use aws_sdk_s3::types::{ChecksumAlgorithm, RequestPayer};
+use aws_sdk_s3::types::{
+    ChecksumAlgorithm, ChecksumType, CompletedMultipartUpload, CompletedPart, RequestPayer,
+};
 use aws_smithy_http::label::{self, EncodingStrategy};
 
 use super::fault::{fault, incomplete};
-use super::{S3, checksum};
+use super::{LABEL, S3, checksum};
 use crate::location::Address;
-use crate::{Crc, Fault, PartCopy};
+use crate::{Crc, Fault, PartCopy, Payload};
 
 impl S3 {
-    pub(super) async fn create_multipart_upload(&self, name: &str) -> Result<String, Fault> {
+    /// Opens an upload for copies, or one that is to become an object like `payload`.
+    pub(super) async fn create_multipart_upload(
+        &self,
+        name: &str,
+        payload: Option<&Payload>,
+    ) -> Result<String, Fault> {
         let encryption = self.bucket.encryption.headers().await;
-        let reply = self
+        let mut request = self
             .client
             .create_multipart_upload()
             .bucket(&self.bucket.name)
@@ -19,13 +26,57 @@ impl S3 {
             .request_payer(RequestPayer::Requester)
             .set_expected_bucket_owner(self.owner())
             .checksum_algorithm(ChecksumAlgorithm::Crc64Nvme)
-            .set_server_side_encryption(encryption.algorithm)
-            .set_ssekms_key_id(encryption.kms_key)
-            .set_bucket_key_enabled(encryption.bucket_key)
+            .set_server_side_encryption(encryption.algorithm.clone())
+            .set_ssekms_key_id(encryption.kms_key.clone())
+            .set_bucket_key_enabled(encryption.bucket_key);
+        if let Some(payload) = payload {
+            request = request
+                .content_type("application/octet-stream")
+                .checksum_algorithm(ChecksumAlgorithm::Crc32)
+                .checksum_type(ChecksumType::FullObject);
+            if let Some(label) = &payload.label {
+                request = request.metadata(LABEL.trim_start_matches("x-amz-meta-"), label);
+            }
+        }
+        match request.send().await.map_err(fault("s3:PutObject")) {
+            Ok(reply) => reply.upload_id.ok_or_else(incomplete),
+            Err(fault) if payload.is_some() => Err(self.heed(fault, &encryption, name).await),
+            Err(fault) => Err(fault),
+        }
+    }
+
+    pub(super) async fn complete_multipart_upload(
+        &self,
+        name: &str,
+        id: &str,
+        (part, payload): (&str, &Payload),
+        etag: &str,
+    ) -> Result<String, Fault> {
+        let crc = checksum::text(payload.crc32);
+        let part = CompletedPart::builder().part_number(1).e_tag(part);
+        let parts = CompletedMultipartUpload::builder().parts(part.checksum_crc32(&crc).build());
+        let reply = self
+            .client
+            .complete_multipart_upload()
+            .bucket(&self.bucket.name)
+            .key(self.key(name))
+            .upload_id(id)
+            .multipart_upload(parts.build())
+            .checksum_crc32(crc)
+            .checksum_type(ChecksumType::FullObject)
+            .if_match(etag)
+            .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
             .send()
-            .await
-            .map_err(fault("s3:PutObject"))?;
-        reply.upload_id.ok_or_else(incomplete)
+            .await;
+        match reply {
+            Ok(reply) => reply.e_tag.ok_or_else(incomplete),
+            // After a clash of conditional writes, S3 wants a new upload.
+            Err(error) if (error.raw_response()).is_some_and(|it| it.status().as_u16() == 409) => {
+                Err(Fault::Condition)
+            }
+            Err(error) => Err(fault("s3:PutObject")(error)),
+        }
     }
 
     pub(super) async fn upload_part_copy(

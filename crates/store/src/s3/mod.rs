@@ -185,7 +185,21 @@ impl Backend for S3 {
     }
 
     async fn open_upload(&self, name: &str) -> Result<String, Fault> {
-        self.create_multipart_upload(name).await
+        self.create_multipart_upload(name, None).await
+    }
+
+    async fn open_upload_of(&self, name: &str, payload: &Payload) -> Result<String, Fault> {
+        self.create_multipart_upload(name, Some(payload)).await
+    }
+
+    async fn complete_upload(
+        &self,
+        name: &str,
+        id: &str,
+        part: (&str, &Payload),
+        etag: &str,
+    ) -> Result<String, Fault> {
+        self.complete_multipart_upload(name, id, part, etag).await
     }
 
     async fn copy_part(

@@ -160,10 +160,22 @@ impl S3 {
     }
 
     /// Makes one request for the object called `name`, with those `headers` that have a value.
-    pub(super) async fn send(
+    pub(super) fn send(
         &self,
         method: Method,
         name: &str,
+        headers: &[(&'static str, Option<&str>)],
+        body: SdkBody,
+    ) -> impl Future<Output = Result<Result<Response<Incoming>, Refusal>, Fault>> {
+        self.send_with(method, name, "", headers, body)
+    }
+
+    /// The same, with an encoded `query` after the name.
+    pub(super) async fn send_with(
+        &self,
+        method: Method,
+        name: &str,
+        query: &str,
         headers: &[(&'static str, Option<&str>)],
         body: SdkBody,
     ) -> Result<Result<Response<Incoming>, Refusal>, Fault> {
@@ -181,7 +193,7 @@ impl S3 {
         }
         let mut request = Request::builder()
             .method(method)
-            .uri(format!("{}/{key}", address.url))
+            .uri(format!("{}/{key}{query}", address.url))
             .header("user-agent", USER_AGENT)
             .header("x-amz-request-payer", "requester");
         if let Some(account) = self.bucket.owner.get() {

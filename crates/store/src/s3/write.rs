@@ -3,8 +3,8 @@
 use std::sync::{Arc, Weak};
 
 use aws_sdk_s3::types::{Delete, ObjectIdentifier, RequestPayer};
+use aws_smithy_http::query;
 use aws_smithy_types::body::SdkBody;
-use base64::prelude::{BASE64_STANDARD, Engine as _};
 use bytes::Bytes;
 use http::Method;
 use http_body::Frame;
@@ -12,7 +12,7 @@ use http_body_util::StreamBody;
 
 use super::fault::{denial, fault, incomplete};
 use super::signed::{read_refusal, text};
-use super::{LABEL, S3};
+use super::{LABEL, S3, checksum, encryption};
 use crate::{Condition, Fault, Payload, Version};
 
 /// A body is handed over in pieces of at most this size, so that its progress shows even on a slow
@@ -27,24 +27,23 @@ impl S3 {
         payload: &Payload,
         condition: &Condition,
     ) -> Result<String, Fault> {
-        let encryption = &self.bucket.encryption;
-        let named = encryption.headers().await;
+        let named = self.bucket.encryption.headers().await;
         let (if_none_match, if_match) = match condition {
             Condition::Absent => (Some("*"), None),
             Condition::Matches(etag) => (None, Some(etag.as_str())),
-            Condition::Any => (None, None),
+            Condition::InUpload(_) | Condition::Any => (None, None),
         };
         let length = payload.bytes().to_string();
-        let crc = BASE64_STANDARD.encode(payload.crc32.to_be_bytes());
+        let crc = checksum::text(payload.crc32);
         let algorithm = named.algorithm.as_ref().map(|it| it.as_str());
         let kms_key = named.kms_key.as_deref();
         let bucket_key = named.bucket_key.map(|enabled| enabled.to_string());
         let headers = [
             ("content-length", Some(length.as_str())),
+            (CRC32, Some(&crc)),
             ("content-type", Some("application/octet-stream")),
             ("if-match", if_match),
             ("if-none-match", if_none_match),
-            (CRC32, Some(&crc)),
             ("x-amz-server-side-encryption", algorithm),
             ("x-amz-server-side-encryption-aws-kms-key-id", kms_key),
             (
@@ -53,9 +52,20 @@ impl S3 {
             ),
             (LABEL, payload.label.as_deref()),
         ];
+        let (query, headers) = match condition {
+            // The upload has all but the length and the CRC.
+            Condition::InUpload(id) => (
+                format!("?partNumber=1&uploadId={}", query::fmt_string(id)),
+                &headers[..2],
+            ),
+            _ => (String::new(), &headers[..]),
+        };
         let chunks = Arc::from(&payload.chunks[..]);
         let body = body(payload, Arc::downgrade(&chunks));
-        let refusal = match self.send(Method::PUT, name, &headers, body).await {
+        let refusal = match self
+            .send_with(Method::PUT, name, &query, headers, body)
+            .await
+        {
             Ok(Ok(reply)) => {
                 let (head, body) = reply.into_parts();
                 let refusal = read_refusal(&head, body).await?;
@@ -77,15 +87,23 @@ impl S3 {
             }
             Err(fault) => return Err(fault),
         };
-        match refusal.fault(PUT_PERMISSIONS) {
-            Fault::Denied(cause) => {
-                let key = self.key(name);
-                Box::pin(encryption.try_others(&named, &self.client, &self.bucket.name, &key))
-                    .await;
-                Err(Fault::Denied(cause))
-            }
-            fault => Err(fault),
+        Err(self
+            .heed(refusal.fault(PUT_PERMISSIONS), &named, name)
+            .await)
+    }
+
+    /// Passes on the `fault` of a write of `name`. After a denial, the next names another encryption.
+    pub(super) async fn heed(
+        &self,
+        fault: Fault,
+        named: &encryption::Headers,
+        name: &str,
+    ) -> Fault {
+        if let Fault::Denied(_) = fault {
+            let (bucket, key) = (&self.bucket, self.key(name));
+            Box::pin((bucket.encryption).try_others(named, &self.client, &bucket.name, &key)).await;
         }
+        fault
     }
 
     /// Deletes versions, or where there is no id, objects. Returns those that it could not.

@@ -297,7 +297,11 @@ impl Cast {
                 let single = printed
                     .parse()
                     .ok()
-                    .filter(|it: &f32| it.to_string() == printed);
+                    .filter(|it: &f32| it.to_string() == printed)
+                    .filter(|&it| {
+                        matches!(from, Meaning::Float { .. })
+                            || unscaled(from, value) == Some(it as i128)
+                    });
                 leaf.put_number(single.ok_or(printed)?.to_bits().into(), out);
             }
             Self::Time { from, to } => {

@@ -7,7 +7,7 @@ use super::datum::{ID_BYTES, Leaf, NULL_DATUM};
 use super::from_text::{Shredder, check_nested_types};
 use super::keys::KeyColumn;
 use super::profile::{Seen, of_input};
-use super::trim::Trimmer;
+use super::trim::{Trimmer, check_guesses};
 use super::widen::Widener;
 use crate::Error;
 
@@ -60,6 +60,7 @@ impl Unifier {
     fn new(table: &Table, profile: &Profile) -> Result<Self, Error> {
         let seen = Seen::of(table, profile)?;
         let result = seen.schema()?;
+        check_guesses(table, &seen, &result).map_err(of_input)?;
         let widener = || {
             Widener::new(seen.layouts()?, &result)
                 .map(Box::new)

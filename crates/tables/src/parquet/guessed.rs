@@ -7,7 +7,6 @@ use skysort_core::table::{Format, Key, KeyType, Request, Table, is_same_name};
 
 use super::profile::{columns, has_only_nulls};
 use crate::listing::Earlier;
-use crate::text::by_with;
 use crate::{Error, Listing};
 
 /// Notes in `table`, which is Parquet, the strings that the results in `listing` only guessed, and
@@ -79,7 +78,7 @@ fn check_earlier_order(earlier: &Earlier, table: &Table, index: usize) -> Result
     if key_type == KeyType::Text || has_only_nulls(&earlier.profile, name) {
         return Ok(());
     }
-    let by = |key_type| by_with(&table.keys, index, key_type);
+    let by = |key_type| table.option_with(index, key_type);
     Err(Error::Input(format!(
         "{}: `{name}` is stored as strings, but this result was sorted by it as a {key_type}. Pass \
          {} for that order, or {}",

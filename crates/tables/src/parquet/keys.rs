@@ -7,8 +7,10 @@ use skysort_core::table::{Column, ColumnType, Key, KeyType, Table, key};
 
 use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
+use super::field_ids::field_id;
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
 use super::schema::{Schema, physical, repetition};
+use super::target::json_ids;
 use crate::transform::Condition;
 use crate::types::value::{boolean_as_text, is_null_word};
 
@@ -18,6 +20,8 @@ const MAX_DECIMAL_BYTES: usize = 128;
 /// A key, and where one file has it.
 pub(super) struct KeyColumn {
     pub key: Key,
+    /// The option that has asked for it.
+    option: &'static str,
     /// Which leaf it is. A file that has none has only nulls.
     pub index: Option<usize>,
     leaf: Leaf,
@@ -50,11 +54,15 @@ pub(super) fn sorting_columns(table: &Table, schema: &Schema) -> Option<Vec<Sort
             Meaning::of(found.field),
             Meaning::Float { .. } | Meaning::Int96
         );
-        (has_own_order(found.field, key.key_type) && is_defined).then_some(SortingColumn {
-            column_idx: found.leaf as i32,
-            descending: key.descending,
-            nulls_first: false,
-        })
+        // A string of JSON is sorted without the quotes that it is stored with.
+        let is_json = field_id(found.field).is_some_and(|id| json_ids(schema).contains(&id));
+        (has_own_order(found.field, key.key_type) && is_defined && !is_json).then_some(
+            SortingColumn {
+                column_idx: found.leaf as i32,
+                descending: key.descending,
+                nulls_first: false,
+            },
+        )
     });
     Some(columns.collect::<Vec<_>>()).filter(|columns| !columns.is_empty())
 }
@@ -115,7 +123,7 @@ impl KeyColumn {
             let is_told = table.given_type(&key.name) == Some(ColumnType::Double);
             Self {
                 is_double: is_told || table.guesses.doubles.contains(&key.name),
-                ..Self::new(key, table.path(&key.name), schema)
+                ..Self::new(table, key, schema)
             }
         });
         keys.collect()
@@ -125,31 +133,34 @@ impl KeyColumn {
     pub fn compared(table: &Table, key: &Key, schema: &Schema) -> Self {
         Self {
             is_double: is_compared_as_double(table, &key.name),
-            ..Self::new(key, table.path(&key.name), schema)
+            ..Self::new(table, key, schema)
         }
     }
 
-    /// The `key` that `schema` has at `path`.
-    pub fn new(key: &Key, path: &[String], schema: &Schema) -> Self {
+    /// The column that `schema` has for this `key` of `table`.
+    pub fn new(table: &Table, key: &Key, schema: &Schema) -> Self {
+        let place = table.keys.iter().position(|it| it == key);
+        let option = table.option_of(place.unwrap_or(table.keys.len()));
         let absent = Self {
             key: key.clone(),
+            option,
             index: None,
             leaf: Leaf::TOP_LEVEL,
             meaning: Meaning::Null,
             is_double: false,
             misfit: None,
         };
-        let Some(found) = schema.find(path) else {
+        let Some(found) = schema.find(table.path(&key.name)) else {
             return absent;
         };
         let (name, field, meaning) = (&key.name, found.field, Meaning::of(found.field));
         let why = match natural_type(meaning) {
             _ if meaning == Meaning::Unordered || repetition(field) == Repetition::REPEATED => {
-                Some("which has no order. Give --by another column".to_owned())
+                Some(format!("which has no order. Give {option} another column"))
             }
             Some(natural) if !has_own_order(field, key.key_type) && !can_be_parsed(field) => {
                 Some(format!(
-                    "so it sorts as `{natural}` and not as `{}`. Pass --by {name}:{natural}, or if the \
+                    "so it sorts as `{natural}` and not as `{}`. Pass {option} {name}:{natural}, or if the \
                  files differ, sort the two kinds separately",
                     key.key_type
                 ))
@@ -265,7 +276,8 @@ impl KeyColumn {
         let (name, form) = (&self.key.name, self.key.key_type.form());
         let shown: String = String::from_utf8_lossy(value).chars().take(60).collect();
         Fault::Refused(format!(
-            "{shown:?} in column `{name}` is not {form}. To sort it as text, pass --by {name}:text"
+            "{shown:?} in column `{name}` is not {form}. To sort it as text, pass {} {name}:text",
+            self.option
         ))
     }
 }

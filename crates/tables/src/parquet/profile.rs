@@ -17,7 +17,7 @@ use super::layouts::Layouts;
 use super::meaning::logical;
 use super::notes::{arrow_fields, for_file};
 use super::schema::Schema;
-use super::target::{columns_of, fit};
+use super::target::{check_doubles, columns_of, fit};
 use super::union::{self, Member, Union};
 use crate::Error;
 
@@ -209,18 +209,19 @@ fn merge_mixed_files(
     if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, Some(target)) =
         (&mut text, &table.target)
     {
-        fields.conform(&columns_of(target).map_err(of_input)?);
+        fields.conform(&columns_of(target).map_err(of_input)?, true);
     }
     if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, false) =
         (&mut text, kinds.is_empty())
     {
         let union = Union::of(kinds.iter().map(Kind::member)).map_err(of_input)?;
-        fields.conform(union.needed.get_fields());
+        fields.conform(union.needed.get_fields(), false);
     }
     kinds.push(Kind {
         file: (telling.last()).map_or("the files of text".to_owned(), |it| it.file.clone()),
         schema: text.schema()?.to_text().map_err(of_input)?,
         hints: text.fields().map(Fields::hints).unwrap_or_default(),
+        is_text: true,
     });
     let all = Box::new(unite(table, &kinds).map_err(of_input)?);
     kinds.pop();
@@ -271,6 +272,8 @@ struct Kind {
     /// That schema, [as text](Schema::to_text).
     schema: String,
     hints: Hints,
+    /// Whether it stands for the text beside them.
+    is_text: bool,
 }
 
 impl Kind {
@@ -299,6 +302,7 @@ impl Kind {
             file,
             schema,
             hints,
+            is_text: false,
         };
         Ok(kinds.into_iter().map(kind).collect())
     }
@@ -335,6 +339,9 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
         let hollow = kind.hints.hollow(&kind.member()?.schema)?;
         let own = Schema::new(hollow.get_fields().to_vec(), Vec::new())?;
         check_widened(table, &own, &union.schema).map_err(|fault| fault.at(&kind.file))?;
+        if table.target.is_some() && !kind.is_text {
+            check_doubles(&own, &union.schema).map_err(|fault| fault.at(&kind.file))?;
+        }
     }
     let (schema, layouts) = (union.schema.to_text()?, union.layouts.to_text()?);
     Ok(Seen::Union { schema, layouts })

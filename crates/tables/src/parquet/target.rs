@@ -9,7 +9,7 @@ use arrow_schema::{DataType, Field};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::file::metadata::KeyValue;
 use parquet::schema::types::{Type, TypePtr};
-use skysort_core::table::{Partition, Period, Profile, Table, Target, is_same_name};
+use skysort_core::table::{KeyType, Partition, Period, Profile, Table, Target, is_same_name};
 
 use super::by_id::is_dropped;
 use super::cast::{Cast, is_utc};
@@ -20,7 +20,7 @@ use super::meaning::{Meaning, describe, logical};
 use super::notes::{arrow_fields, has_legacy_calendar};
 use super::profile::{Seen, of_input};
 use super::projection::project;
-use super::schema::{Schema, physical, repetition};
+use super::schema::{Schema, physical, repetition, stored_bytes};
 use super::union::{Pairing, Union, rebuild, rebuild_as};
 use crate::Error;
 use crate::transform::Projection;
@@ -42,6 +42,7 @@ pub fn target(
         columns,
         last_id,
         is_source,
+        dropped: Vec::new(),
     })
 }
 
@@ -57,13 +58,46 @@ impl Fitted {
     /// Those of the result of `table`, whose rows have this `profile`.
     pub fn of(table: &Table, profile: &Profile) -> std::result::Result<Self, Error> {
         let schema = Seen::of(table, profile)?.schema()?;
-        let note = schema.notes.iter().find(|it| it.key == JSON_IDS);
-        let ids = note.and_then(|it| it.value.as_deref()).unwrap_or("[]");
         Ok(Self {
             columns: schema.columns().to_vec(),
-            json_ids: serde_json::from_str(ids).map_err(std::io::Error::from)?,
+            json_ids: json_ids(&schema),
         })
     }
+}
+
+/// The ids of the strings that hold JSON, if `schema` has been fitted to a table.
+pub(super) fn json_ids(schema: &Schema) -> Vec<i32> {
+    let note = schema.notes.iter().find(|it| it.key == JSON_IDS);
+    note.and_then(|it| serde_json::from_str(it.value.as_deref()?).ok())
+        .unwrap_or_default()
+}
+
+/// Refuses a Parquet file with this `own` schema if it has doubles where the table's `fitted` one has floats. Only
+/// text may, since its digits are all that it has.
+pub(super) fn check_doubles(own: &Schema, fitted: &Schema) -> Result<()> {
+    fn narrowed(own: &Type, fitted: &Type, pairing: Pairing) -> Option<String> {
+        let (ours, theirs) = (own.get_fields(), fitted.get_fields());
+        ours.iter().enumerate().find_map(|(index, field)| {
+            let partner = &theirs[pairing.partner(index, ours, theirs)?];
+            if let Some(pairing) = Pairing::shared(field, partner, [Some(own), Some(fitted)]) {
+                return Some(format!(
+                    "{}.{}",
+                    field.name(),
+                    narrowed(field, partner, pairing)?
+                ));
+            }
+            let is_narrowed = [field, partner].map(|it| Meaning::of(it))
+                == [8, 4].map(|bytes| Meaning::Float { bytes });
+            is_narrowed.then(|| field.name().to_owned())
+        })
+    }
+    let [own, fitted] = [own, fitted].map(|it| it.descriptor.root_schema());
+    narrowed(own, fitted, Pairing::ByName).map_or(Ok(()), |path| {
+        Err(Fault::Refused(format!(
+            "column `{path}` is a float in the table, which cannot hold the input's doubles. Change the \
+             table's column to double, or leave this one out with --drop"
+        )))
+    })
 }
 
 /// How Iceberg stores decimals of this `precision`, with the length of a value if they are bytes.
@@ -111,6 +145,8 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
     if target.is_source {
         columns = project(&columns, 0, &Projection::of(table), &mut Vec::new())?;
     }
+    let mut spellings = union.spellings.clone();
+    spellings.add(&columns)?;
     let root = Type::group_type_builder("schema").with_fields(columns);
     let input = Input {
         field: union.schema.descriptor.root_schema(),
@@ -152,6 +188,11 @@ fn check_partitions(table: &Table, schema: &Schema, needed: &Schema) -> Result<(
         let meaning = Meaning::of(field);
         let why = if period.is_some() && schema.find(std::slice::from_ref(name)).is_some() {
             "a column has that name".to_owned()
+        } else if meaning == Meaning::Bytes && key.key_type != KeyType::Text && period.is_none() {
+            format!(
+                "its column needs strings, and it was divided by {}s. Pass --partition-by {name}:text",
+                key.key_type
+            )
         } else if natural_type(meaning) != Some(key.key_type)
             && physical(field) != Some(Physical::BOOLEAN)
             || matches!(
@@ -342,7 +383,9 @@ impl Fitter {
             }
             Some(_) => return Err(input.unsupported()),
         }
-        rebuild_as(name, input.field, presence, Some(fields), id)
+        // Some writers have only the older kind of annotation.
+        let group = Type::group_type_builder(name).with_logical_type(logical(input.field));
+        rebuild_as(name, &group.build()?, presence, Some(fields), id)
     }
 
     /// The repeated group inside the list or map `input`, with the `names` that Iceberg gives its fields.
@@ -387,7 +430,13 @@ fn nearest_leaf(field: &Type) -> Option<Type> {
             annotated(Physical::INT64, micros(true))
         }
         None if Meaning::of(field) == Meaning::Unordered => return None,
-        None | Some(Date | Json | Uuid) => return Some(field.clone()),
+        own @ (None | Some(Date | Json | Uuid)) => {
+            let is_fixed = physical(field) == Some(Physical::FIXED_LEN_BYTE_ARRAY);
+            let length = stored_bytes(field).filter(|_| is_fixed);
+            of(physical(field)?)
+                .with_logical_type(own)
+                .with_length(length.map_or(-1, |it| it as i32))
+        }
         Some(LogicalType::String | Enum | Unknown) => {
             annotated(Physical::BYTE_ARRAY, LogicalType::String)
         }

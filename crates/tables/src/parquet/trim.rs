@@ -7,9 +7,11 @@ use skysort_core::table::{Key, KeyType, Table};
 
 use super::datum::{ID_BYTES, Leaf, NULL_DATUM};
 use super::fault::{Fault, Result};
+use super::from_text::has_values;
 use super::keys::KeyColumn;
 use super::meaning::{Meaning, logical};
 use super::notes;
+use super::profile::Seen;
 use super::schema::Schema;
 
 /// Makes a row of the files from one of the whole table.
@@ -20,7 +22,8 @@ pub(super) struct Trimmer {
     id: [u8; ID_BYTES],
     /// The leaves up to the last of a partition, and whether the files have each.
     leaves: Vec<(Leaf, bool)>,
-    columns: Vec<KeyColumn>,
+    /// The partitions' columns, and whether each [is misjudged](is_misjudged), and so may have only nulls.
+    columns: Vec<(KeyColumn, bool)>,
     /// Where each of those leaves starts in the current row.
     starts: Vec<usize>,
     row: Vec<u8>,
@@ -36,10 +39,14 @@ impl Trimmer {
         let count = columns.iter().filter_map(|it| Some(it.index? + 1)).max();
         let left_out = Vec::from_iter(left_out(table, whole).map(|(leaf, _)| leaf));
         let leaves = whole.leaves().into_iter().zip(0..count.unwrap_or(0));
+        let judged = columns.into_iter().map(|column| {
+            let is_misjudged = is_misjudged(table, &column.key, whole);
+            (column, is_misjudged && table.has_parquet)
+        });
         Ok(Self {
             id: of_files(table, whole.clone())?.id,
             leaves: Vec::from_iter(leaves.map(|(leaf, at)| (leaf, !left_out.contains(&at)))),
-            columns,
+            columns: judged.collect(),
             starts: Vec::new(),
             row: Vec::new(),
         })
@@ -61,8 +68,11 @@ impl Trimmer {
             }
         }
         self.row.extend_from_slice(&whole[copied..]);
-        for column in &self.columns {
+        for (column, is_misjudged) in &self.columns {
             let datum = (column.index).map_or(NULL_DATUM, |leaf| &whole[self.starts[leaf]..]);
+            if *is_misjudged && !datum.starts_with(NULL_DATUM) {
+                return Err(needs_text(&column.key));
+            }
             column.encode(datum, &mut self.row)?;
         }
         Ok(&self.row)
@@ -71,7 +81,6 @@ impl Trimmer {
 
 /// The schema of the files of `table`, whose rows have the `whole` one.
 pub(super) fn of_files(table: &Table, whole: Schema) -> Result<Schema> {
-    check_guesses(table, &whole)?;
     let names = Vec::from_iter(left_out(table, &whole).map(|(_, field)| field.name()));
     if names.is_empty() {
         return Ok(whole);
@@ -111,17 +120,30 @@ fn is_given_back(field: &Type, key_type: KeyType) -> bool {
 }
 
 /// Refuses a partition that a sample took for numbers, if its column has turned out to need strings.
-fn check_guesses(table: &Table, whole: &Schema) -> Result<()> {
-    let is_misjudged = |key: &&Key| {
-        let found = whole.find(table.path(&key.name));
-        key.key_type == KeyType::Number
-            && table.guesses.key_types.contains(&key.name)
-            && found.is_some_and(|it| Meaning::of(it.field) == Meaning::Bytes)
-    };
-    of_columns(table).find(is_misjudged).map_or(Ok(()), |Key { name, .. }| {
-        Err(Fault::Refused(format!(
-            "the sample had only numbers in `{name}`, but later rows need it as text, and its folders \
-             would lose their spelling. Pass --partition-by {name}:text"
-        )))
-    })
+/// A column with no values is stored as strings too, but has no spelling to lose.
+/// Whether the Parquet beside such text has any, only its rows show, and the [`Trimmer`] sees those.
+pub(super) fn check_guesses(table: &Table, seen: &Seen, whole: &Schema) -> Result<()> {
+    let fields = seen
+        .fields()
+        .filter(|_| !table.has_parquet || table.trims_files());
+    let may_have_values = |key: &Key| fields.is_none_or(|it| has_values(it, table.path(&key.name)));
+    let wrong =
+        of_columns(table).find(|key| is_misjudged(table, key, whole) && may_have_values(key));
+    wrong.map_or(Ok(()), |key| Err(needs_text(key)))
+}
+
+/// Whether `key` was guessed to be a number, and its column in `whole` has strings.
+fn is_misjudged(table: &Table, key: &Key, whole: &Schema) -> bool {
+    let found = whole.find(table.path(&key.name));
+    key.key_type == KeyType::Number
+        && table.guesses.key_types.contains(&key.name)
+        && found.is_some_and(|it| Meaning::of(it.field) == Meaning::Bytes)
+}
+
+#[cold]
+fn needs_text(Key { name, .. }: &Key) -> Fault {
+    Fault::Refused(format!(
+        "the sample had only numbers in `{name}`, but later rows need it as text, and its folders \
+         would lose their spelling. Pass --partition-by {name}:text"
+    ))
 }

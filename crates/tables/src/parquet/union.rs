@@ -16,6 +16,7 @@ use super::layouts::Layouts;
 use super::meaning::{Meaning, describe, logical};
 use super::notes::{Notes, are_alike};
 use super::schema::{Schema, physical, repetition};
+use super::twins::Spellings;
 use crate::listing::job_of;
 use crate::types::DECIMAL_DIGITS;
 
@@ -36,6 +37,7 @@ pub(super) struct Union {
     /// Whether any file differs from the first, if only in its notes.
     pub is_mixed: bool,
     pub layouts: Layouts,
+    pub spellings: Spellings,
 }
 
 impl Union {
@@ -45,6 +47,7 @@ impl Union {
         let first = members.clone().next().expect("there is a file")?.schema;
         let (mut layouts, mut is_mixed) = (Layouts::default(), false);
         let (mut uniter, mut needed) = (Uniter::default(), None);
+        let mut spellings = Spellings::default();
         for (index, member) in members.clone().enumerate() {
             let Member {
                 file,
@@ -52,6 +55,9 @@ impl Union {
                 hints,
             } = member?;
             layouts.add(&schema)?;
+            spellings
+                .add(schema.columns())
+                .map_err(|fault| fault.at(file))?;
             let is_alike = first.notes == schema.notes || are_alike(&first.notes, &schema.notes);
             is_mixed |= first.id != schema.id || !is_alike;
             uniter.far.extend(hints.far_paths(&schema));
@@ -71,6 +77,7 @@ impl Union {
             needed,
             is_mixed,
             layouts,
+            spellings,
         })
     }
 }

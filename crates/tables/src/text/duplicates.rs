@@ -6,7 +6,7 @@ use skysort_core::table::{Format, KeyType, Quote, Table};
 
 use super::csv::quoting;
 use super::fault::excerpt;
-use super::keys::{Value, by_with};
+use super::keys::Value;
 use super::lines;
 use super::scanner::{Record, Scanner};
 use crate::Error;
@@ -164,7 +164,7 @@ fn spelling<'a>(written: &'a [u8], table: &Table) -> Option<(bool, Cow<'a, [u8]>
 
 fn refusal(table: &Table, index: usize, kept: &[u8], dropped: &[u8]) -> Error {
     let (key, kept, dropped) = (&table.keys[index], excerpt(kept), excerpt(dropped));
-    let by = |key_type| by_with(&table.keys, index, key_type);
+    let by = |key_type| table.option_with(index, key_type);
     let advice = match key.key_type {
         KeyType::Text => format!(
             "as text. Correct one, or if they are one value, pass {}",

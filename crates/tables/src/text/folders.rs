@@ -20,7 +20,7 @@ use super::fault::{Stop, list};
 use super::head::Head;
 use super::scanner::Record;
 use super::{json, lines, source};
-use crate::folders::{ADVICE, Folders, Values};
+use crate::folders::{ADVICE, Folders, Values, is_typed};
 use crate::listing::job_of;
 use crate::parquet::folders::{Typed, column};
 use crate::transform::Projection;
@@ -51,10 +51,16 @@ pub fn with_columns(
             (name, own_type) = (own, Some(found));
         }
         let known = own_type.filter(|&it| folder.may_be(it));
-        let is_told_text = (listing.request.types.iter())
-            .any(|it| is_same_name(&it.name, &name) && it.column_type == ColumnType::Text);
-        let is_text = folder.is_text || is_told_text && table.format == Format::Jsonl;
-        let known = known.or(is_text.then_some(ColumnType::Text));
+        let told = listing
+            .request
+            .types
+            .iter()
+            .find(|it| is_same_name(&it.name, &name));
+        let told = (told.map(|it| it.column_type))
+            .filter(|&it| (table.format, it) == (Format::Jsonl, ColumnType::Text));
+        let known = known
+            .or(folder.is_text.then_some(ColumnType::Text))
+            .or(told);
         let mut column = column(&name, &folder.values, known)?;
         column.has_null_word = folder.has_null_word;
         column.constant = folder.constant();
@@ -534,6 +540,7 @@ fn members(table: &Table, values: &Values) -> Result<Vec<Added>, String> {
     let added = table.folders.iter().map(|folder| {
         let typed = Typed::new(folder).map_err(|error| error.to_string())?;
         let value = match (values.get(&folder.name), typed.is_integer()) {
+            (Some(""), _) if is_typed(&table.types, &folder.name) => None,
             (Some(value), true) => {
                 given::number(ColumnType::Int64, value.as_bytes()).map(|number| number.to_string())
             }

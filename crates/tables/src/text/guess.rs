@@ -108,7 +108,7 @@ pub fn judge_sample(
     listing: &Listing,
     heads: &[Head<'_>],
 ) -> Result<(), Error> {
-    let Some(doubt) = doubt_about(&table.keys, census, "") else {
+    let Some(doubt) = doubt_about(table, census, "") else {
         return Ok(());
     };
     if listing.files <= heads.len() && heads.iter().all(|head| head.is_last) {

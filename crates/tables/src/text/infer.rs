@@ -101,10 +101,12 @@ pub fn infer(
     }
     table.types = name_types(&table, &request.types, &known).map_err(in_file)?;
     table.guesses.nested_types = nested_types(&table, &known);
-    for key in &mut asked {
+    table.guesses.partitions.clone_from(&request.partitions);
+    for (index, key) in asked.iter_mut().enumerate() {
         key.name = unnumbered(&table, &key.name).map_err(in_file)?;
         key.name = known.name_key(&mut table, key).map_err(in_file)?;
-        key.key_type = key_type(key, table.given_type(&key.name)).map_err(Error::Input)?;
+        key.key_type = key_type(key, table.option_of(index), table.given_type(&key.name))
+            .map_err(Error::Input)?;
         table.keys.push(Key {
             name: key.name.clone(),
             // Until it is guessed.

@@ -330,7 +330,14 @@ impl RowMaker {
         let Key { name, key_type, .. } = &self.table.keys[index];
         let value = Value::new(written, &self.table, *key_type);
         let shown = excerpt(written);
+        let level = self.table.asked_partitions().nth(index);
         let fault = match &value {
+            _ if level.is_some_and(|it| it.period.is_some()) => {
+                return format!(
+                    "`{name}` is {shown}, which is not {}. Correct it, or give --partition-by another column",
+                    key_type.form()
+                );
+            }
             Value::Nested => {
                 return format!(
                     "`{name}` is {shown}, and an object or an array cannot be a key. Sort by \
@@ -346,7 +353,7 @@ impl RowMaker {
             _ if matches!(self.rules[index], Rule::GuessedBoolean) => "true or false",
             Value::String(text) if Types::OF_KEY.fitting(text).key_type() == *key_type => {
                 let [text, number] = [KeyType::Text, KeyType::Number]
-                    .map(|key_type| by_with(&self.table.keys, index, key_type));
+                    .map(|key_type| self.table.option_with(index, key_type));
                 return format!(
                     "`{name}` is {shown}, which is a string among numbers. Sort the column as \
                      numbers with {number}, or as text with {text}"
@@ -354,30 +361,15 @@ impl RowMaker {
             }
             _ => key_type.form(),
         };
-        let by = by_with(&self.table.keys, index, KeyType::Text);
+        let by = self.table.option_with(index, KeyType::Text);
         let advice = format!(
             "`{name}` is {shown}, which is not {fault}. Correct it, or sort the column as text with {by}"
         );
         // A sample that has only nulls gives a number.
         if *key_type == KeyType::Number && value.fitting(Types::OF_KEY).has(Type::Instant) {
-            let by = by_with(&self.table.keys, index, KeyType::Timestamp);
+            let by = self.table.option_with(index, KeyType::Timestamp);
             return format!("{advice}, or as timestamps with {by}");
         }
         advice
-    }
-}
-
-/// The option that asks for `keys`, but with `key_type` for the one at `index`.
-pub fn by_with(keys: &[Key], index: usize, key_type: KeyType) -> String {
-    let mut keys = keys.to_vec();
-    keys[index].key_type = key_type;
-    let list = Key::list(&keys);
-    if list
-        .chars()
-        .all(|c| c.is_alphanumeric() || "_-.,:".contains(c))
-    {
-        format!("--by {list}")
-    } else {
-        format!("--by '{}'", list.replace('\'', r"'\''"))
     }
 }

@@ -37,5 +37,4 @@ pub(crate) use earlier::are_lines;
 pub(crate) use encoder::Encoder;
 pub(crate) use head::Head;
 pub(crate) use infer::{ALL_EMPTY, infer};
-pub(crate) use keys::by_with;
 pub(crate) use source::compression;

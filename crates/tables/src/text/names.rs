@@ -179,13 +179,24 @@ fn guess_compared(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) -> R
     ) = Default::default();
     for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
         let (place, mut values, mut words) = (Place::new(table, name), 0, 0);
+        let is_word = |value: &Value<'_>| value.fitting(Types::OF_COLUMN) == Types::TEXT;
         let mut add = |value: Value<'_>| {
             values += usize::from(!matches!(value, Value::Null) && !value.is_null_word());
-            words += usize::from(value.fitting(Types::OF_COLUMN) == Types::TEXT);
+            words += usize::from(is_word(&value));
         };
+        // Only the rows of a result tell JSON's strings from its numbers.
+        let may_be_strings = table.format == Format::Jsonl
+            && listing.partition_types(name).any(|it| it == KeyType::Text);
         let of_folders = listing
             .folders
             .get(name)
+            .filter(|it| {
+                !may_be_strings
+                    || it
+                        .values
+                        .iter()
+                        .any(|it| is_word(&Value::Untyped(it.as_bytes().into())))
+            })
             .into_iter()
             .flat_map(|it| &it.values);
         (of_folders.filter(|it| !it.is_empty()))
@@ -265,8 +276,12 @@ pub fn nested_types(table: &Table, known: &Known) -> Vec<String> {
     paths.cloned().collect()
 }
 
-/// The type that the user gave `key`, directly or as the `given` type of its column.
-pub fn key_type(key: &KeyRequest, given: Option<ColumnType>) -> Result<Option<KeyType>, String> {
+/// The type that the user gave `key`, in its `option` or as the `given` type of its column.
+pub fn key_type(
+    key: &KeyRequest,
+    option: &str,
+    given: Option<ColumnType>,
+) -> Result<Option<KeyType>, String> {
     let name = &key.name;
     match (key.key_type, given.map(|given| (given, given.key_type()))) {
         // Strings can be sorted as anything.
@@ -275,7 +290,7 @@ pub fn key_type(key: &KeyRequest, given: Option<ColumnType>) -> Result<Option<Ke
             "`{name}` is a key, so it cannot be {given}. Leave out --type {name}={given}"
         )),
         (Some(asked), Some((given, Some(implied)))) if asked != implied => Err(format!(
-            "--by sorts `{name}` as {asked}, but --type makes it {given}. Leave one of the two types out"
+            "{option} sorts `{name}` as {asked}, but --type makes it {given}. Leave one of the two types out"
         )),
         (_, Some((_, implied))) => Ok(implied),
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use regex::bytes::Regex;
-use skysort_core::table::{ColumnType, Table, key};
+use skysort_core::table::{ColumnType, Table, is_same_name, key};
 
 use super::{pruning, sql};
 use crate::text::fault::excerpt;
@@ -187,6 +187,25 @@ impl Condition {
     pub fn columns(&mut self) -> impl Iterator<Item = (&String, &mut Cell)> {
         let Values { cells, names } = &mut self.values;
         (names.iter().zip(cells)).filter_map(|(name, cell)| Some((name.as_ref()?, cell)))
+    }
+
+    /// Whether it holds the column `name` to a pattern.
+    pub fn has_pattern_for(&self, name: &str) -> bool {
+        let is_it = |cell: usize| {
+            self.values.names[cell]
+                .iter()
+                .any(|it| is_same_name(it, name))
+        };
+        let mut tests = vec![&self.test];
+        while let Some(test) = tests.pop() {
+            match test {
+                Test::All(inner) | Test::Any(inner) => tests.extend(inner),
+                Test::Not(inner) => tests.push(inner),
+                Test::Like(cell, _) if is_it(*cell) => return true,
+                _ => {}
+            }
+        }
+        false
     }
 
     /// Whether any of some rows may satisfy it. `bound` gets the number of each column, and if it can, sets

@@ -73,14 +73,15 @@ impl Known {
         )
     }
 
-    /// Notes in `table` where the column of `key` is, and returns its name as the input spells it.
+    /// Notes in `table` where the column of its next `key` is, and returns its name as the input spells it.
     pub fn name_key(&self, table: &mut Table, key: &KeyRequest) -> Result<String, String> {
         let found = self.find(&key.name)?;
         let may_be_unseen = self.is_whole || self.trusts_keys || key.key_type.is_some();
         if found.is_none() && !may_be_unseen {
             return Err(format!(
-                "{}. If only rows after the sample have it, give its type, as in --by {}:text",
+                "{}. If only rows after the sample have it, give its type, as in {} {}:text",
                 self.missing(&key.name),
+                table.option_of(table.keys.len()),
                 key.name
             ));
         }
@@ -90,7 +91,11 @@ impl Known {
 
     /// Gives `table`, which has its keys, the edits of `request`, and notes where their columns are.
     pub fn name_edits(&self, table: &mut Table, request: &Request) -> Result<(), String> {
-        (edited(request)?.iter()).try_for_each(|name| self.pin(table, name))?;
+        let names = edited(request)?;
+        let dropped = request.target.iter().flat_map(|it| &it.dropped);
+        let has_one_use = |name: &&String| names.iter().filter(|it| it == name).count() == 1;
+        table.guesses.excused = dropped.filter(has_one_use).cloned().collect();
+        names.iter().try_for_each(|name| self.pin(table, name))?;
         table.edits.clone_from(&request.edits);
         let kept = Projection::of(table);
         for key in &table.keys {
@@ -138,7 +143,9 @@ impl Known {
     fn pin(&self, table: &mut Table, name: &String) -> Result<(), String> {
         let path = match self.find(name)? {
             Some(path) => path.clone(),
-            None if self.is_whole || table.guesses.unseen.len() == MAX_UNSEEN => {
+            None if self.is_whole && !table.guesses.excused.contains(name)
+                || table.guesses.unseen.len() == MAX_UNSEEN =>
+            {
                 return Err(self.missing(name));
             }
             None => {

@@ -3,11 +3,12 @@
 //! Only its path decides that. A row that is read and has another value of its own is
 //! [bad](Condition::of_file).
 
-use skysort_core::table::{Edits, Format, Table, is_same_name};
+use skysort_core::table::{Edits, Format, KeyType, Table, is_same_name};
 
 use super::{Condition, Kind};
 use crate::Listing;
-use crate::folders::Values;
+use crate::folders::{Values, is_typed};
+use crate::parquet::folders::Typed;
 use crate::types::value;
 
 /// Only so many folders of a path are looked at, since all their readings are combined.
@@ -20,8 +21,9 @@ pub struct Pruner {
     folders: Vec<String>,
     /// The user's words for null.
     nulls: Vec<String>,
-    /// The table whose decoders' reading of a folder is the only one that counts, if not all do.
-    exact: Option<Box<Table>>,
+    /// The table whose decoders' reading of a folder is the only one that counts, if not all do, and the
+    /// root of its files.
+    exact: Option<Box<(Table, String)>>,
     /// The last file's folder, and the answer for it.
     last: Option<(String, bool)>,
 }
@@ -33,18 +35,30 @@ impl Pruner {
     }
 
     /// The same, but it also skips the files that are read only for their folders to rule out each row, as
-    /// `k=10/` does under `k <= '8'` once `k` has turned out to be a number.
-    pub fn exact(table: &Table) -> Self {
+    /// `k=10/` does under `k <= '8'` once `k` has turned out to be a number, and as one in their `root` can.
+    pub fn exact(table: &Table, root: &str) -> Self {
         Self {
-            exact: Some(Box::new(table.clone())),
+            exact: Some(Box::new((table.clone(), root.to_owned()))),
             ..Self::new(table)
         }
     }
 
     /// For those of `listing`.
     pub fn before_sampling(listing: &Listing) -> Self {
+        let edits = &listing.request.edits;
+        let condition = edits
+            .condition
+            .as_deref()
+            .and_then(|it| Condition::parse(it).ok());
+        // A result's folders may spell a time or a number otherwise than its rows do.
+        let hides_spelling = |name: &String| {
+            condition
+                .as_ref()
+                .is_some_and(|it| it.has_pattern_for(name))
+                && listing.partition_types(name).any(|it| it != KeyType::Text)
+        };
         let folders = listing.folders.all.iter().map(|it| it.name.clone());
-        Self::by(&listing.request.edits, folders.collect())
+        Self::by(edits, folders.filter(|it| !hides_spelling(it)).collect())
     }
 
     /// For the folders of partitions with these `names`, to which the SQL `condition` must keep.
@@ -99,12 +113,15 @@ impl Pruner {
         if let Some((_, skips)) = self.last.as_ref().filter(|(last, _)| last == parent) {
             return *skips;
         }
-        let values = Values::in_path(path).unwrap_or_default();
+        let mut values = Values::in_path(path).unwrap_or_default();
+        if let Some((table, root)) = self.exact.as_deref() {
+            values = values.under(root, &table.folders);
+        }
         let readings = Vec::from_iter(condition.columns().map(|(name, _)| {
             let all = readings(&values, name, &self.folders, &self.nulls);
-            match (all, self.exact.as_ref().zip(values.get(name))) {
+            match (all, self.exact.as_deref().zip(values.get(name))) {
                 (None, _) => vec![(Kind::Open, String::new())],
-                (Some(_), Some((table, text))) => {
+                (Some(_), Some(((table, _), text))) => {
                     vec![(kind_in(table, name, text), text.to_owned())]
                 }
                 (Some(all), None) => all,
@@ -149,10 +166,16 @@ pub(super) fn readings(
 
 /// What the decoders of `table` take a folder's `text` for, in the column `name`.
 fn kind_in(table: &Table, name: &String, text: &str) -> Kind {
-    let has_null_word =
-        (table.folders.iter()).any(|it| is_same_name(&it.name, name) && it.has_null_word);
-    let is_null =
-        table.edits.is_null(text.as_bytes()) || has_null_word && text.eq_ignore_ascii_case("null");
+    let column = table.folders.iter().find(|it| is_same_name(&it.name, name));
+    let typed = || column.and_then(|it| Typed::new(it).ok());
+    let is_empty_null = || match table.format {
+        Format::Jsonl => is_typed(&table.types, name) || typed().is_some_and(|it| it.is_integer()),
+        Format::Parquet => typed().is_some_and(|it| !it.is_text()),
+        Format::Csv | Format::Tsv | Format::Lines => true,
+    };
+    let is_null = table.edits.is_null(text.as_bytes())
+        || column.is_some_and(|it| it.has_null_word) && text.eq_ignore_ascii_case("null")
+        || text.is_empty() && is_empty_null();
     let guesses = &table.guesses;
     let is_figure = guesses.compared_figures.contains(name);
     match guesses.compared_text.contains(name) {
@@ -161,7 +184,6 @@ fn kind_in(table: &Table, name: &String, text: &str) -> Kind {
         true => Kind::String,
         false if !is_figure && value::is_null_word(text.as_bytes()) => Kind::NullWord,
         false if !is_figure => Kind::Untyped,
-        false if text.is_empty() => Kind::Null,
         false => Kind::of_figure(text.as_bytes()),
     }
 }

@@ -1,5 +1,7 @@
 //! Reading one written value as a type.
 
+use std::borrow::Cow;
+
 pub use skysort_core::table::key::split_digits;
 use skysort_core::table::key::{self, Timestamp};
 
@@ -149,6 +151,18 @@ impl<'a> Printed<'a> {
         let scaled = 5u128.checked_pow(places)?.checked_mul(mantissa.into())?;
         let unit = 1u128.checked_shl(halvings.checked_sub(places)?)?;
         Some(unit.checked_mul(digits.into())?.abs_diff(scaled) < unit / 2)
+    }
+}
+
+/// `1e+3` for `1e3`, so that it is no [code](Printed::may_be_code). No program prints a number as `12E3` or `0e12`.
+#[inline]
+pub fn with_signed_exponent(written: &[u8]) -> Cow<'_, [u8]> {
+    match unsigned(written) {
+        [b'1'..=b'9', b'e' | b'E', b'0'..=b'9', rest @ ..] => {
+            let (start, exponent) = written.split_at(written.len() - rest.len() - 1);
+            [start, b"+", exponent].concat().into()
+        }
+        _ => written.into(),
     }
 }
 

@@ -23,7 +23,7 @@ fn doubt<'a>(splits: impl IntoIterator<Item = &'a [String]>) -> Option<String> {
         (decoder.decode(&file, 0..file.bytes(), &mut text.as_bytes(), &mut rows)).unwrap();
         Census::merge(&mut sum, decoder.take_census());
     }
-    doubt_about(&table.keys, &sum, "")
+    doubt_about(&table, &sum, "")
 }
 
 fn values(count: usize, templates: &[&str], random: &mut StdRng) -> Vec<String> {

@@ -112,6 +112,18 @@ impl File for Counted {
 }
 
 #[test]
+fn fields_that_all_begin_with_a_line_break_hide_no_boundary() {
+    // The longer ones put the end of the first read on each side of the closing quote.
+    for letters in [1].into_iter().chain(16_365..16_385) {
+        let record = format!("1,\"\n4,5,6\n{}\",3\n", "x".repeat(letters));
+        let text = "a,b,c\n".to_owned() + &record.repeat(5);
+        let file: Arc<dyn File> = Arc::new(Counted(text.into(), AtomicU64::new(0)));
+        let proved = align(&table(Format::Csv, ""), &file, 7).unwrap();
+        assert_eq!(proved, 6 + record.len() as u64, "{letters}");
+    }
+}
+
+#[test]
 fn a_boundary_is_proved_from_as_much_as_it_takes() {
     const FILE_BYTES: usize = 10 << 20;
     let like_rows = format!("1,\"{}\",3\n", "4,5,6\n".repeat(100_000));

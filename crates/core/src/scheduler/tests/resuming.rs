@@ -4,7 +4,8 @@ use super::*;
 
 #[test]
 fn only_its_own_workers_halt_a_run() {
-    for stop in [Stop::Halt, Stop::Absent].map(|stop| stop("access is denied".to_owned())) {
+    let stops = [Stop::Halt, Stop::Absent, Stop::Untyped, Stop::BadRows];
+    for stop in stops.map(|stop| stop("a person must act".to_owned())) {
         let mut rig = Rig::with_table(inherited([0..5, 5..10]), 10, 2);
         for ticket in Vec::from_iter(rig.scheduler.table.open_tickets()) {
             rig.records.insert(ticket, ended(0..0, Some(stop.clone())));

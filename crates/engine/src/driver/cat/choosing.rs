@@ -6,6 +6,7 @@ use skysort_core::input::InputFile;
 
 use super::KeyBounds;
 use crate::commit::Indexed;
+use crate::driver::input::result_files;
 use crate::driver::output::Output;
 use crate::driver::verify::committed;
 use crate::error::Result;
@@ -35,7 +36,10 @@ impl Output {
             ..Manifest::clone(&indexed.overview)
         };
         match manifest.files.len() {
-            ..=MOST_LOOKED_UP => self.files(&manifest, self.look_up(&manifest.files).await?)?,
+            ..=MOST_LOOKED_UP => {
+                let found = self.look_up(&manifest.files).await?;
+                result_files(&self.store, &manifest, &found)?
+            }
             _ => self.check_files(&manifest).await?,
         };
         Ok((bounds, manifest))

@@ -1,7 +1,7 @@
 //! Dividing the tally of a large result among workers. Each takes a range of the parts, and the driver
 //! sees only their subtotals (`journal/a-tally-in-ranges.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use skysort_core::budget::Budget;
@@ -9,14 +9,17 @@ use skysort_core::commit::{CommitTask, Finding, Publishing, Tallied};
 use skysort_core::formats::manifest::{Expected, Hashed, KEY_BYTES};
 use skysort_core::formats::session::AttemptEntry;
 use skysort_core::platform::Platform;
-use skysort_core::step::{Kind, Span, Step};
+use skysort_core::report::Report;
+use skysort_core::step::{Kind, Span, Step, StepId};
 use skysort_core::task::{Stop, Work};
 use tokio::time::Instant;
 
 use super::tallying::{MOST_READ_ASIDE, has_receipts};
 use super::{Committer, MAX_REPAIRS};
 use crate::commit::{Draft, Joined, NOT_AS_COMMITTED, Sheets, Tally};
-use crate::driver::run::RunResults;
+use crate::driver::relay::{Shift, Tallies};
+use crate::driver::run::{Run, RunResults};
+use crate::driver::workflow::Workflow;
 use crate::error::{Error, ErrorKind, Result};
 
 /// What a part adds to the driver's traffic: its line in a listing, and in the manifest.
@@ -51,6 +54,61 @@ pub(super) struct Round {
 impl Round {
     pub fn work(&self, span: &Span) -> Work {
         self.tasks[span.cells.start as usize].clone()
+    }
+
+    /// What the task of `cell` asks. That changes when a part of its range is made again.
+    fn fingerprint(&self, cell: u32) -> Option<String> {
+        let Work::Commit(task) = self.tasks.get(cell as usize)? else {
+            return None;
+        };
+        let makers = BTreeSet::from_iter(&task.records);
+        let facts = serde_json::to_vec(&(makers, &task.renamed, &task.unread, &task.publish));
+        Some(format!(
+            "{:?}/{:08x}",
+            task.cells,
+            crc32fast::hash(&facts.ok()?)
+        ))
+    }
+}
+
+/// A round that the drivers of a relay carry on, since it may take longer than a `shift`.
+struct Relayed<'a> {
+    round: &'a Round,
+    shift: Option<&'a Shift>,
+}
+
+impl Relayed<'_> {
+    /// What has come of its cells so far.
+    fn inherited(&self) -> BTreeMap<u32, Tallied> {
+        let known = |cell| {
+            let find = |all: &mut Tallies| all.get(&self.round.fingerprint(cell)?).cloned();
+            Some((cell, self.shift?.with_tallies(find)?))
+        };
+        (0..self.round.step.cells).filter_map(known).collect()
+    }
+
+    /// Has any later round look at all the parts anew.
+    fn end(self) {
+        if let Some(shift) = self.shift {
+            shift.with_tallies(Tallies::clear);
+        }
+    }
+}
+
+impl Workflow for Relayed<'_> {
+    fn work(&self, span: &Span) -> Work {
+        self.round.work(span)
+    }
+
+    fn handle_report(&mut self, _: StepId, report: &Report) {
+        if let (Some(shift), Some(sound @ Tallied::Sound { .. })) = (self.shift, &report.tallied)
+            && let Some(task) = report
+                .done
+                .first()
+                .and_then(|&it| self.round.fingerprint(it))
+        {
+            shift.with_tallies(|all| all.insert(task, sound.clone()));
+        }
     }
 }
 
@@ -244,10 +302,19 @@ impl Committer<'_> {
         (tallied.map(|mut it| it.remove(&0).ok_or_else(silent))).transpose()
     }
 
+    /// Runs those tasks of `round` that the drivers before this one have left undone.
     async fn run_round(&mut self, round: &Round) -> Result<Option<BTreeMap<u32, Tallied>>> {
-        let steps = std::slice::from_ref(&round.step);
-        let ran = self.run_check(steps, false, |it| round.work(it)).await?;
-        Ok(unless_given_up(ran)?.map(|results| results.tallied))
+        let shift = self.client.shift.as_deref();
+        let mut workflow = Relayed { round, shift };
+        let inherited = workflow.inherited();
+        let run = Run {
+            is_committed: true,
+            stored: inherited.keys().map(|&cell| (0, cell)).collect(),
+            ..self.run_of(std::slice::from_ref(&round.step), &mut workflow)
+        };
+        let ran = self.client.run(self.fleet, run, self.ledger).await?;
+        workflow.end();
+        Ok(unless_given_up(ran)?.map(|it| inherited.into_iter().chain(it.tallied).collect()))
     }
 
     /// The records of the attempts that were to make any of `cells`.

@@ -107,6 +107,10 @@ impl Workflow for Inspecting<'_, '_> {
         Work::Inspect(task).lightened()
     }
 
+    fn handle_earlier_repairs(&mut self, cells: Vec<(StepId, u32)>) {
+        self.stages.handle_earlier_repairs(cells);
+    }
+
     fn handle_report(&mut self, step: StepId, report: &Report) {
         if self.lot(step).is_none() {
             self.seen

@@ -117,7 +117,9 @@ impl Committer<'_> {
         };
         if !self.parts.load_receipts(keep).await? {
             let tickets = table.tickets(has_receipts(table.passes())).into_iter();
-            let earlier = tickets.filter(|ticket| ticket.session != table.session());
+            let sessions = self.ledger.recorder.sessions();
+            let earlier =
+                tickets.filter(|it| it.session != table.session() && !sessions.is_barren(*it));
             let records = Vec::from_iter(earlier.map(|ticket| ticket.to_string()));
             self.parts
                 .load_records(&records, RECORDS_AT_ONCE, keep)
@@ -139,7 +141,8 @@ impl Committer<'_> {
                 .is_some_and(|at| at - it.first_cell < it.cells),
         };
         let mut tickets = table.tickets(|it| has_receipts(it) && may_have_read(it));
-        tickets.retain(|ticket| ticket.session != table.session());
+        let sessions = self.ledger.recorder.sessions();
+        tickets.retain(|it| it.session != table.session() && !sessions.is_barren(*it));
         let records = Vec::from_iter(tickets.iter().map(ToString::to_string));
         let mut found = self.parts.read_records(&records, RECORDS_AT_ONCE);
         while let Some((at, (cell, receipt))) = found.next().await {
@@ -257,7 +260,7 @@ impl Committer<'_> {
         };
         let mut steps = vec![self.after_the_passes(step, memory_bytes)];
         steps.extend(tally.map(|round| round.step.clone()));
-        let work = |span: &Span| match tally.filter(|_| span.step > 0) {
+        let mut work = |span: &Span| match tally.filter(|_| span.step > 0) {
             Some(round) => round.work(span),
             None => Work::Inspect(InspectTask {
                 expected: expected.clone(),
@@ -267,7 +270,12 @@ impl Committer<'_> {
             })
             .lightened(),
         };
-        self.run_check(&steps, true, work).await
+        let run = Run {
+            is_committed: true,
+            reads_parts: true,
+            ..self.run_of(&steps, &mut work)
+        };
+        self.client.run(self.fleet, run, self.ledger).await
     }
 
     /// `step`, for the last pass's warm workers if they have `memory_bytes`.
@@ -282,20 +290,6 @@ impl Committer<'_> {
             memory_bytes: Some(self.job.plan.memory_of(pass).max(memory_bytes)),
             ..step
         }
-    }
-
-    pub(super) async fn run_check(
-        &mut self,
-        steps: &[Step],
-        reads_parts: bool,
-        mut work: impl Fn(&Span) -> Work + Send,
-    ) -> Result<Result<RunResults, Stop>> {
-        let run = Run {
-            is_committed: true,
-            reads_parts,
-            ..self.run_of(steps, &mut work)
-        };
-        self.client.run(self.fleet, run, self.ledger).await
     }
 }
 

@@ -1,53 +1,66 @@
 //! What a job holds in the store. Its parts are the evidence of a result that needs no record.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use futures::{StreamExt, stream};
-use skysort_core::attempts::Ticket;
-use skysort_core::commit::FileList;
 use skysort_core::formats::manifest::Expected;
-use skysort_core::formats::session::AttemptEntry;
 use skysort_core::lifecycle::Parts;
-use skysort_core::names::{Generation, JobId, Series};
-use skysort_core::report::Report;
+use skysort_core::names::{JobId, Series};
 use skysort_core::step::Step;
-use skysort_core::tuning::{CHECKS_AT_ONCE, UPLOADS_AT_ONCE};
 
+use super::shortfall::{Cell, LastMerge, lacks_a_listed_file};
 use super::{Output, StoredJob};
-use crate::commit::{read_briefly, read_if_sound, receipts};
-use crate::driver::sessions::{Purpose, RECORDS_AT_ONCE, Sessions};
 use crate::driver::stages::Stages;
 use crate::error::Result;
-use crate::store::{Object, StoreError};
+use crate::store::{Store, StoreError};
 
-/// How many cells a worker can have between making them and reporting them as done.
-const MOST_CELLS_IN_HAND: u32 = (UPLOADS_AT_ONCE + 1 + CHECKS_AT_ONCE) as u32;
-
-impl Output {
-    /// What the names of the parts of `stored` start with, which is `job`. If its record is damaged, only they can tell.
-    pub async fn prefix(&self, stored: &StoredJob, job: JobId) -> Result<String> {
-        if let Ok(record) = &stored.record {
+impl StoredJob {
+    /// What the names of the parts of this `job` start with. If its record is damaged, only they can tell.
+    pub async fn prefix(&self, store: &Store, job: JobId) -> Result<String> {
+        if let Ok(record) = &self.record {
             return Ok(record.form.prefix(Some(job)));
         }
-        let part = (self.store)
-            .find(|it| Series::Parts.cell(job, &it.path).is_some())
-            .await?;
-        let folder = part.and_then(|it| Some(it.path[..=it.path.find('=')?].to_owned()));
+        let part = store.find(|it| Series::Parts.cell(job, &it.path).is_some());
+        let folder = (part.await?).and_then(|it| Some(it.path[..=it.path.find('=')?].to_owned()));
         Ok(folder.unwrap_or(Series::Parts.prefix(job)))
     }
+}
 
-    /// How many of its parts are there. Only what its records can show to be missing counts as that.
+impl Output {
+    /// How many of its parts are there. Only what is proved to be missing counts as that.
     pub async fn parts(&self, stored: &StoredJob) -> Result<Parts> {
         let Some(id) = stored.id() else {
             return Ok(Parts::None);
         };
-        let sizes_of = |series: Series, objects: &[Object]| {
-            let size = |it: &Object| Some((series.cell(id, &it.path)?, it.bytes));
-            BTreeMap::from_iter(objects.iter().filter_map(size))
-        };
-        let parts = self.store.objects(&self.prefix(stored, id).await?).await?;
-        let mut sizes = sizes_of(Series::Parts, &parts);
-        let (unless_shown, if_shown) = match sizes.is_empty() {
+        let mut cells = BTreeMap::new();
+        let parts = self.parts_by_cells(stored, id, &mut cells).await?;
+        let is_partitioned = stored.job().is_ok_and(|it| it.form.partitioned().is_some());
+        // This proof takes a request for each cell, so it comes last.
+        if parts == Parts::All
+            && is_partitioned
+            && lacks_a_listed_file(&self.store, id, &cells).await?
+        {
+            let has_any = cells.values().any(|it| !it.parts.is_empty());
+            return Ok(if has_any { Parts::Some } else { Parts::None });
+        }
+        Ok(parts)
+    }
+
+    /// The same, if a partitioned cell that has its list counts as whole. What it finds, it adds to `cells`.
+    async fn parts_by_cells(
+        &self,
+        stored: &StoredJob,
+        id: JobId,
+        cells: &mut BTreeMap<u32, Cell>,
+    ) -> Result<Parts> {
+        let store = &self.store;
+        for part in store.objects(&stored.prefix(store, id).await?).await? {
+            if let Some(number) = Series::Parts.cell(id, &part.path) {
+                let cell = cells.entry(number).or_default();
+                cell.bytes = part.bytes;
+                cell.parts.push(part.path);
+            }
+        }
+        let (unless_shown, if_shown) = match cells.is_empty() {
             true => (Parts::None, Parts::None),
             false => (Parts::All, Parts::Some),
         };
@@ -55,31 +68,22 @@ impl Output {
             return Ok(unless_shown);
         };
         let is_plain = Expected::new(job, 0, None).is_plain();
-        if job.bytes() == 0 || is_plain && sizes.values().sum::<u64>() >= job.bytes() {
+        let bytes: u64 = cells.values().map(|it| it.bytes).sum();
+        if job.bytes() == 0 || is_plain && bytes >= job.bytes() {
             return Ok(Parts::All);
         }
         if !is_plain {
-            let blanks = self.store.objects(&Series::Blanks.prefix(id)).await?;
-            let blanks = sizes_of(Series::Blanks, &blanks);
-            if job.form.partitioned().is_some() {
-                for &cell in blanks.keys().filter(|it| !sizes.contains_key(it)) {
-                    let name = Series::Blanks.name(id, cell);
-                    if read_if_sound::<FileList>(&self.store, &name)
-                        .await?
-                        .is_some()
-                    {
-                        return Ok(if_shown);
-                    }
+            for blank in store.objects(&Series::Blanks.prefix(id)).await? {
+                if let Some(number) = Series::Blanks.cell(id, &blank.path) {
+                    cells.entry(number).or_default().blank = Some(blank.path);
                 }
-                // Only its list shows that a cell has all its files.
-                sizes.clear();
             }
-            sizes.extend(blanks);
         }
-        if sizes.is_empty() && unless_shown == Parts::None {
+        if cells.is_empty() {
             return Ok(Parts::None);
         }
-        let mut stages = Stages::new(&self.store, stored.generation, job, 0);
+        let is_partitioned = job.form.partitioned().is_some();
+        let mut stages = Stages::new(store, stored.generation, job, 0);
         let shape = match stages.load().await {
             Err(StoreError::Damaged(..)) => None,
             loaded => loaded.map(|()| Some(stages.shape()).filter(|it| it.is_planned()))?,
@@ -88,82 +92,35 @@ impl Output {
         let Some(step) = shape.and_then(|it| it.steps().iter().rfind(makes_parts)) else {
             return Ok(if is_plain { if_shown } else { unless_shown });
         };
-        let gaps = BTreeSet::from_iter((0..step.cells).filter(|cell| !sizes.contains_key(cell)));
-        if gaps.is_empty() {
+        let cells =
+            Vec::from_iter((0..step.cells).map(|it| cells.get(&it).cloned().unwrap_or_default()));
+        // Only its list shows that a partitioned cell has all its files.
+        let is_done = |it: &Cell| it.blank.is_some() || !is_partitioned && !it.parts.is_empty();
+        if cells.iter().all(is_done) {
             return Ok(Parts::All);
         }
-        let is_shown = is_plain
-            || self
-                .lacks_a_part((stored.generation, id), step, gaps, &parts)
-                .await?;
+        let is_shown = match shape.and_then(|it| it.last_merge()) {
+            _ if is_plain || if_shown == unless_shown => true,
+            // With no intermediates left, it may be a result that has been cleaned up.
+            Some(group) if !self.is_clean(id).await? => {
+                let merge = LastMerge {
+                    store,
+                    job,
+                    group,
+                    cells: &cells,
+                };
+                Box::pin(merge.falls_short()).await?
+            }
+            _ => false,
+        };
         Ok(if is_shown { if_shown } else { unless_shown })
-    }
-
-    /// Whether one of the `gaps` among the cells of `step` is shown to be more than a lost blank: a
-    /// receipt names a part that is not `stored`, or the job's sessions and its workers' records show that nobody made it.
-    async fn lacks_a_part(
-        &self,
-        (generation, job): (Generation, JobId),
-        step: &Step,
-        gaps: BTreeSet<u32>,
-        stored: &[Object],
-    ) -> Result<bool> {
-        // The workers' records go with the intermediates, as the blanks do.
-        if self.is_clean(job).await? {
-            return Ok(false);
-        }
-        let mut sessions = Sessions::new(&self.store, generation, job);
-        let table = sessions.table(0, Purpose::Look).await?;
-        let may_have_made_one = |it: &AttemptEntry| {
-            let mut own = gaps.range(it.first_cell..it.first_cell + it.cells);
-            (it.kind, it.pass) == (step.kind, step.pass) && it.done > 0 && own.next().is_some()
-        };
-        let rows = table.sessions().into_iter().flat_map(|session| {
-            let entries = table.entries_of(session).into_iter();
-            entries.map(move |entry| (Ticket::of(session, &entry), entry))
-        });
-        let read = |(ticket, entry): (Ticket, AttemptEntry)| {
-            let (store, name) = (
-                self.store.clone(),
-                format!("{}{ticket}", job.attempts_folder()),
-            );
-            async move { (entry, read_briefly::<Report>(&store, &name).await) }
-        };
-        let reads = Vec::from_iter(rows.filter(|(_, it)| may_have_made_one(it)).map(read));
-        let mut attempts = stream::iter(reads).buffer_unordered(RECORDS_AT_ONCE);
-        let mut made = BTreeSet::new();
-        while let Some((entry, record)) = attempts.next().await {
-            let mut files = record
-                .iter()
-                .flat_map(receipts)
-                .flat_map(|(_, it)| it.files);
-            let is_lost = |name: &str| {
-                Series::Parts
-                    .cell(job, name)
-                    .is_some_and(|it| gaps.contains(&it))
-                    && stored.binary_search_by(|it| it.path[..].cmp(name)).is_err()
-            };
-            if files.any(|file| is_lost(&file.name)) {
-                return Ok(true);
-            }
-            // Cells end out of order, and only a record tells which have. Without one, it may be any
-            // that the worker had in hand.
-            let reached = (entry.done + MOST_CELLS_IN_HAND).min(entry.cells);
-            match (record.as_ref()).filter(|it| it.done.len() >= entry.done as usize) {
-                Some(record) => made.extend(&record.done),
-                None => made.extend(entry.first_cell..entry.first_cell + reached),
-            }
-        }
-        Ok(sessions.are_stored() && !gaps.is_subset(&made))
     }
 
     /// The bytes that the job's intermediates and parts take in the store.
     pub async fn held_bytes(&self, stored: &StoredJob, job: JobId) -> Result<u64> {
-        let (work, parts) = (job.work_folder(), self.prefix(stored, job).await?);
-        let sizes = tokio::try_join!(
-            self.store.stored_bytes(&work),
-            self.store.stored_bytes(&parts)
-        )?;
+        let store = &self.store;
+        let (work, parts) = (job.work_folder(), stored.prefix(store, job).await?);
+        let sizes = tokio::try_join!(store.stored_bytes(&work), store.stored_bytes(&parts))?;
         Ok(sizes.0 + sizes.1)
     }
 

@@ -1,6 +1,7 @@
 //! Checking the result of a job that has committed, and storing its manifest, without workers.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use futures::TryFutureExt;
 use skysort_core::ENGINE_VERSION;
@@ -22,26 +23,9 @@ use crate::error::{Error, ErrorKind, Result};
 use crate::fate;
 
 /// A result of which no file has been found to differ from its entry in the manifest.
-pub struct Whole {
+pub(crate) struct Whole {
     pub manifest: Manifest,
-    /// Those of its files, or of none if some are `unread`.
-    pub etags: Etags,
-    /// How many are known only to have their sizes.
-    pub unread: usize,
-    /// The other editions of its files that were found beside them.
-    superseded: Vec<String>,
-}
-
-impl Whole {
-    /// One whose files have all been checked.
-    pub fn new(manifest: Manifest, etags: Etags) -> Self {
-        Self {
-            manifest,
-            etags,
-            unread: 0,
-            superseded: Vec::new(),
-        }
-    }
+    pub checked: Checked,
 }
 
 impl Output {
@@ -58,7 +42,7 @@ impl Output {
                 published => published?,
             },
         };
-        self.store.delete(&whole.superseded).await?;
+        self.store.delete(&whole.checked.superseded).await?;
         Ok(whole)
     }
 
@@ -74,17 +58,8 @@ impl Output {
         let Some(manifest) = manifest else {
             return Ok(None);
         };
-        let Checked {
-            etags,
-            unread,
-            superseded,
-        } = self.check_result(&manifest, earlier, Proof::Crc).await?;
-        Ok(Some(Whole {
-            manifest,
-            etags,
-            unread,
-            superseded,
-        }))
+        let checked = self.check_result(&manifest, earlier, Proof::Crc).await?;
+        Ok(Some(Whole { manifest, checked }))
     }
 
     /// Reads those files of `manifest` that were made again, which may have been after all were
@@ -113,15 +88,17 @@ impl Output {
         earlier: Option<Etags>,
         proof: Proof,
     ) -> Result<Checked> {
-        let inspector = Inspector::new(&self.store, manifest.form.layout(), MOST_DOWNLOAD_BYTES);
+        let mut inspector =
+            Inspector::new(&self.store, manifest.form.layout(), MOST_DOWNLOAD_BYTES);
+        inspector.fences = proof == Proof::Reading;
         let verdict = (inspector.check_result(manifest, earlier, &BTreeMap::new(), proof)).await?;
         verdict.map_err(|damage| ErrorKind::Damaged.error(damage))
     }
 
     /// Tells the user if a result that is taken as it stands has files that were not read.
     pub fn note_unread(&self, whole: &Whole) {
-        if whole.unread > 0 {
-            let (url, unread) = (self.url(), whole.unread);
+        let (url, unread) = (self.url(), whole.checked.unread);
+        if unread > 0 {
             self.store.notify(format!(
                 "{unread} of the result's files have their sizes, but no checksum to compare in the \
                  store, and are too much to download; `skysort verify {url}` reads them on the workers"
@@ -132,11 +109,10 @@ impl Output {
     /// The error of a command that has no workers to read so many `parts` of a committed job.
     pub fn unread(&self, stored: &StoredJob, parts: usize) -> Error {
         let engine = stored.job().map_or(ENGINE_VERSION, |job| &job.engine);
-        ErrorKind::Limit.error(format!(
-            "the job at {} has committed, but {parts} of its files are yet to be checked, and are \
-             too much to download; run the same sort again with skysort {engine}, which finishes it",
-            self.url()
-        ))
+        ErrorKind::Limit.error(self.committed_but(format!(
+            "{parts} of its files are yet to be checked, and are too much to download; run the \
+             same sort again with skysort {engine}, which finishes it"
+        )))
     }
 
     /// Deletes the editions that the manifest has superseded, and stores its index if it lacks one. Fails
@@ -171,12 +147,7 @@ impl Output {
 
     /// The files that `manifest` lists, if they all exist and have their sizes.
     pub async fn check_files(&self, manifest: &Manifest) -> Result<Vec<InputFile>> {
-        self.files(manifest, self.store.list("").await?)
-    }
-
-    /// Likewise, out of `all` that a listing of this folder gave.
-    pub fn files(&self, manifest: &Manifest, all: Vec<InputFile>) -> Result<Vec<InputFile>> {
-        result_files(&self.store, manifest, &all)
+        result_files(&self.store, manifest, &self.store.list("").await?)
     }
 
     /// Stores the manifest of a job whose driver committed but did not get that far.
@@ -185,32 +156,44 @@ impl Output {
         let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
         parts.takes_unlabelled = true;
         parts.load_editions(stored.generation).await?;
-        parts.load_receipts(Keep::Receipts).await?;
-        let tally = parts.publish(crc32, None).await?;
-        match (tally.finding, tally.manifest) {
-            (Finding::Sound { etags, .. }, Some(Draft::AtHand(manifest))) => {
-                Ok(Whole::new(manifest, etags))
-            }
-            (finding, _) => {
-                self.confirm_or_withdraw(stored).await?;
-                Err(match finding {
-                    Finding::Unread(cells) => self.unread(stored, cells.len()),
-                    Finding::Damaged { error, .. } if !job.is_runnable() => {
-                        ErrorKind::Damaged.error(format!(
-                            "the job at {} has committed, but {error}; the same sort makes it again, \
-                             but only with skysort {}, which began the job",
-                            self.url(),
-                            job.engine
-                        ))
-                    }
-                    finding @ Finding::Damaged { .. } => ErrorKind::Damaged.error(format!(
-                        "{}; the same sort makes it again, and stores the manifest",
-                        self.incomplete(&finding)
-                    )),
-                    finding => self.incomplete(&finding),
-                })
+        if !parts.load_receipts(Keep::Receipts).await? && job.form.partitioned().is_some() {
+            parts.find_files().await?;
+        }
+        let mut tally = parts.publish(crc32, None).await?;
+        if let Finding::Damaged { cells, .. } = &tally.finding
+            && parts.presume_empty(cells)
+        {
+            let second = Box::pin(parts.publish(crc32, None)).await?;
+            if !matches!(
+                second.finding,
+                Finding::Disproved(_) | Finding::Unfit(_) | Finding::Unread(_)
+            ) {
+                tally = second;
             }
         }
+        if let Finding::Sound { etags, .. } = tally.finding
+            && let Some(Draft::AtHand(manifest)) = tally.manifest
+        {
+            let checked = Checked {
+                etags,
+                unread: 0,
+                superseded: Vec::new(),
+            };
+            return Ok(Whole { manifest, checked });
+        }
+        self.confirm_or_withdraw(stored).await?;
+        Err(match tally.finding {
+            Finding::Unread(cells) => self.unread(stored, cells.len()),
+            Finding::Damaged { error, .. } => {
+                let how = match job.is_runnable() {
+                    true => "and stores the manifest".to_owned(),
+                    false => format!("but only with skysort {}, which began the job", job.engine),
+                };
+                let cause = format!("{error}; the same sort makes it again, {how}");
+                ErrorKind::Damaged.error(self.committed_but(cause))
+            }
+            finding => self.incomplete(&finding),
+        })
     }
 
     /// What the parts of a committed `job` must add up to.
@@ -271,8 +254,12 @@ impl Output {
             }
             Finding::Sound { .. } | Finding::Unread(_) => "its manifest could not be made",
         };
-        let url = self.url();
-        ErrorKind::Damaged.error(format!("the job at {url} has committed, but {cause}"))
+        ErrorKind::Damaged.error(self.committed_but(cause))
+    }
+
+    /// The words for a commit that has given no result, because of `cause`.
+    pub fn committed_but(&self, cause: impl Display) -> String {
+        format!("the job at {} has committed, but {cause}", self.url())
     }
 }
 

@@ -1,22 +1,24 @@
 //! A driver's shift: it carries out the brief, tells of it in the bulletin, keeps a standby, and hands
 //! over to that in time.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use skysort_core::attempts::{DriverLine, Sequel};
+use skysort_core::attempts::{AttemptTable, DriverLine, Sequel};
 use skysort_core::formats::session::Limit;
-use skysort_core::relay::{BEAT, Exhaustion, LONGEST_LIFE, SILENT, Silence};
+use skysort_core::relay::{BEAT, Call, Exhaustion, LONGEST_LIFE, LOST, SILENT, Silence, beat};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::meter::Meter;
-use super::records::{Answer, Brief, Bulletin, JobName, Seat};
+use super::records::{Answer, Brief, Bulletin, JobName, Seat, Tallies};
 use super::standby::Member;
 use crate::driver::output::StoredJob;
+use crate::driver::sessions::Copies;
 use crate::driver::{Client, Event, Settings, SortRequest, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::DENIED;
@@ -30,8 +32,6 @@ const SUMMONS_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::f
 pub(super) struct Duty<'a> {
     member: &'a Member<'a>,
     seat: Seat,
-    /// Whether the driver before fell silent, and did not hand over.
-    is_rescue: bool,
     shift: Arc<Shift>,
 }
 
@@ -43,17 +43,23 @@ pub(in crate::driver) struct Shift {
     news: Notify,
     /// Whether an earlier driver of the relay has worked on the job.
     continues: bool,
+    /// Whether the driver before died or fell silent, and did not hand over.
+    is_rescue: bool,
+    begun: Instant,
 }
 
 struct State {
     bulletin: Bulletin,
     events: Vec<Event>,
+    /// Those that are not known to be stored. A write can fail, or be dropped as the work ends.
+    log_pages: VecDeque<String>,
     /// When `bulletin` was last told the time.
     dated: Instant,
     /// Whether the relay has only followed another driver so far.
     is_following: bool,
     /// Whether the work is being stopped for a handover, which the user need not hear of.
     is_handing_over: bool,
+    tallies: Tallies,
 }
 
 /// Why a driver stops its work.
@@ -62,6 +68,8 @@ enum Leave {
     Handover,
     /// The brief has been deleted.
     Stopped,
+    /// This other relay leads the job, for the same command.
+    Twin(u32),
     Exhausted(Exhaustion),
 }
 
@@ -93,7 +101,12 @@ impl<'a> Duty<'a> {
         (bulletin.driver, bulletin.is_vacant, bulletin.has_standby) = (tenure.driver, false, false);
         (bulletin.drivers, bulletin.spares_standby) = (meter.roster(), false);
         bulletin.seconds = bulletin.seconds.max(now - bulletin.begun_at);
+        bulletin.call = tenure.call;
         bulletin.endurance.begin_shift(silence);
+        bulletin.deaths = is_rescue.then(|| bulletin.deaths.unwrap_or(0).saturating_add(1));
+        // After a pause they would be old news of the parts.
+        let mut tallies = std::mem::take(&mut bulletin.tallies);
+        tallies.retain(|_, _| silence < LOST);
         let dated = Instant::now();
         if !seat.hold(&bulletin).await? {
             return Ok(None);
@@ -101,20 +114,23 @@ impl<'a> Duty<'a> {
         tracing::info!(relay = relay.id, ?silence, "took the duty");
         let shift = Arc::new(Shift {
             continues: bulletin.job.is_some(),
+            is_rescue,
+            begun: dated,
             meter: meter.clone(),
             news: Notify::new(),
             state: Mutex::new(State {
                 bulletin,
                 events: Vec::new(),
+                log_pages: VecDeque::new(),
                 dated,
                 is_following: false,
                 is_handing_over: false,
+                tallies,
             }),
         });
         Ok(Some(Self {
             member,
             seat,
-            is_rescue,
             shift,
         }))
     }
@@ -123,18 +139,27 @@ impl<'a> Duty<'a> {
     pub async fn serve(mut self, brief: &Brief) -> Answer {
         let (member, shift) = (self.member, self.shift.clone());
         let relay = &member.relay;
+        let has_copies = shift.state().bulletin.has_copies;
+        let bundle = async {
+            match has_copies {
+                true => relay.copies().await,
+                false => Ok(None),
+            }
+        };
         // A laptop that deletes the brief and then finds no bulletin takes it that nothing was begun.
-        let (has_brief, events) = tokio::try_join!(relay.has_brief(), relay.events())?;
+        let (has_brief, events, bundle) =
+            tokio::try_join!(relay.has_brief(), relay.events(), bundle)?;
         if !has_brief {
             return relay.remove().await.map(|()| None);
         }
         shift.state().events = events;
-        if self.is_rescue {
+        if shift.is_rescue {
             let notice = "a cloud driver has died or fallen silent, and another has taken over";
             shift.hear(Event::Notice(notice.to_owned()));
         }
         let stop = CancellationToken::new();
-        let mut work = pin!(member.work(brief, &shift, &stop));
+        let copies = Copies::new(bundle);
+        let mut work = pin!(copies.clone().serve(member.work(brief, &shift, &stop)));
         let end = tokio::select! {
             biased;
             end = &mut work => end,
@@ -145,12 +170,14 @@ impl<'a> Duty<'a> {
                 return Ok(None);
             }
             never = member.keep_standby(brief, &shift) => match never {},
+            never = member.keep_copies(&copies, &shift) => match never {},
         };
         let Some(end) = end else {
             return self.hand_over(brief).await.map(|()| None);
         };
         let failure = end.as_ref().err().cloned();
         shift.state().bulletin.end = Some(end);
+        shift.state().bulletin.may_owe = member.meter.may_owe();
         // Nothing is left to pay for a long wait at the cost limit.
         let last = match failure
             .clone()
@@ -170,7 +197,7 @@ impl<'a> Duty<'a> {
 
     /// Gives up the duty, and waits until another driver has it.
     async fn hand_over(&mut self, brief: &Brief) -> Result<()> {
-        self.shift.state().bulletin.is_vacant = true;
+        self.shift.vacate();
         self.publish().await?;
         let relay = &self.member.relay;
         let succession = async {
@@ -191,24 +218,41 @@ impl<'a> Duty<'a> {
 
     /// Ends when the duty is lost. Whether an outage ends the command is for the work to say.
     async fn keep_publishing(&mut self) {
-        loop {
-            let _ = timeout(BEAT, self.shift.news.notified()).await;
-            if let Ok(None) = self.publish().await {
-                return;
+        let (member, shift) = (self.member, self.shift.clone());
+        // A page can take so long that the driver would look dead, if its bulletin waited for that.
+        let logging = async {
+            loop {
+                sleep(BEAT).await;
+                let _ = member.store_log(&shift).await;
             }
+        };
+        let beating = async {
+            loop {
+                let pause = shift.pause_after(&shift.state().bulletin);
+                let _ = timeout(pause, shift.news.notified()).await;
+                if let Ok(None) = self.beat().await {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = beating => {}
+            () = logging => {}
         }
     }
 
-    /// Stores the bulletin and gives it, unless the duty is lost.
+    /// Stores the rest of the log, and then makes a [`beat`](Self::beat).
     async fn publish(&mut self) -> Result<Option<Bulletin>> {
+        self.member.store_log(&self.shift).await?;
+        self.beat().await
+    }
+
+    /// Stores the bulletin and gives it, unless the duty is lost.
+    async fn beat(&mut self) -> Result<Option<Bulletin>> {
         if let Some(events) = self.shift.unstored_events() {
             self.member.relay.set_events(&events).await?;
             self.shift.state().bulletin.events = events.len();
-        }
-        if let Some(lines) = self.member.log.take() {
-            let number = self.shift.state().bulletin.log_pages;
-            self.member.relay.set_log_page(number, &lines).await?;
-            self.shift.state().bulletin.log_pages += 1;
         }
         let bulletin = self.shift.next_bulletin();
         if !self.seat.hold(&bulletin).await? {
@@ -225,6 +269,32 @@ impl<'a> Duty<'a> {
 }
 
 impl Member<'_> {
+    /// Stores what has been logged so far, in pages that the next bulletin counts.
+    async fn store_log(&self, shift: &Shift) -> Result<()> {
+        shift.state().log_pages.extend(self.log.take());
+        let next_page = || shift.state().log_pages.front().cloned();
+        while let Some(lines) = next_page() {
+            let number = shift.state().bulletin.log_pages;
+            self.relay.set_log_page(number, &lines).await?;
+            let mut state = shift.state();
+            state.bulletin.log_pages += 1;
+            state.log_pages.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Stores the `copies` whenever they would spare a successor a good part of its shift.
+    async fn keep_copies(&self, copies: &Copies, shift: &Shift) -> Infallible {
+        loop {
+            sleep(BEAT).await;
+            if let Some(bundle) = copies.bundle_after(self.timetable.most_rereading())
+                && self.relay.set_copies(&bundle).await.is_ok()
+            {
+                shift.state().bulletin.has_copies = true;
+            }
+        }
+    }
+
     /// Carries out `brief` until `stop` is cancelled. Gives its end, or nothing if that is for a successor.
     async fn work(
         &self,
@@ -246,13 +316,18 @@ impl Member<'_> {
             end = &mut command => return Some(end),
             leave = self.await_time_up(&brief.settings, shift) => leave,
             () = self.await_stop(shift) => Leave::Stopped,
+            twin = self.await_twin(brief, shift), if !brief.is_detached && !shift.continues => Leave::Twin(twin),
         };
-        shift.state().is_handing_over = matches!(leave, Leave::Handover);
+        shift.state().is_handing_over = matches!(leave, Leave::Handover | Leave::Twin(_));
         stop.cancel();
         match (leave, command.await) {
             (Leave::Handover, _) => None,
             (Leave::Exhausted(cause), Err(error)) if error.kind() == ErrorKind::Interrupted => {
                 Some(Err(exhausted(cause)))
+            }
+            (Leave::Twin(twin), Err(error)) if error.kind() == ErrorKind::Interrupted => {
+                shift.state().bulletin.twin = Some(twin);
+                Some(Err(error))
             }
             (_, end) => Some(end),
         }
@@ -301,12 +376,27 @@ impl Member<'_> {
         }
     }
 
+    /// Gives a relay that this one only follows, and that its laptop may as well watch instead.
+    async fn await_twin(&self, brief: &Brief, shift: &Shift) -> u32 {
+        let mut pause = BEAT;
+        loop {
+            sleep(pause).await;
+            if let Some(job) = shift.followed_job() {
+                if let Ok(Some(twin)) = self.relay.twin(job.id, brief).await {
+                    return twin;
+                }
+                pause *= 2;
+            }
+        }
+    }
+
     /// Watches the standby, and summons another whenever there is none.
     async fn keep_standby(&self, brief: &Brief, shift: &Shift) -> Infallible {
         let tenure = &self.meter.tenure;
         let mut summoner = self.client.summoner(&self.relay, &brief.settings);
         let (mut silence, mut looked) = (Silence::default(), Instant::now());
         let (mut next_summons, mut pause) = (Instant::now(), SUMMONS_PAUSE.0);
+        let mut first_seen = None;
         loop {
             let standby = self.relay.standby().await.ok().flatten();
             let standby = standby.filter(|it| it.driver != tenure.driver);
@@ -316,6 +406,12 @@ impl Member<'_> {
             }
             self.meter.note_look(looked.elapsed());
             looked = Instant::now();
+            // A record may be long silent by the time that this driver first sees it.
+            let first = *first_seen.get_or_insert(standby.map(|it| (it.driver, it.beat)));
+            let age = match standby.filter(|it| first == Some((it.driver, it.beat))) {
+                Some(standby) => self.meter.age_of(&standby.line).max(age),
+                None => age,
+            };
             let has_standby = standby.is_some_and(|it| !it.has_left && age < SILENT);
             let is_young = tenure.age() < self.timetable.retires;
             let needs_none = {
@@ -351,16 +447,26 @@ impl Client {
     /// Tells this driver's relay, if it has one, of the job that it has found or begun.
     pub(in crate::driver) fn note_job(&self, stored: &StoredJob) {
         if let Some(shift) = &self.shift {
-            shift.state().bulletin.job = JobName::of(stored);
-            shift.meter.note_job(JobName::of(stored));
-            shift.news.notify_one();
+            let job = JobName::of(stored);
+            shift.meter.note_job(job);
+            if std::mem::replace(&mut shift.state().bulletin.job, job) != job {
+                shift.news.notify_one();
+            }
         }
     }
 
     /// Tells it that this driver has taken the job's lease.
     pub(in crate::driver) fn note_lead(&self) {
         if let Some(shift) = &self.shift {
-            shift.state().is_following = false;
+            let mut state = shift.state();
+            (state.is_following, state.bulletin.has_led) = (false, true);
+        }
+    }
+
+    /// Tells it of the progress that only the job's `table` shows.
+    pub(in crate::driver) fn note_attempts(&self, table: &AttemptTable) {
+        if let Some(shift) = &self.shift {
+            (shift.state().bulletin.endurance).note_revisits(table.revisits());
         }
     }
 
@@ -371,6 +477,11 @@ impl Client {
             let now_s = state.bulletin.seconds + state.dated.elapsed().as_secs_f64();
             (state.bulletin.committed_s).get_or_insert(now_s - ago.as_secs_f64());
         }
+    }
+
+    /// What started this driver, if a watcher did.
+    pub(in crate::driver) fn call(&self) -> Option<Call> {
+        self.shift.as_ref()?.meter.tenure.call
     }
 
     /// Whether an earlier driver of the same command has worked on the job.
@@ -421,6 +532,8 @@ impl Shift {
         state.is_following |= matches!(event, Event::OtherDriver) && !self.continues;
         match event {
             _ if state.is_handing_over => {}
+            // It waits for the lease of the driver that it has replaced.
+            Event::OtherDriver if self.is_rescue && state.bulletin.has_led => {}
             Event::Progress(progress) => {
                 let done_bytes = progress.passes.iter().map(|it| it.done_bytes).sum();
                 (state.bulletin.endurance).note(done_bytes, !progress.waits_for.is_empty());
@@ -432,6 +545,26 @@ impl Shift {
                 self.news.notify_one();
             }
         }
+    }
+
+    /// Lets `change` work on the part of a tally that would be left to the next driver.
+    pub fn with_tallies<T>(&self, change: impl FnOnce(&mut Tallies) -> T) -> T {
+        change(&mut self.state().tallies)
+    }
+
+    fn vacate(&self) {
+        let mut state = self.state();
+        state.bulletin.tallies = std::mem::take(&mut state.tallies);
+        state.bulletin.is_vacant = true;
+    }
+
+    /// The job, if the relay has only followed another driver at it.
+    fn followed_job(&self) -> Option<JobName> {
+        let state = self.state();
+        state
+            .bulletin
+            .job
+            .filter(|_| state.is_following && !state.bulletin.has_led)
     }
 
     /// All the events, if some are new.
@@ -449,7 +582,19 @@ impl Shift {
         bulletin.seconds += time.as_secs_f64();
         bulletin.endurance.pass(time);
         bulletin.drivers = self.meter.roster();
+        let (pause, line) = (
+            self.pause_after(bulletin),
+            bulletin.drivers.line(bulletin.driver),
+        );
+        if pause > BEAT && line.is_some_and(|it| matches!(it.sequel, Sequel::Runs { .. })) {
+            (bulletin.drivers).hear(bulletin.driver, self.meter.line(pause));
+        }
         bulletin.clone()
+    }
+
+    /// The longest time from `bulletin` until the next.
+    fn pause_after(&self, bulletin: &Bulletin) -> Duration {
+        beat(bulletin.deaths.unwrap_or(0), self.begun.elapsed())
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

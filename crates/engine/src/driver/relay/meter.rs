@@ -4,11 +4,12 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::{DriverLine, Roster, Sequel};
-use skysort_core::relay::{BEAT, STANDBY_BEAT};
+use skysort_core::relay::{BEAT, Call, SILENT, STANDBY_BEAT};
 use tokio::time::Instant;
 
 use super::records::{JobName, Relay};
 use crate::driver::clock::Clock;
+use crate::driver::output::Output;
 use crate::driver::sessions::Sessions;
 use crate::error::Result;
 use crate::fate;
@@ -17,6 +18,7 @@ use crate::store::Stores;
 /// One invocation of the driver's function.
 pub(super) struct Tenure {
     pub driver: u32,
+    pub call: Option<Call>,
     pub started: Instant,
     pub time_limit: Duration,
     pub memory_bytes: u64,
@@ -40,6 +42,7 @@ struct State {
     told: Option<DriverLine>,
     /// Whether its session has ended.
     is_closed: bool,
+    may_owe: bool,
 }
 
 impl Tenure {
@@ -100,9 +103,14 @@ impl Meter {
         self.state().others.forget(stored);
     }
 
-    /// Takes in that the driver's session is saved for the last time.
-    pub fn close(&self) {
-        self.state().is_closed = true;
+    /// Takes in that the driver's session is saved for the last time, and whether the job `may_owe` more.
+    pub fn close(&self, may_owe: bool) {
+        let mut state = self.state();
+        (state.is_closed, state.may_owe) = (true, may_owe);
+    }
+
+    pub(super) fn may_owe(&self) -> bool {
+        self.state().may_owe
     }
 
     pub(super) fn hear(&self, driver: u32, line: DriverLine) {
@@ -125,6 +133,15 @@ impl Meter {
         self.state().others.note_outage(start, self.clock.now());
     }
 
+    pub(super) fn note_death(&self, driver: u32) {
+        self.state().others.note_death(driver);
+    }
+
+    /// The time since another driver wrote its `line`.
+    pub(super) fn age_of(&self, line: &DriverLine) -> Duration {
+        self.clock.now().saturating_sub(line.at)
+    }
+
     pub(super) fn note_job(&self, job: Option<JobName>) {
         let mut state = self.state();
         state.job = job.or(state.job);
@@ -138,10 +155,14 @@ impl Meter {
     /// was heard. The last session has then billed it, and OUTPUT should be left alone.
     pub(super) async fn sign_off(&self, relay: &Relay) -> Result<()> {
         let State { job, told, .. } = *self.state();
+        let is_heard = told.is_some_and(|it| it.is_fresh(self.clock.now()));
+        let job = match job {
+            None if !is_heard => self.find_job(relay).await?,
+            job => job,
+        };
         let Some(JobName { generation, id }) = job else {
             return Ok(());
         };
-        let is_heard = told.is_some_and(|it| it.is_fresh(self.clock.now()));
         let is_billed = async { Ok(is_heard && !relay.has_brief().await?) };
         let is_removed =
             async { Result::<_>::Ok(fate::is_removed(&relay.store, generation, id).await?) };
@@ -158,6 +179,20 @@ impl Meter {
         );
         let sessions = Sessions::new(&relay.store, generation, id);
         Ok(sessions.leave(self.tenure.driver, drivers).await?)
+    }
+
+    /// The job that pays for a driver which was frozen before it knew of one: any that is unfinished, or
+    /// no older than the driver.
+    async fn find_job(&self, relay: &Relay) -> Result<Option<JobName>> {
+        let began = self.clock.now().saturating_sub(self.tenure.age() + SILENT);
+        let store = relay.store.clone();
+        let latest = Output { store }.latest().await?.filter(|stored| {
+            stored.record.as_ref().is_ok_and(|job| {
+                let is_new = job.started_at >= began.as_secs_f64();
+                job.is_runnable() && (stored.outcome.is_none() || is_new)
+            })
+        });
+        Ok(latest.as_ref().and_then(JobName::of))
     }
 
     /// Takes in that the relay has ended, which spares [`sign_off`](Self::sign_off) its looks.

@@ -8,14 +8,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::{DriverLine, Roster};
+use skysort_core::commit::Tallied;
 use skysort_core::cost::Usage;
 use skysort_core::formats::sealed::seal;
 use skysort_core::names::{Generation, JobId, RELAYS};
-use skysort_core::relay::{Endurance, LOST, STANDBY_BEAT};
+use skysort_core::relay::{Call, Endurance, LOST, STANDBY_BEAT};
 use skysort_core::spec::JobSpec;
 
 use super::meter::Meter;
 use crate::commit::{read_briefly, read_if_sound};
+use crate::driver::sessions::Bundle;
 use crate::driver::{Event, Progress, Settings, SortOptions, Sorted};
 use crate::error::Result;
 use crate::store::{Condition, Object, Store, Written};
@@ -28,6 +30,9 @@ pub(super) struct Summons {
     pub relay: u32,
     pub patience: Duration,
     pub log: Option<String>,
+    /// Unless it is an event.
+    #[serde(default)]
+    pub call: Option<Call>,
 }
 
 /// Tells a [`Summons`] from a worker's task.
@@ -66,6 +71,9 @@ pub(super) struct JobName {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Bulletin {
     pub driver: u32,
+    /// What started that driver, unless an event did.
+    #[serde(default)]
+    pub call: Option<Call>,
     /// Rises with each write.
     pub beat: u64,
     /// When the relay's first driver began, in Unix seconds.
@@ -86,18 +94,39 @@ pub(super) struct Bulletin {
     pub is_detached: bool,
     /// The job, once it has been found or begun.
     pub job: Option<JobName>,
+    /// Whether one of its drivers has taken that job's lease.
+    #[serde(default)]
+    pub has_led: bool,
+    /// The relay that does the same command, if this one has ended in its favour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub twin: Option<u32>,
+    /// Whether silent drivers would add a hundredth to the bill of its end, if they were only frozen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_owe: bool,
+    /// What a driver that hands over leaves of an unfinished tally.
+    #[serde(default, skip_serializing_if = "Tallies::is_empty")]
+    pub tallies: Tallies,
+    /// Whether one of its drivers has stored copies of the job's records.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_copies: bool,
     pub progress: Option<Progress>,
     /// How many other events are stored. They are apart, since they are large and seldom change.
     pub events: usize,
     /// How many pages of the log are.
     pub log_pages: u32,
     pub endurance: Endurance,
+    /// How many drivers have died on duty since the last handover, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deaths: Option<u32>,
     /// The lines of its drivers that may be in none of the job's sessions.
     #[serde(default)]
     pub drivers: Roster,
     /// How the command has ended. Its seconds count from `begun_at`.
     pub end: Option<Result<Sorted>>,
 }
+
+/// The ranges that have been found sound, by the fingerprints of their tasks.
+pub(in crate::driver) type Tallies = BTreeMap<String, Tallied>;
 
 /// What the standby says of itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -151,7 +180,22 @@ impl Summons {
     }
 }
 
+impl Brief {
+    /// Whether a relay with the `other` brief does all for a job that one with this would.
+    fn is_like(&self, other: &Self) -> bool {
+        let gist = |it: &Self| {
+            serde_json::json!([it.spec, it.settings, it.options.max_dollars, it.is_detached])
+        };
+        gist(self) == gist(other)
+    }
+}
+
 impl Bulletin {
+    /// Whether its driver is dead, for all that one knows which was started by `call`.
+    pub fn is_orphaned(&self, call: Option<Call>) -> bool {
+        call.is_some_and(|it| it.outlives(self.call))
+    }
+
     pub fn write(&self) -> (u32, u64) {
         (self.driver, self.beat)
     }
@@ -175,6 +219,7 @@ impl Found {
 impl Relay {
     const BRIEF: &str = "brief";
     const BULLETIN: &str = "bulletin";
+    const COPIES: &str = "copies";
     const EVENTS: &str = "events";
     const STANDBY: &str = "standby";
 
@@ -231,6 +276,23 @@ impl Relay {
         }))
     }
 
+    /// Another relay that leads `job`, for the same command as that of `brief`.
+    pub(super) async fn twin(&self, job: JobId, brief: &Brief) -> Result<Option<u32>> {
+        for found in Self::all(&self.store).await? {
+            let has_led = found.bulletin.as_ref().is_some_and(|it| it.has_led);
+            let is_at_work = found.is_open() && !found.is_silent() && found.job() == Some(job);
+            let Found { relay, .. } = found;
+            if has_led
+                && is_at_work
+                && relay.id != self.id
+                && relay.brief().await?.is_some_and(|it| brief.is_like(&it))
+            {
+                return Ok(Some(relay.id));
+            }
+        }
+        Ok(None)
+    }
+
     /// Stops the open relays that `are_meant`. Gives those, and the other open ones.
     pub(super) async fn stop_all(
         store: &Store,
@@ -259,6 +321,10 @@ impl Relay {
     /// Gives the `meter` the lines of its drivers, from their `last` bulletin on.
     pub(super) async fn inherit(&self, last: &Bulletin, meter: &Meter) -> Result<()> {
         meter.merge(&last.drivers);
+        if last.is_orphaned(meter.tenure.call) {
+            meter.note_death(last.driver);
+            return Ok(());
+        }
         let is_lost = !last.is_vacant && last.end.is_none();
         if let Some(leader) = last.drivers.line(last.driver).filter(|_| is_lost)
             && let Some(Standby { driver, line, .. }) = self.standby().await?
@@ -274,13 +340,14 @@ impl Relay {
     }
 
     /// The payload that starts one of its drivers.
-    pub(super) fn summons(&self, settings: &Settings) -> Vec<u8> {
+    pub(super) fn summons(&self, settings: &Settings, call: Option<Call>) -> Vec<u8> {
         let summons = Summons {
             engine: ENGINE_VERSION.to_owned(),
             output: self.store.url(""),
             relay: self.id,
             patience: settings.patience,
             log: settings.log.clone(),
+            call,
         };
         serde_json::to_vec(&Payload::Drive(summons)).expect("a summons serializes")
     }
@@ -307,6 +374,14 @@ impl Relay {
 
     pub(super) async fn set_events(&self, events: &[Event]) -> Result<()> {
         self.put(Self::EVENTS, &events).await
+    }
+
+    pub(super) async fn copies(&self) -> Result<Option<Bundle>> {
+        self.read(Self::COPIES).await
+    }
+
+    pub(super) async fn set_copies(&self, bundle: &Bundle) -> Result<()> {
+        self.put(Self::COPIES, bundle).await
     }
 
     pub(super) async fn log_page(&self, number: u32) -> Result<String> {
@@ -351,7 +426,8 @@ impl Relay {
 
     /// Has its drivers stop.
     pub(super) async fn stop(&self) -> Result<()> {
-        self.delete(&[Self::BRIEF, Self::STANDBY]).await
+        self.delete(&[Self::BRIEF, Self::STANDBY, Self::COPIES])
+            .await
     }
 
     /// Deletes the old versions of its records, if the bucket keeps any and allows that.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Sequel;
 use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable, affordable_time};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::duty::Duty;
@@ -54,6 +55,7 @@ impl Client {
             stores.await_permissions();
             let tenure = Tenure {
                 driver: self.new_session_id(),
+                call: summons.call,
                 started,
                 time_limit: time_left,
                 memory_bytes,
@@ -137,6 +139,7 @@ impl Member<'_> {
         let (mut bulletin, mut age) = seen;
         let mut silence = Silence::of(bulletin.as_ref().map(Bulletin::write), age);
         let on_duty = bulletin.as_ref().map(|it| it.driver);
+        let heard = Notify::new();
         let watch = async {
             loop {
                 if let Some(bulletin) = &bulletin {
@@ -147,6 +150,9 @@ impl Member<'_> {
                     Some(it) if it.end.is_some() => {
                         self.meter.note_end();
                         return Ok(None);
+                    }
+                    Some(it) if it.is_orphaned(self.meter.tenure.call) => {
+                        return Ok(Some((bulletin, age)));
                     }
                     Some(it) if !it.is_vacant && age < SILENT && it.spares_standby => {
                         return Ok(None);
@@ -169,38 +175,46 @@ impl Member<'_> {
                     (_, false) => return self.relay.stop().await.map(|()| None),
                 }
                 age = silence.look(bulletin.as_ref().map(Bulletin::write), looked.elapsed());
+                if age.is_zero() {
+                    heard.notify_waiters();
+                }
             }
         };
         tokio::select! {
             biased;
             vacancy = watch => vacancy,
-            sat = self.sit(on_duty) => sat.map(|()| None),
+            sat = self.sit(on_duty, &heard) => sat.map(|()| None),
         }
     }
 
-    /// Says that it stands by, until it retires or finds that another does.
-    async fn sit(&self, on_duty: Option<u32>) -> Result<()> {
+    /// Says that it stands by, until it retires or finds that another does. It retires only once the
+    /// driver `on_duty` is `heard`, since nobody else would summon the next.
+    async fn sit(&self, on_duty: Option<u32>, heard: &Notify) -> Result<()> {
         let tenure = &self.meter.tenure;
         let Some(mut bench) = self.relay.bench(tenure.driver, on_duty).await? else {
             return Ok(());
         };
+        let mut has_left = false;
         for beat in 0.. {
-            let time_left = self.timetable.retires.saturating_sub(tenure.age());
             let mut line = self.meter.line(STANDBY_BEAT);
-            if time_left.is_zero() {
+            if has_left {
                 line.sequel = Sequel::Left;
             }
             let record = Standby {
                 driver: tenure.driver,
                 beat,
                 line,
-                has_left: time_left.is_zero(),
+                has_left,
             };
-            if !bench.hold(&record).await? || record.has_left {
+            if !bench.hold(&record).await? || has_left {
                 break;
             }
             self.meter.note_told(line);
-            sleep(STANDBY_BEAT.min(time_left)).await;
+            let retire = async {
+                sleep(self.timetable.retires.saturating_sub(tenure.age())).await;
+                heard.notified().await;
+            };
+            has_left = timeout(STANDBY_BEAT, retire).await.is_ok();
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skysort_core::cost::{InputReads, Prices, Usage};
-use skysort_core::relay::{BEAT, DRIVER_SLOTS, LEAST_QUOTA, ROOMY_QUOTA, SILENT};
+use skysort_core::relay::{BEAT, Call, DRIVER_SLOTS, LEAST_QUOTA, ROOMY_QUOTA, SILENT};
 use skysort_core::scheduler::Reply;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -235,7 +235,7 @@ impl Client {
             mut brief,
             drivers,
         } = commission;
-        let billed = brief.spent;
+        let (billed, mut has_followed) = (brief.spent, false);
         loop {
             let relay = Relay {
                 store: access.output().store,
@@ -251,11 +251,16 @@ impl Client {
                 Some(end) => end?,
                 None => Some(watcher.stop().await),
             };
-            let Some(end) = end else {
+            let Some(mut end) = end else {
                 return Ok(None);
             };
             // The next relay deletes them too.
             let _ = timeout(SILENT, relay.remove()).await;
+            // After an interrupt too, which must reach the twin.
+            if let Some(twin) = watcher.twin() {
+                end = Box::pin(self.watch_twin(&twin, started)).await?;
+                has_followed = true;
+            }
             let was_stopped = end
                 .as_ref()
                 .is_err_and(|it| it.kind() == ErrorKind::Interrupted);
@@ -265,6 +270,7 @@ impl Client {
                 return end.map(|sorted| {
                     Some(Sorted {
                         bill: [sorted.bill, watching].into_iter().sum(),
+                        already: sorted.already && !has_followed,
                         ..sorted
                     })
                 });
@@ -282,13 +288,31 @@ impl Client {
             }
         }
     }
+
+    /// Watches the relay that does the same as a command which `started` then. Any failure of that counts
+    /// as an interruption, so that this command has a try of its own.
+    async fn watch_twin(&self, twin: &Relay, started: Instant) -> Result<Result<Sorted>> {
+        let Ok(Ok(Some(found))) = timeout(SILENT, twin.find()).await else {
+            return Ok(Err(Error::interrupted()));
+        };
+        let mut watcher = Watcher::new(self, twin, &self.settings, started).succeeding(&found);
+        let watch = watcher.watch(Until::Ended);
+        let end = match self.interrupt.run_until_cancelled(watch).await {
+            Some(end) => end?.and_then(Result::ok).ok_or_else(Error::interrupted),
+            None => watcher.stop().await,
+        };
+        Ok(end.map(|sorted| Sorted {
+            seconds: sorted.seconds.min(started.elapsed().as_secs_f64()),
+            ..sorted
+        }))
+    }
 }
 
 impl Summoner<'_> {
     /// Sends an event, which may or may not bring a driver. It fails if none can until a person acts.
     pub async fn send(&mut self) -> Result<()> {
         let send = async {
-            let (drivers, summons) = self.prepare().await?;
+            let (drivers, summons) = self.prepare(None).await?;
             Result::<_>::Ok(drivers.send(summons).await?)
         };
         match timeout(SILENT, send).await {
@@ -300,8 +324,9 @@ impl Summoner<'_> {
     /// The invocation of a driver, which gives its answer or else what became of it.
     pub async fn call(
         &mut self,
+        call: Call,
     ) -> Result<impl Future<Output = Result<Answer, Reply>> + Send + use<>> {
-        let (drivers, summons) = self.prepare().await?;
+        let (drivers, summons) = self.prepare(Some(call)).await?;
         Ok(async move {
             match drivers.call(summons).await {
                 Ok(answer) => serde_json::from_slice(&answer?).or_else(|_| Ok(Err(undeployed()))),
@@ -310,7 +335,7 @@ impl Summoner<'_> {
         })
     }
 
-    async fn prepare(&mut self) -> Result<(Arc<dyn Drivers>, Vec<u8>)> {
+    async fn prepare(&mut self, call: Option<Call>) -> Result<(Arc<dyn Drivers>, Vec<u8>)> {
         if self.drivers.is_none() {
             let output = self.relay.store.url("").parse();
             let output = output.map_err(|why: String| ErrorKind::Usage.error(why))?;
@@ -322,7 +347,7 @@ impl Summoner<'_> {
             self.drivers = fleet.invoker.drivers();
         }
         let drivers = self.drivers.clone().ok_or_else(undeployed)?;
-        Ok((drivers, self.relay.summons(self.settings)))
+        Ok((drivers, self.relay.summons(self.settings, call)))
     }
 }
 

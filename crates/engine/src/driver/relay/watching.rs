@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use skysort_core::relay::{BEAT, LOST, SILENT, Silence};
+use skysort_core::formats::session::Leader;
+use skysort_core::relay::{BEAT, Call, LOST, SILENT, Silence};
 use skysort_core::scheduler::Reply;
+use skysort_core::tuning::TAKEOVER;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::records::{Answer, Bulletin, Found, JobName, Relay};
 use super::starting::Summoner;
+use crate::commit::read_briefly;
 use crate::driver::sessions::{Purpose, Sessions};
 use crate::driver::{Client, Event, Progress, Settings, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
@@ -40,9 +43,13 @@ pub(super) struct Watcher<'a> {
     shown: usize,
     /// How many pages of its log have.
     log_pages: u32,
+    /// How many of its events came before it was watched in its twin's place.
+    earlier: usize,
     silence: Silence,
     /// The invocations that this watcher has made.
-    calls: JoinSet<Result<Answer, Reply>>,
+    calls: JoinSet<(Call, Result<Answer, Reply>)>,
+    /// One of those that has died, until another is made in its place.
+    dead: Option<Call>,
     /// When it may make another, unless one is answered first.
     next_call: Instant,
     /// What has come of its invocations since the relay was last heard from.
@@ -78,8 +85,10 @@ impl<'a> Watcher<'a> {
             bulletin: None,
             shown: 0,
             log_pages: 0,
+            earlier: 0,
             silence: Silence::of(None, LOST),
             calls: JoinSet::new(),
+            dead: None,
             next_call: started,
             setback: None,
             calling_since: None,
@@ -97,6 +106,26 @@ impl<'a> Watcher<'a> {
         }
     }
 
+    /// This watcher, of the `twin` of a relay whose events its command has shown already.
+    pub fn succeeding(self, twin: &Found) -> Self {
+        let so_far = twin.bulletin.as_ref().map(|it| (it.events, it.log_pages));
+        let (earlier, log_pages) = so_far.unwrap_or_default();
+        Self {
+            earlier,
+            log_pages,
+            ..self.joining(twin)
+        }
+    }
+
+    /// The relay in whose favour this one has ended.
+    pub fn twin(&self) -> Option<Relay> {
+        let id = self.bulletin.as_ref()?.twin?;
+        Some(Relay {
+            id,
+            ..self.relay.clone()
+        })
+    }
+
     pub fn job(&self) -> Option<JobName> {
         self.bulletin.as_ref()?.job
     }
@@ -106,11 +135,12 @@ impl<'a> Watcher<'a> {
     pub async fn watch(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
         let mut looked = Instant::now();
         loop {
-            let is_old = |it: &Bulletin| {
-                self.client.unix_time() - it.begun_at - it.seconds > LOST.as_secs_f64()
+            let may_have_grown = |it: &Bulletin| {
+                it.may_owe
+                    || self.client.unix_time() - it.begun_at - it.seconds > LOST.as_secs_f64()
             };
             match self.end() {
-                Some(Ok(sorted)) if self.bulletin.as_ref().is_some_and(is_old) => {
+                Some(Ok(sorted)) if self.bulletin.as_ref().is_some_and(may_have_grown) => {
                     return Ok(Some(Ok(
                         rebilled(sorted, &self.relay.store, self.job()).await
                     )));
@@ -124,9 +154,7 @@ impl<'a> Watcher<'a> {
                 return Ok(None);
             }
             let silence = self.silence_after(&mut looked);
-            if silence.is_zero() {
-                (self.setback, self.calling_since) = (None, None);
-            } else if silence >= LOST
+            if (silence >= LOST || self.dead.is_some())
                 && Instant::now() >= self.next_call
                 && let Err(error) = self.summon().await
             {
@@ -155,21 +183,26 @@ impl<'a> Watcher<'a> {
         let stop = async {
             let bulletin = self.relay.bulletin().await?;
             self.show(bulletin).await?;
-            if let Some(job) = self.job() {
-                let is_its = |it: &Found| it.job() == Some(job.id);
-                let stays = |it: &Found| {
-                    !it.is_silent() && it.bulletin.as_ref().is_some_and(|it| it.is_detached)
-                };
-                let stop = Relay::stop_all(&self.relay.store, |it| is_its(it) && !stays(it));
-                goes_on = stop.await?.1.iter().any(is_its);
-            }
-            let mut looked = Instant::now();
+            let (mut looked, mut knew_job) = (Instant::now(), false);
             let is_at_work = |it: &Bulletin| it.end.is_none() && !it.is_vacant;
-            while self.bulletin.as_ref().is_some_and(is_at_work)
-                && self.silence_after(&mut looked) < SILENT
-                && self.look().await?
-            {}
-            Result::<_>::Ok(())
+            loop {
+                // Its driver may find the job only as it stops.
+                if let Some(job) = self.job().filter(|_| !knew_job) {
+                    knew_job = true;
+                    let is_its = |it: &Found| it.job() == Some(job.id);
+                    let stays = |it: &Found| {
+                        !it.is_silent() && it.bulletin.as_ref().is_some_and(|it| it.is_detached)
+                    };
+                    let stop = Relay::stop_all(&self.relay.store, |it| is_its(it) && !stays(it));
+                    goes_on = stop.await?.1.iter().any(is_its);
+                }
+                if !(self.bulletin.as_ref().is_some_and(is_at_work)
+                    && self.silence_after(&mut looked) < SILENT
+                    && self.look().await?)
+                {
+                    return Result::<_>::Ok(());
+                }
+            }
         };
         let _ = timeout(TIME_TO_STOP, stop).await;
         let end = self.end().unwrap_or(Err(Error::interrupted()));
@@ -189,25 +222,34 @@ impl<'a> Watcher<'a> {
         }))
     }
 
-    /// For how long the bulletin has not changed, given when that was last `looked` at.
+    /// For how long the bulletin has not changed, given when that was last `looked` at. A change
+    /// answers the calls that were made before it.
     fn silence_after(&mut self, looked: &mut Instant) -> Duration {
         let after = std::mem::replace(looked, Instant::now()).elapsed();
-        (self.silence).look(self.bulletin.as_ref().map(Bulletin::write), after)
+        let silence = (self.silence).look(self.bulletin.as_ref().map(Bulletin::write), after);
+        if silence.is_zero() {
+            (self.setback, self.calling_since) = (None, None);
+        }
+        silence
     }
 
     /// Shows the next bulletin, and says whether more can come. The answer of a driver brings the last
     /// one sooner than the store does.
     async fn look(&mut self) -> Result<bool> {
         let relay = self.relay;
+        let pause = match self.dead {
+            Some(_) => BEAT.min(self.next_call - Instant::now()),
+            None => BEAT,
+        };
         let mut read = Box::pin(async {
-            sleep(BEAT).await;
+            sleep(pause).await;
             relay.bulletin().await
         });
         let bulletin = tokio::select! {
             biased;
-            Some(Ok(answer)) = self.calls.join_next() => match self.hear(answer) {
+            Some(Ok((call, answer))) = self.calls.join_next() => match self.hear(call, answer) {
                 Some(last) => Some(last),
-                None => read.await?,
+                None => tokio::join!(read, self.hasten()).0?,
             },
             bulletin = &mut read => bulletin?,
         };
@@ -218,9 +260,10 @@ impl<'a> Watcher<'a> {
         Ok(has_driver || relay.has_brief().await?)
     }
 
-    /// Takes in what has come of a call, and gives the relay's last bulletin if that has.
-    fn hear(&mut self, answer: Result<Answer, Reply>) -> Option<Bulletin> {
-        self.next_call = Instant::now();
+    /// Takes in what has come of a `call`, and gives the relay's last bulletin if that has.
+    fn hear(&mut self, call: Call, answer: Result<Answer, Reply>) -> Option<Bulletin> {
+        self.dead = matches!(answer, Err(Reply::Died(_))).then_some(call);
+        self.next_call = Instant::now() + self.dead.map_or(Duration::ZERO, |_| TAKEOVER);
         self.setback = Some(match answer {
             Ok(Ok(last)) => return last,
             Ok(Err(error)) => Setback::Failure(error),
@@ -232,6 +275,15 @@ impl<'a> Watcher<'a> {
         None
     }
 
+    /// Brings the next call forward, if the last has died before it led.
+    async fn hasten(&mut self) {
+        if let Some((dead, job)) = self.dead.zip(self.job()) {
+            let lease = job.generation.lease();
+            let leader: Option<Leader> = read_briefly(&self.relay.store, &lease).await;
+            self.next_call -= TAKEOVER - dead.pause_after_death(leader.and_then(|it| it.call));
+        }
+    }
+
     async fn show(&mut self, bulletin: Option<Bulletin>) -> Result<()> {
         let Some(bulletin) = bulletin else {
             return Ok(());
@@ -241,7 +293,10 @@ impl<'a> Watcher<'a> {
         if bulletin.events > self.shown {
             for event in self.relay.events().await?.into_iter().skip(self.shown) {
                 self.shown += 1;
-                (self.client.observer)(event);
+                // The twin has said all of those but what a stopped job holds.
+                if self.shown > self.earlier || matches!(event, Event::Holds(_)) {
+                    (self.client.observer)(event);
+                }
             }
         }
         while self.client.settings.log.is_some() && self.log_pages < bulletin.log_pages {
@@ -286,7 +341,18 @@ impl<'a> Watcher<'a> {
             self.client
                 .notice(format!("no cloud driver has started yet: {cause}"));
         }
-        self.calls.spawn(self.summoner.call().await?);
+        let call = match self.dead.take() {
+            Some(dead) => Call {
+                number: dead.number + 1,
+                ..dead
+            },
+            None => Call {
+                chain: Duration::from_secs_f64(self.client.unix_time()),
+                number: 0,
+            },
+        };
+        let answer = self.summoner.call(call).await?;
+        self.calls.spawn(async move { (call, answer.await) });
         self.next_call = Instant::now() + waited.clamp(LOST, LONGEST_CALL_PAUSE);
         Ok(())
     }

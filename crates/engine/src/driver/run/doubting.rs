@@ -44,6 +44,10 @@ impl Workflow for Doubting<'_> {
         }
     }
 
+    fn handle_earlier_repairs(&mut self, cells: Vec<(StepId, u32)>) {
+        self.inner.handle_earlier_repairs(cells);
+    }
+
     fn handle_report(&mut self, step: StepId, report: &Report) {
         if matches!(report.stop, Some(Stop::Retry(_))) {
             self.failed.insert(step);

@@ -109,6 +109,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         };
         let (steps, tuning) = (run.steps.to_vec(), client.environment.tuning());
         let table = ledger.recorder.advance(&mut ledger.table);
+        run.workflow.handle_earlier_repairs(table.repairs());
         let mut scheduler =
             Scheduler::new(table, steps, run.stored, &fleet.platform, config, tuning);
         if run.reads_parts {
@@ -283,6 +284,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     }
 
     fn checkpoint(&mut self) {
+        self.client.note_attempts(self.scheduler.table());
         let saved = self.scheduler.with_table(|table| {
             let saved = self.recorder.save(table);
             self.recorder.look_around(table);

@@ -60,7 +60,11 @@ impl Reads {
 
     /// Whether the `job` of `generation` has an outcome.
     pub async fn has_ended(&self, generation: Generation, job: JobId) -> bool {
-        let read = async { fate::outcome(&self.output, generation, job).await.ok()? };
+        let read = async {
+            fate::own_decision(&self.output, generation, job)
+                .await
+                .ok()?
+        };
         self.briefly(read).await.is_some()
     }
 

@@ -104,6 +104,21 @@ async fn invocations_that_trickle_out_share_a_bounded_number_of_connections() {
     assert!(shares.iter().all(|&it| it <= 100), "{shares:?}");
 }
 
+#[tokio::test]
+async fn a_burst_of_invocations_does_not_hold_up_a_later_task() {
+    let lambda = Arc::new(open(json!({})).await.unwrap());
+    let mut burst = tokio::task::JoinSet::new();
+    for lambda in std::iter::repeat_n(lambda.clone(), 90) {
+        burst.spawn(async move { lambda.invoke_sized(1 << 30, Vec::new()).await });
+    }
+    // Each invocation that has started holds the one connection.
+    let started = tokio::spawn(async move { Arc::strong_count(&lambda.caller.connections.take()) });
+    let started = started.await.unwrap();
+    assert!(started <= 2 * STARTS_PER_TURN, "{started}");
+    let replies = burst.join_all().await;
+    assert!(replies.iter().all(|it| matches!(it, Ok(Reply::Died(_)))));
+}
+
 fn answer(status: u16, code: Option<&str>) -> Result<Reply, Stop> {
     answer_to(1000, status, code)
 }

@@ -194,7 +194,7 @@ impl Invocation {
         if let Some((series, payload)) = series.zip(object) {
             let stored = match summary.as_ref().filter(|_| series == Series::Parts) {
                 Some(summary) => {
-                    self.store_part(number, self.name(series, number), summary, payload)
+                    self.store_part(number, self.name(series, number), summary, payload, false)
                         .await?
                 }
                 None => {
@@ -226,12 +226,14 @@ impl Invocation {
     }
 
     /// Stores the part of `cell` whose first edition is called `name`, or a blank if its `summary` has no records.
+    /// If that edition `is_there` already, it is only read.
     async fn store_part(
         &self,
         cell: u32,
         name: String,
         summary: &Summary,
         payload: Payload,
+        is_there: bool,
     ) -> Result<Stored, Stop> {
         let mut destinations = self.task.destinations.get(&cell).into_iter().flatten();
         let destination = destinations.find(|it| first_edition(&it.name) == name);
@@ -262,13 +264,15 @@ impl Invocation {
                     checked,
                 });
             }
-            return self.create_part(destination.free_name(), payload).await;
+            return self
+                .create_part(destination.free_name(), payload, is_there)
+                .await;
         }
         self.note_written(destination.name.clone());
-        let (written, kept) =
-            (mend(&self.output, &destination, payload).await).map_err(store_stop)?;
+        let (is_beaten, kept) =
+            (Box::pin(mend(&self.output, &destination, payload)).await).map_err(store_stop)?;
         Ok(Stored {
-            is_beaten: !matches!(written, Written::Stored { .. }),
+            is_beaten,
             checked: match kept {
                 Kept::Whole(etag) => Some((destination.name, etag)),
                 _ => None,
@@ -279,14 +283,24 @@ impl Invocation {
     /// Creates the part `name`, and if the store keeps that damaged, its next edition. It writes over
     /// nothing: a write can land at any later time, and a sound copy has the ETag of a damaged one, so
     /// no condition could keep the write off a part that has been committed by then.
-    async fn create_part(&self, mut name: String, mut payload: Payload) -> Result<Stored, Stop> {
+    ///
+    /// If it `looks_first`, it uploads no edition that is there.
+    async fn create_part(
+        &self,
+        mut name: String,
+        mut payload: Payload,
+        looks_first: bool,
+    ) -> Result<Stored, Stop> {
         // A lost part's receipt may fit the one that takes its place, so nobody else would read that.
         if !self.task.replace {
             payload.abandon = self.revoked.clone();
         }
         let (mut is_beaten, mut checked) = (false, None);
         for _ in 0..MOST_EDITIONS {
-            let written = self.write(&name, payload.clone()).await?;
+            let written = match looks_first && self.is_there(&name).await? {
+                true => Written::Conflict,
+                false => self.write(&name, payload.clone()).await?,
+            };
             is_beaten = !matches!(written, Written::Stored { .. });
             let kept = match self.output.is_local() {
                 true => Ok(Kept::locally(&written)),
@@ -303,6 +317,13 @@ impl Invocation {
             break;
         }
         Ok(Stored { is_beaten, checked })
+    }
+
+    /// Whether a part is seen in the store. An invocation that is halted does not wait to see.
+    async fn is_there(&self, name: &str) -> Result<bool, Stop> {
+        let store = self.output.aside();
+        let head = self.halted.run_until_cancelled(Box::pin(store.head(name)));
+        Ok((head.await.unwrap_or(Ok(None)).map_err(store_stop)?).is_some())
     }
 
     /// Stores an object that is not read back.

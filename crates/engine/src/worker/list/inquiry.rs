@@ -5,7 +5,8 @@
 //! If a job has pinned other lists than the stretches give, a last round compares their files.
 
 use skysort_core::input::{
-    Files, Finding, Refusal, Sample, Stretch, StretchTask, Survey, SurveyTask, Testimony, Waivers,
+    Files, Finding, Refusal, Roster, Sample, Stretch, StretchTask, Survey, SurveyTask, Testimony,
+    Waivers,
 };
 
 use super::{Capacity, Inputs, SurveyError, Surveyor, sample};
@@ -155,6 +156,20 @@ impl Inquiry {
             stretches: self.stretches.iter().map(|it| it.0.clone()).collect(),
             lists: lists.filter(|list| list.count() > 0).collect(),
         }
+    }
+
+    /// The files that have passed its sieve, unless some surveyor has not applied that.
+    pub fn into_new_files(self) -> Result<Option<Roster>, Refusal> {
+        if let Some(settled) = self.settled {
+            return settled.map(|_| None);
+        }
+        let mut all = Vec::from_iter(self.stretches.into_iter().filter_map(|it| it.1));
+        let files: Option<Vec<_>> = all.iter_mut().map(|it| it.new_files.take()).collect();
+        let (roster, _) = Testimony::judge(all, self.task.filter.matcher()?)?;
+        Ok(files.map(|it| Roster {
+            files: it.concat(),
+            ..roster
+        }))
     }
 
     /// The survey. That of a divided input still takes a sample, from its witnesses.

@@ -25,6 +25,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use inquiry::Inquiry;
 pub(crate) use names::Capacity;
 pub use roster::Inputs;
+pub(crate) use roster::fetch_url;
 use skysort_core::input::{
     Files, Finding, InputFile, Piece, Refusal, Roster, Sample, Share, StoredList, Survey,
     SurveyTask, UNLOAD_HEAD_BYTES, Waivers, Window, check_readable, difference, is_unload_manifest,
@@ -70,6 +71,7 @@ impl Surveyor<'_> {
     pub async fn find(&self) -> Result<Finding, StoreError> {
         let found = match &self.task.stretch {
             Some(stretch) => Box::pin(self.survey_stretch(stretch)).await,
+            None if self.task.sieve.is_some() => Box::pin(self.sift_input()).await,
             None => Box::pin(self.survey_input()).await,
         };
         match found {

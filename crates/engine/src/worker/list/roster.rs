@@ -1,6 +1,7 @@
 //! From the INPUTs that a user names to the files that they stand for.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::formats::Damage;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
     Doubts, Filter, Inventory, KeyRange, Matcher, Obstacle, Refusal, Results, Roster, Share,
@@ -222,13 +223,19 @@ async fn read(
     if let Some(known) = known {
         return Ok(Roster::clone(known));
     }
+    fetch_url(stores, url, StoredRoster::decode).await
+}
+
+/// What the object at `url` holds.
+pub(crate) async fn fetch_url<T>(
+    stores: &Stores,
+    url: &str,
+    decode: impl Fn(&[u8]) -> Result<T, Damage>,
+) -> Result<T, StoreError> {
     let location: Option<Location> = url.parse().ok();
     let place = location.as_ref().and_then(Location::as_file);
-    let (folder, name) = place.ok_or_else(|| StoreError::Missing(url.clone()))?;
-    stores
-        .open(&folder)
-        .fetch(name, 0..END, StoredRoster::decode)
-        .await
+    let (folder, name) = place.ok_or_else(|| StoreError::Missing(url.to_owned()))?;
+    stores.open(&folder).fetch(name, 0..END, decode).await
 }
 
 /// Picks the input out of `all` the files with these `names` in a folder, and says

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
+use skysort_core::input::taken::List;
 use skysort_core::input::{
     COMMITTED, Finding, InputFile, KeyRange, Matcher, Portion, Refusal, Roster, STARTED,
     StoredList, Stretch, StretchTask, Testimony, check_readable, difference, is_hidden, is_part,
@@ -16,6 +17,7 @@ use super::{
     Capacity, SurveyError, Surveyor, check_unloads, keep_list, read_pinned, sample, scout, table,
 };
 use crate::store::{Location, Query, Store, StoreError};
+use crate::taken::{read, sift};
 use crate::worker::pieces::Origin;
 
 /// Into how many stretches an input is divided at most, and a stretch that is too large.
@@ -23,6 +25,10 @@ const MOST_STRETCHES: usize = 64;
 const MOST_PARTS: usize = 8;
 /// A stretch may have this many times the files of an input that is not divided.
 const STRETCH_FACTOR: usize = 4;
+/// A stretch of taken files has this many times fewer, and is listed over so many connections. Each further
+/// one costs requests, every week.
+const TAKEN_DIVISOR: usize = 4;
+const TAKEN_CONNECTIONS: usize = 4;
 /// Lambda takes a reply of 6 MB.
 const MOST_TESTIMONY_BYTES: usize = 4 << 20;
 /// So many names show what the parts of a result are called.
@@ -41,6 +47,45 @@ impl Surveyor<'_> {
         };
         let folder = self.inputs.folder(self.stores).await?;
         Ok(Finding::Divided { folder, stretches })
+    }
+
+    /// Takes the whole input as one stretch, or divides it if it is too large.
+    pub(super) async fn sift_input(&self) -> Result<Finding, SurveyError> {
+        let folder = self.inputs.folder(self.stores).await?;
+        let stretches = self.divide_as_taken().await?;
+        if stretches.len() > 1 {
+            return Ok(Finding::Divided { folder, stretches });
+        }
+        let whole = StretchTask {
+            stretch: Stretch::of(0..self.inputs.locations.len()),
+            folder,
+            pinned_lists: None,
+            compared: None,
+        };
+        match self.testify(&whole, self.capacity.files).await? {
+            Some(testimony) => Ok(Finding::Testimony(testimony.into())),
+            None => self.divide_input(None).await,
+        }
+    }
+
+    /// The URL of the list of taken files, if it has volumes.
+    fn taken(&self) -> Option<&str> {
+        self.task.sieve.as_ref()?.list.as_deref()
+    }
+
+    /// Divides a lone INPUT by the names that have been taken from it, which takes no listing.
+    async fn divide_as_taken(&self) -> Result<Vec<Stretch>, SurveyError> {
+        let (Some(url), [input]) = (self.taken(), &self.inputs.locations[..]) else {
+            return Ok(Vec::new());
+        };
+        let list: List = read(self.stores, url).await?;
+        let folder = self.stores.open(input).url("");
+        let ranges = list.divide(&folder, self.capacity.files / TAKEN_DIVISOR);
+        let of = |names| Stretch {
+            inputs: 0..1,
+            names,
+        };
+        Ok(ranges.into_iter().map(of).collect())
     }
 
     /// Surveys the stretch of `task`, or divides it if it is too large.
@@ -85,6 +130,10 @@ impl Surveyor<'_> {
             &self.task.layout,
             Capacity {
                 files,
+                connections: match self.taken() {
+                    Some(_) => self.capacity.connections.min(TAKEN_CONNECTIONS),
+                    None => self.capacity.connections,
+                },
                 ..self.capacity
             },
         );
@@ -112,6 +161,19 @@ impl Surveyor<'_> {
         }
         let mut roster = Roster::join_in(task.folder.clone(), chosen.rosters)?;
         roster.check_names()?;
+        if let Some(sieve) = &self.task.sieve {
+            sift(self.stores, sieve, &mut roster, self.capacity.connections).await?;
+            let testimony = Testimony {
+                list: StoredList::encode_stretch(&[]).0,
+                portions,
+                uses: chosen.matcher.uses(),
+                results: chosen.results,
+                reread_share: 0.0,
+                difference: None,
+                new_files: Some(roster.files),
+            };
+            return Ok(Some(testimony).filter(fits_reply));
+        }
         check_readable(&roster.folder, &roster.files)?;
         if let Some(request) = request {
             let files = Vec::from_iter(roster.files.iter().filter(|file| file.bytes > 0));
@@ -129,8 +191,9 @@ impl Surveyor<'_> {
             results: chosen.results,
             reread_share: sample::reread_share(&origin, &roster.files).await,
             difference: self.compare(task, &roster.files).await?,
+            new_files: None,
         };
-        if serde_json::to_vec(&testimony).is_ok_and(|it| it.len() > MOST_TESTIMONY_BYTES) {
+        if !fits_reply(&testimony) {
             return Ok(None);
         }
         let list = &testimony.list;
@@ -205,6 +268,10 @@ impl Surveyor<'_> {
         let due = pinned[same..].iter().take_while(|it| !is_later(it)).count();
         Ok(difference(&task.folder, &pinned[..same + due], files))
     }
+}
+
+fn fits_reply(testimony: &Testimony) -> bool {
+    serde_json::to_vec(testimony).is_ok_and(|it| it.len() <= MOST_TESTIMONY_BYTES)
 }
 
 /// The files of `store` beyond the range of `names` that bear on those within it: the signs of a

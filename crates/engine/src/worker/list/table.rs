@@ -103,7 +103,12 @@ pub(super) async fn examine(
             None => sample(origin, largest, MAGIC_BYTES).await?.is_compressed(),
         };
     }
-    Ok(summarize(inferred))
+    let bytes = files.iter().map(|it| it.bytes).sum();
+    let partitions = tables::expected_partitions(&inferred, &listing, &samples, bytes);
+    Ok(Sample {
+        partitions,
+        ..summarize(inferred)
+    })
 }
 
 /// Up to `count` places among so many `files`, with the first and the last.

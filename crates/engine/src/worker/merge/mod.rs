@@ -70,7 +70,8 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
             None => return Ok(Expander::default()),
         }))
     };
-    let cuts = fetch::cuts(invocation, group, cells.start..last_cut + 1);
+    let job = invocation.task.context.job;
+    let cuts = fetch::cuts(&invocation.output, job, group, cells.start..last_cut + 1);
     let (cuts, expander) = futures::try_join!(cuts, expander)?;
 
     let pool_bytes = invocation.budget.merge(group).pool_bytes;
@@ -101,7 +102,6 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     }
 
     let points = Vec::from_iter(cuts.iter().map(|cut| cut.point));
-    let job = invocation.task.context.job;
     let Group {
         target,
         longest_bytes,

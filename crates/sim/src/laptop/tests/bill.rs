@@ -309,6 +309,20 @@ fn the_bill_of_a_sort_that_leaves_frozen_workers_is_true() {
     }
 }
 
+/// They never wake to correct the bill, and no driver hears Lambda end them.
+#[test]
+#[should_panic(expected = "known issue")]
+fn unwatched_workers_that_are_frozen_until_their_time_limit_are_billed_for_that_time() {
+    run(async {
+        let job = small_job("--pause 100% --pause-for 1h --timeout 60s");
+        within(3 * SECOND, Command::new(&job).sort(false)).await;
+        job.world.settle().await;
+        let share = reported(&job).await.gb_seconds / used(&job).gb_seconds;
+        assert!(share.is_finite(), "no worker was started");
+        assert!(share >= 1.0 - TOLERANCE, "known issue: {share} is billed");
+    });
+}
+
 #[test]
 fn workers_that_can_store_no_record_and_outlive_their_driver_are_billed() {
     run(async {

@@ -101,3 +101,22 @@ fn a_cloud_driver_that_finds_the_manifest_stored_has_only_the_last_check_made() 
         assert_eq!(tallied_by.len(), 1, "{tallied_by:?}");
     });
 }
+
+#[test]
+fn a_tally_that_outlasts_a_cloud_drivers_shift_is_carried_on_by_the_next() {
+    run(async {
+        let options = "--link 2MB --timeout 16s";
+        let scenario = Scenario {
+            driver: Some(skysort_engine::Driver::Cloud),
+            workers: Some(1),
+            worker_link: Some(2e6),
+            passes: Some(2),
+            file_bytes: Some(2_000),
+            ..Scenario::new(44_000_000, from_arguments(options.split(' ')).unwrap())
+        };
+        let job = Tenant::new(&World::new(scenario), 0, false);
+        let sorted = Command::new(&job).sort(false).await.unwrap();
+        assert_eq!(sorted.manifest.files, job.parts().len() as u64);
+        assert!(sorted.manifest.files > 20_000);
+    });
+}

@@ -76,3 +76,11 @@ fn workers_that_cannot_have_outlived_an_outage_hold_no_slots() {
     let delay = delay(1000, 130 * SECOND);
     assert!(delay <= 25 * SECOND, "{delay:?}");
 }
+
+/// Nothing tells them from frozen ones, and Lambda would not refuse their successors.
+#[test]
+#[should_panic(expected = "known issue")]
+fn lost_workers_hold_no_slots_under_a_limit_below_the_quota() {
+    let delay = delay(1000, OUTAGE);
+    assert!(delay + OUTAGE <= 25 * SECOND, "known issue: {delay:?}");
+}

@@ -1,25 +1,39 @@
-//! Giving text the types of the Parquet files beside it.
+//! Giving text the types of the Parquet files beside it, or of the table that it joins.
 
 use parquet::basic::{LogicalType, Type as Physical};
 use parquet::schema::types::{Type as Field, TypePtr};
-use skysort_core::table::find_columns;
+use skysort_core::table::{Table, find_columns};
 
 use super::shape::{Fields, Shape};
 use crate::parquet::cast::is_utc;
 use crate::parquet::hints::{Hint, Hints, are_null_words};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::schema::{members, physical};
+use crate::parquet::target::columns_of;
 use crate::types::{Type, Types};
 
 impl Fields {
-    /// Takes the type of each of the `stored` fields where all its values fit that.
-    pub fn conform(&mut self, stored: &[TypePtr]) {
+    /// Takes the type of each of the `stored` fields where all its values fit that. They cannot widen if they
+    /// `are_fixed`.
+    pub fn conform(&mut self, stored: &[TypePtr], are_fixed: bool) {
         let names = Vec::from_iter(stored.iter().map(|it| it.name()));
         for (name, shape) in &mut self.0 {
             if let [index] = find_columns(&names, name)[..] {
-                conform(shape, &stored[index]);
+                conform(shape, &stored[index], are_fixed);
             }
         }
+    }
+
+    /// The type of each in the target of `table`, if it has one there other than text.
+    pub(super) fn fixed_types(&self, table: &Table) -> Vec<Option<Type>> {
+        let stored = table.target.as_deref().and_then(|it| columns_of(it).ok());
+        let stored = stored.unwrap_or_default();
+        let names = Vec::from_iter(stored.iter().map(|it| it.name()));
+        let fixed = |(name, _): &(String, _)| match find_columns(&names, name)[..] {
+            [index] => type_of(&stored[index]).filter(|&it| it != Type::Text),
+            _ => None,
+        };
+        self.0.iter().map(fixed).collect()
     }
 
     /// Which leaves of its schema have no values that call for their type.
@@ -36,24 +50,32 @@ impl Fields {
     }
 }
 
-fn conform(shape: &mut Shape, stored: &Field) {
+fn conform(shape: &mut Shape, stored: &Field, is_fixed: bool) {
     match (&mut *shape, logical(stored)) {
         (Shape::Null | Shape::Given(..) | Shape::Rounded(_), _) => {}
         (_, Some(LogicalType::Json)) => *shape = Shape::JSON,
-        (Shape::Struct(fields), _) => fields.conform(members(stored).unwrap_or_default()),
+        (Shape::Struct(fields), _) => fields.conform(members(stored).unwrap_or_default(), is_fixed),
         (Shape::List(own), Some(LogicalType::List)) => {
             if let [repeated] = stored.get_fields()
                 && let Field::GroupType { fields, .. } = &**repeated
                 && let [element] = &fields[..]
             {
-                conform(own, element);
+                conform(own, element, is_fixed);
             }
         }
         (Shape::List(_), _) => {}
         (Shape::Scalar(types) | Shape::Fractions(types, _), _)
             if are_null_words(stored) && types.best() != Type::Boolean => {}
         (Shape::Scalar(types) | Shape::Fractions(types, _), Some(LogicalType::Decimal(_)))
-            if types.has(Type::Decimal) =>
+            if types.has(Type::Decimal) && !types.are_null_words() =>
+        {
+            *shape = Shape::Scalar(types.without(Type::Double));
+        }
+        // Whole numbers such as `7.0` become integers by way of decimals, which keep every digit.
+        (Shape::Scalar(types) | Shape::Fractions(types, _), _)
+            if is_fixed
+                && (type_of(stored), types.best(), types.scale())
+                    == (Some(Type::Signed), Type::Double, Some(0)) =>
         {
             *shape = Shape::Scalar(types.without(Type::Double));
         }
@@ -69,6 +91,7 @@ fn conform(shape: &mut Shape, stored: &Field) {
 fn type_of(field: &Field) -> Option<Type> {
     Some(match (Meaning::of(field), logical(field)) {
         (_, Some(LogicalType::String)) => Type::Text,
+        (_, Some(LogicalType::Time(_))) => return None,
         _ if physical(field) == Some(Physical::BOOLEAN) => Type::Boolean,
         (Meaning::Unsigned, _) if physical(field) == Some(Physical::INT64) => Type::Unsigned,
         (Meaning::Signed { .. } | Meaning::Unsigned | Meaning::Decimal { .. }, _) => Type::Signed,

@@ -22,7 +22,7 @@ use self::shape::Shape;
 pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
-use crate::text::{by_with, lines};
+use crate::text::lines;
 use crate::types::Types;
 
 /// Each leaf costs a writer memory whether or not it has values.
@@ -68,6 +68,11 @@ fn add_named(table: &Table, fields: &mut Fields) {
             *shape = Shape::Scalar(Types::TEXT);
         }
     }
+}
+
+/// Whether records with these `fields` have anything but nulls at `path`.
+pub(super) fn has_values(fields: &Fields, path: &[String]) -> bool {
+    !matches!(fields.clone().reach(path), Some(Shape::Null))
 }
 
 /// The schema of a result with these `fields`.
@@ -120,7 +125,7 @@ pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
 #[cold]
 fn no_doubles(table: &Table, name: &str, what: &str) -> String {
     let index = table.keys.iter().position(|key| key.name == name);
-    let by = by_with(&table.keys, index.expect("it is a key"), KeyType::Number);
+    let by = table.option_with(index.expect("it is a key"), KeyType::Number);
     format!(
         "`{name}` was taken for doubles, but it has {what}, which doubles would not keep as written. \
          To keep every digit, pass {by}. For doubles, pass --type '{name}=double'"

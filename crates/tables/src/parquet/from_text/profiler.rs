@@ -35,6 +35,8 @@ pub struct Profiler {
     apart: BTreeSet<String>,
     /// That of each of the `fields` so far.
     roles: Vec<Role>,
+    /// Their [fixed types](Fields::fixed_types), unless they are JSON's.
+    fixed: Vec<Option<Type>>,
     /// The index of the field that each pinned lead names, in its own object, once that is known.
     indexes: Vec<Option<u32>>,
     /// How many fields there may be before they are counted again.
@@ -62,13 +64,15 @@ impl Profiler {
     /// For the records of `table`.
     pub fn new(table: &Table) -> Self {
         let typer = Typer::new(table);
+        let fields = match table.format {
+            Format::Jsonl => Fields::default(),
+            _ => least_fields(table),
+        };
         Self {
             table: table.clone(),
             settled: Settled::new(table),
-            fields: match table.format {
-                Format::Jsonl => Fields::default(),
-                _ => least_fields(table),
-            },
+            fixed: fields.fixed_types(table),
+            fields,
             causes: Causes::default(),
             twins: Twins::default(),
             apart: BTreeSet::new(),
@@ -129,6 +133,7 @@ impl Profiler {
             causes: &mut self.causes,
             twins: &mut self.twins,
             roles: &mut self.roles,
+            fixed: &self.fixed,
             indexes: &mut self.indexes,
             spare_fields: &mut self.spare_fields,
             room: &mut self.room,
@@ -266,6 +271,7 @@ struct Walk<'a> {
     causes: &'a mut Causes,
     twins: &'a mut Twins,
     roles: &'a mut Vec<Role>,
+    fixed: &'a [Option<Type>],
     indexes: &'a mut [Option<u32>],
     /// Each new field is counted against this.
     spare_fields: &'a mut usize,
@@ -299,7 +305,7 @@ impl<'a> Walk<'a> {
         for (index, (name, shape)) in fields.0.iter_mut().enumerate() {
             let Some(item) = reader.value() else { break };
             if !self.is_settled(&(index, name, shape), item) {
-                self.field(name, shape, index < own_columns, item, reader)?;
+                self.field((index, name, shape), index < own_columns, item, reader)?;
             }
         }
         Ok(())
@@ -308,22 +314,31 @@ impl<'a> Walk<'a> {
     /// Takes `item` into the column `name`, which is the file's own or a folder's.
     fn field(
         &mut self,
-        name: &str,
-        shape: &mut Shape,
+        (index, name, shape): Slot<'_>,
         is_own: bool,
         item: Item<'a>,
         mut reader: Reader<'a>,
     ) -> Result<(), String> {
         let written = reader.written(item, self.leads, self.room);
         let written = Field::new(written, self.table.quote()).text;
-        let was = shape.breadth();
+        let (was, fixed) = (shape.breadth(), self.fixed[index]);
         match shape {
             _ if written.is_empty() => {
+                // It takes the table's type, or else `""` would be a string. That of a key never is.
+                match fixed.filter(|_| was == Breadth::Unknown && self.roles[index] == Role::Other)
+                {
+                    Some(Type::Boolean) => shape.narrow(|types| types),
+                    Some(_) => shape.narrow(|types| types.without(Type::Boolean)),
+                    None => {}
+                }
                 self.settled.held.add(item.token.column, Class::NULL);
                 return Ok(());
             }
             Shape::Given(given, types) => {
                 return observe_given(self.table, name, *given, types, &written);
+            }
+            _ if is_own && matches!(fixed, Some(Type::Signed | Type::Double)) => {
+                shape.add_field(&value::with_signed_exponent(written.trim_ascii()));
             }
             _ if is_own => shape.add_field(&written),
             // A folder's values get the type that they would have beside Parquet files.

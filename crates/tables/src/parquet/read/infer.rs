@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
-use parquet::basic::Type as Physical;
+use parquet::basic::{LogicalType, Type as Physical};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::statistics::Statistics;
 use parquet::schema::types::TypePtr;
 use skysort_core::records::Row;
 use skysort_core::table::{
@@ -21,7 +22,7 @@ use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
 use crate::parquet::hints::are_null_words;
 use crate::parquet::keys::{KeyColumn, float_bytes, natural_type};
-use crate::parquet::meaning::Meaning;
+use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, members, physical};
 use crate::parquet::target::{columns_of, fit};
@@ -66,6 +67,28 @@ fn metadata(sample: &Sample) -> Option<ParquetMetaData> {
     let tail = tail(sample);
     let start = tail.len().checked_sub(footer_bytes(tail).ok()? as usize)?;
     guarded(|| ParquetMetaDataReader::decode_metadata(&tail[start..])).ok()
+}
+
+/// The first and the last time at `path` in each row group of `sample`, in seconds since 1970, as far as
+/// it has a footer that tells.
+pub(crate) fn bounding_seconds(sample: &Sample, path: &[String]) -> Vec<i64> {
+    let footer = sample.is_parquet().then(|| metadata(sample)).flatten();
+    let groups = footer.iter().flat_map(ParquetMetaData::row_groups);
+    let bounds = |chunk: &ColumnChunkMetaData| {
+        let meaning = Meaning::of(chunk.column_descr().self_type());
+        match (chunk.statistics()?, meaning) {
+            (Statistics::Int32(it), Meaning::Date) => {
+                Some([*it.min_opt()?, *it.max_opt()?].map(|it| i64::from(it) * 86_400))
+            }
+            (Statistics::Int64(it), Meaning::Timestamp { nanos }) => {
+                Some([*it.min_opt()?, *it.max_opt()?].map(|it| it / (1_000_000_000 / nanos)))
+            }
+            _ => None,
+        }
+    };
+    let chunks = groups.flat_map(|it| it.columns());
+    let own = chunks.filter(|it| it.column_path().parts() == path);
+    own.filter_map(bounds).flatten().collect()
 }
 
 /// A sampled file.
@@ -182,6 +205,7 @@ fn name_columns(
         is_whole: listing.files <= files.len(),
         trusts_keys: listing.is_mixed,
     };
+    table.guesses.partitions.clone_from(&request.partitions);
     for key in &request.keys {
         let name = known.name_key(table, key)?;
         // Until its column is known.
@@ -210,6 +234,15 @@ fn paths_in(fields: &[TypePtr]) -> Vec<Vec<String>> {
 fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'_>]) -> Result<()> {
     for (index, asked) in request.keys.iter().enumerate() {
         let found = all.schema.find(table.path(&table.keys[index].name));
+        let is_uuid = found
+            .as_ref()
+            .is_some_and(|it| logical(it.field) == Some(LogicalType::Uuid));
+        if is_uuid && index < request.partitions.len() {
+            return Err(Fault::Refused(format!(
+                "column `{}` has UUIDs, which cannot be partitions. Give --partition-by another column",
+                asked.name
+            )));
+        }
         let natural = found.and_then(|it| match physical(it.field) {
             // Folders have `false` and `true`, and not 0 and 1.
             Some(Physical::BOOLEAN) if index < request.partitions.len() => Some(KeyType::Text),
@@ -265,9 +298,8 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
     }
     for wide in KeyColumn::all(table, &needed) {
         wide.check()?;
-        let is_single = |file: &Known<'_>| {
-            KeyColumn::new(&wide.key, table.path(&wide.key.name), &file.schema).is_single()
-        };
+        let is_single =
+            |file: &Known<'_>| KeyColumn::new(table, &wide.key, &file.schema).is_single();
         let is_told = table.given_type(&wide.key.name) == Some(ColumnType::Double);
         let becomes_double = is_told || !wide.is_single();
         if becomes_double && files.iter().any(is_single) {

@@ -25,7 +25,7 @@ use skysort_core::table::{Profile, Table};
 
 use self::footer::Footer;
 use self::group::{GroupReader, Outlet};
-pub(crate) use self::infer::{infer, wanted_tail_bytes};
+pub(crate) use self::infer::{bounding_seconds, infer, wanted_tail_bytes};
 use self::layout::Layout;
 use self::needed::Screen;
 use self::source::{GroupBytes, pass, take};

@@ -24,6 +24,7 @@ use self::chunk::{Chunk, Tools};
 use self::codec::Codec;
 use self::page::Page;
 use self::sink::Sink;
+pub(super) use self::statistics::{compare_values, has_bounds};
 use super::datum::ID_BYTES;
 use super::keys::sorting_columns;
 use super::profile::{Seen, of_input};

@@ -43,7 +43,7 @@ impl Bounds {
             physical: column.physical_type(),
             meaning,
             pages: Vec::new(),
-            are_known: !matches!(meaning, Meaning::Unordered | Meaning::Null | Meaning::Int96),
+            are_known: has_bounds(meaning),
         }
     }
 
@@ -98,12 +98,7 @@ impl Bounds {
     }
 
     fn compare(&self, a: &Bound, b: &Bound) -> Ordering {
-        let (a, b) = (&a.value[..], &b.value[..]);
-        match self.meaning {
-            Meaning::Bytes => a.cmp(b),
-            Meaning::Decimal { .. } => decimal_rank(a).cmp(&decimal_rank(b)),
-            meaning => number_rank(meaning, a).cmp(&number_rank(meaning, b)),
-        }
+        compare_values(self.meaning, &a.value, &b.value)
     }
 
     fn known_pages(&self) -> impl Iterator<Item = &[Bound; 2]> + Clone {
@@ -183,6 +178,20 @@ impl Bounds {
         }
         index.build().map(Some)
     }
+}
+
+/// Orders two bounds of a column that has this `meaning`.
+pub(in crate::parquet) fn compare_values(meaning: Meaning, a: &[u8], b: &[u8]) -> Ordering {
+    match meaning {
+        Meaning::Bytes => a.cmp(b),
+        Meaning::Decimal { .. } => decimal_rank(a).cmp(&decimal_rank(b)),
+        meaning => number_rank(meaning, a).cmp(&number_rank(meaning, b)),
+    }
+}
+
+/// Whether the values of such a column have bounds.
+pub(in crate::parquet) fn has_bounds(meaning: Meaning) -> bool {
+    !matches!(meaning, Meaning::Unordered | Meaning::Null | Meaning::Int96)
 }
 
 /// The `values` with the lowest and the highest `rank`.

@@ -2,6 +2,7 @@
 //! of those is stored in the place of its blank.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use futures::{StreamExt, stream};
@@ -28,36 +29,45 @@ impl Held {
 
 impl Invocation {
     /// Stores some `files` of `cell`, or halts. Each upload that has begun is seen to its end.
+    ///
+    /// Those that an earlier worker has stored are only read. It began no later file before it had stored one
+    /// of the first few, so if none of those is there, the others are not looked for.
     pub(super) async fn store_files(&self, cell: u32, files: Vec<PartFile>, held: &Held) {
-        let store = |PartFile {
-                         name: first,
-                         summary,
-                         mut payload,
-                     }| async move {
+        let absent = &AtomicUsize::new(0);
+        let store = |place: usize, file: PartFile| async move {
+            let PartFile {
+                name: first,
+                summary,
+                mut payload,
+            } = file;
+            let is_local = self.output.is_local();
+            let looks = !is_local && absent.load(Relaxed) < FILES_AT_ONCE;
+            let is_there = looks && self.is_there(&first).await?;
+            absent.fetch_add(usize::from(!is_there && place < FILES_AT_ONCE), Relaxed);
             if self.halted.is_cancelled() {
-                return;
+                return Ok(());
             }
             // In a local folder a label is one more file, and the list says the same.
-            payload.label.take_if(|_| self.output.is_local());
-            match self
-                .store_part(cell, first.clone(), &summary, payload)
-                .await
-            {
-                Ok(stored) => held.files().extend((stored.checked).map(|(name, etag)| {
-                    (
-                        first,
-                        CheckedFile {
-                            name,
-                            summary,
-                            etag,
-                        },
-                    )
-                })),
-                Err(stop) => self.halt(stop),
+            payload.label.take_if(|_| is_local);
+            let stored = self.store_part(cell, first.clone(), &summary, payload, is_there);
+            if let Some((name, etag)) = stored.await?.checked {
+                let file = CheckedFile {
+                    name,
+                    summary,
+                    etag,
+                };
+                held.files().insert(first, file);
+            }
+            Ok(())
+        };
+        let store_or_halt = |(place, file)| async move {
+            if let Err(stop) = store(place, file).await {
+                self.halt(stop);
             }
         };
-        stream::iter(files)
-            .for_each_concurrent(FILES_AT_ONCE, store)
+        let files = stream::iter(files).enumerate();
+        files
+            .for_each_concurrent(FILES_AT_ONCE, store_or_halt)
             .await;
     }
 

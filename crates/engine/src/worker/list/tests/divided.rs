@@ -4,9 +4,12 @@ use std::sync::Mutex;
 
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::Filter;
+use skysort_core::input::taken::{List, Mark, Marks, Sieve, Volume, encode};
 
 use super::*;
+use crate::taken::name_of;
 
+const TAKEN: &str = "s3://bucket/out/taken";
 const FEW_FILES: Capacity = Capacity::of_files(3);
 
 /// The objects of all buckets, by URL.
@@ -129,13 +132,13 @@ impl Cloud {
         self.put("r/_manifest.json", &manifest.encode())
     }
 
-    /// Surveys the INPUTs among `words`, where `+` starts a pattern that includes and `-` one that excludes.
-    async fn survey(
+    /// Looks into the INPUTs among `words`, where `+` starts a pattern that includes and `-` one that excludes.
+    async fn inquire(
         &self,
         words: &str,
-        pinned: Option<&Files>,
+        (pinned, sieve): (Option<&Files>, Option<Sieve>),
         capacity: Capacity,
-    ) -> Result<(Survey, Vec<InputFile>), String> {
+    ) -> (Inquiry, Stores, Store) {
         let cloud = self.clone();
         let backends = move |it: &Location| {
             let url = format!("{}/", it.to_string().trim_end_matches('/'));
@@ -168,18 +171,65 @@ impl Cloud {
             pinned: pinned.cloned(),
             keep: true,
             stretch: None,
+            sieve: sieve.map(Box::new),
         });
         let waivers = Waivers::ALL;
         (inquiry
             .work_through(stores, output, inputs, waivers, capacity)
             .await)
             .unwrap();
+        (inquiry, stores.clone(), output.clone())
+    }
+
+    async fn survey(
+        &self,
+        words: &str,
+        pinned: Option<&Files>,
+        capacity: Capacity,
+    ) -> Result<(Survey, Vec<InputFile>), String> {
+        let (inquiry, stores, output) = self.inquire(words, (pinned, None), capacity).await;
         let survey = inquiry
-            .conclude(stores, waivers)
+            .conclude(&stores, Waivers::ALL)
             .await
             .map_err(|it| it.to_string())?;
-        let files = read_pinned(output, "", &survey.files.window(0..u64::MAX)).await;
+        let files = read_pinned(&output, "", &survey.files.window(0..u64::MAX)).await;
         Ok((survey, files.unwrap_or_default()))
+    }
+
+    /// Has a table take all its files, in volumes of seven.
+    fn take_all(&self) -> &Self {
+        let mut objects = self.0.lock().unwrap();
+        let mut list = List::default();
+        for (number, files) in Vec::from_iter(objects.clone()).chunks(7).enumerate() {
+            let marks = Marks::from_iter(files.iter().map(|(url, bytes)| {
+                let (bytes, etag, crc64) = (bytes.len() as u64, String::new(), None);
+                (url.clone(), Mark { bytes, etag, crc64 })
+            }));
+            let url = format!("{TAKEN}-{number}/{}", name_of(&encode(&marks)));
+            objects.insert(url.clone(), encode(&marks));
+            let (first, last) = (files[0].0.clone(), files[files.len() - 1].0.clone());
+            list.volumes.push(Volume {
+                url,
+                files: files.len(),
+                first,
+                last,
+            });
+        }
+        let list = encode(&list);
+        objects.insert(format!("{TAKEN}/{}", name_of(&list)), list);
+        self
+    }
+
+    /// The URLs of the files that this table lacks.
+    async fn new_files(&self, words: &str, capacity: Capacity) -> Result<Vec<String>, Refusal> {
+        let is_list = |url: &&String| url.starts_with(&format!("{TAKEN}/"));
+        let list = self.0.lock().unwrap().keys().find(is_list).cloned();
+        assert!(list.is_some());
+        let inquired = self.inquire(words, (None, Some(Sieve { list })), capacity);
+        let Roster { folder, files, .. } = inquired.await.0.into_new_files()?.unwrap();
+        Ok(Vec::from_iter(
+            files.iter().map(|it| folder.clone() + &it.path),
+        ))
     }
 
     /// Checks that stretches give what one surveyor does, and that this is as `expected`.
@@ -337,5 +387,42 @@ async fn lost_lists_are_stored_again_and_other_inputs_may_name_the_same_files() 
             .await
             .unwrap();
         assert_eq!((again.difference, &same), (None, &files));
+    }
+}
+
+#[tokio::test]
+async fn a_sieve_passes_the_late_files_and_refuses_a_changed_one() {
+    for capacity in [Capacity::ANY, FEW_FILES] {
+        let cloud = Cloud::new();
+        cloud.take_all().remove("m/f20");
+        for late in ["a/e", "m/f155", "z/g"] {
+            cloud.put(late, &[0; 100]);
+        }
+        for (words, expected) in [
+            ("in/", "a/e m/f155 z/g"),
+            ("in/m/", "m/f155"),
+            ("in/z/ in/m/f07 in/m/f155 in/a", "z/g m/f155 a/e"),
+            ("in/ -m/*", "a/e z/g"),
+            ("in/ +a/f*", ""),
+        ] {
+            let urls = expected
+                .split_whitespace()
+                .map(|it| format!("s3://bucket/in/{it}"));
+            assert_eq!(cloud.new_files(words, capacity).await, Ok(urls.collect()));
+        }
+        let changed = cloud
+            .put("m/f17", &[0; 200])
+            .new_files("in/", capacity)
+            .await;
+        let url = "s3://bucket/in/m/f17".to_owned();
+        assert_eq!(changed, Err(Refusal::ChangedSinceTaken(url)));
+        let volume = format!("{TAKEN}-1/");
+        cloud
+            .0
+            .lock()
+            .unwrap()
+            .retain(|url, _| !url.starts_with(&volume));
+        let unknown = cloud.new_files("in/a/", capacity).await;
+        assert!(matches!(unknown, Err(Refusal::TakenUnknown(_))));
     }
 }

@@ -1,0 +1,90 @@
+//! Finding the files that an Iceberg table has yet to take. If an input is long, workers list it and leave
+//! out the taken ones, so that the driver's traffic does not grow with the table's age.
+
+use skysort_core::cost::Bill;
+use skysort_core::input::taken::Sieve;
+use skysort_core::input::{Roster, SurveyTask};
+use skysort_core::spec::JobSpec;
+use tokio::time::Instant;
+
+use super::Listing;
+use crate::driver::ledger::Ledger;
+use crate::driver::{Client, SortOptions, SortRequest};
+use crate::error::Result;
+use crate::store::Stores;
+use crate::taken::{VOLUMES_AT_ONCE, sift};
+use crate::worker::list::Capacity;
+
+impl Client {
+    /// Those files that `spec` would sort which pass `sieve`, and the bill of any workers that have found
+    /// them. What is read from here goes through `stores`. No worker starts if the command `is_busy`:
+    /// an earlier run's job may be using all its slots.
+    pub async fn new_files(
+        &self,
+        spec: &JobSpec,
+        sieve: &Sieve,
+        stores: &Stores,
+        is_busy: bool,
+    ) -> Result<(Roster, Bill)> {
+        let request = SortRequest::new(spec, SortOptions::default())?;
+        let mut bill = Bill::default();
+        if request.output.is_s3() && !self.settings.local && !is_busy {
+            let found = match sift_here(&request, sieve, stores, Capacity::FEW).await? {
+                None => Box::pin(self.sift_on_workers(&request, sieve, stores, &mut bill)).await?,
+                few => few,
+            };
+            if let Some(roster) = found {
+                return Ok((roster, bill));
+            }
+        }
+        let found = sift_here(&request, sieve, stores, Capacity::ANY).await?;
+        Ok((found.expect("there is no limit to exceed"), bill))
+    }
+
+    async fn sift_on_workers(
+        &self,
+        request: &SortRequest,
+        sieve: &Sieve,
+        stores: &Stores,
+        bill: &mut Bill,
+    ) -> Result<Option<Roster>> {
+        let access = self
+            .access(&request.output, &request.inputs.locations)
+            .await?;
+        // Neither a dry run nor a week with no new files needs any. A sort will say why there are none.
+        let Ok(fleet) = self.fleet(&access).await else {
+            return Ok(None);
+        };
+        let listing = Listing::unread(stores, request);
+        let task = SurveyTask {
+            table: None,
+            sieve: Some(sieve.clone().into()),
+            ..listing.task(None, false)
+        };
+        let mut ledger = Ledger::new(self, Instant::now(), &access, &fleet.platform);
+        let output = stores.open(&request.output);
+        let inquiry = self
+            .delegate(&listing, task, &output, &fleet, &mut ledger)
+            .await?;
+        *bill = ledger.bill();
+        Ok(inquiry.into_new_files()?)
+    }
+}
+
+/// Nothing if the files exceed the `capacity`.
+async fn sift_here(
+    request: &SortRequest,
+    sieve: &Sieve,
+    stores: &Stores,
+    capacity: Capacity,
+) -> Result<Option<Roster>> {
+    let Some((mut roster, _)) = request
+        .inputs
+        .roster(stores, &request.layout, capacity)
+        .await?
+    else {
+        return Ok(None);
+    };
+    sift(stores, sieve, &mut roster, VOLUMES_AT_ONCE).await?;
+    Ok(Some(roster))
+}

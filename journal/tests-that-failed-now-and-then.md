@@ -1,0 +1,36 @@
+# Four tests that failed now and then
+
+CI refused a release that had passed the same run, for two tests. Running the suites again and again, at a load of 150 to 290 on 32 cores, showed two more.
+One of the four had found a bug. All counts are measured, and the load changed between them.
+
+| test | failed | cause | change | then |
+| --- | --- | --- | --- | --- |
+| `ctrl_c_stops_every_driver_of_the_job_and_leaves_it_to_resume` | 6 of 24 | **A bug.** A second `sort` ends its own relay, and watches the one that leads. Ctrl-C between the two did not wait for that relay, or did not stop it at all, and still said how to resume. | The command always goes on to the leading relay. A new test freezes the laptop until its own relay has ended. | 0 of 24, and 0 of 24 for the new one, at a lower load |
+| `a_job_at_its_cost_limit_is_not_joined_again` | 6 of 24 | It took its limit from `status`, which reads the workers' records. A resume reads only the sessions, so it can find less spent, join, and then stop. | The test deletes those records first. | 0 of 48 |
+| `lost_outcomes::nor_is_a_table` | 1 of 60 | It demanded an empty cell under `--keep-together`, but a job's id moves the cuts. | Every job is judged, until one has had an empty cell, and five at most. The request log says whether one had. | |
+| `what_a_destroyed_store_held_is_copied_so_that_another_can_go` | once, in CI | A write got 503 while the test filled its fleet, before any fault. Likely the leader's lease had run out, and then 503 is the only safe answer. | Filling asks again after a 503, as reading does. One test still fills a fleet with no second try. | |
+
+A tester (a model) then found an earlier gap, in 9 of 68 tries: Ctrl-C stopped the job's other relays only if the laptop knew the job by then. It now does so whenever it learns of it.
+A command that is interrupted before it has found the job leaves it running.
+
+## The fleet's 503
+
+| experiment | that 503 |
+| --- | --- |
+| The 41 tests of copies on one core; beside two writers of 3 GB files; on a disk in memory | none |
+| 600 fleets of ten stores, 24 at a time, in memory | none, and no leader lost its place |
+| 48 at a time, half of them on the disk beside those writers | 3 fills on the disk, where 5 leases ran out |
+
+The last two also ran out of open files, which the real suite does not: it had 8,500 of 20,000. So they show that a lost lease gives that answer, and not why CI lost one.
+
+## Not chosen
+
+- **A resume that reads the workers' records before it joins.** With 16 scratch buckets, the listings cost about what joining and stopping do (reasoned, not built).
+- **A fleet that sends a write again by itself.** The first may have taken effect, and been overwritten since.
+
+## Wrong guesses
+
+- That two candidates unseated each other at a fleet's start. None did in 1,200 elections.
+- That Ctrl-C came before the watcher had read its first bulletin. The code had that race, and it is mended, but 33 of 36 then failed at a load of 440.
+
+At that load, 13 other tests of jobs failed before the run was stopped, and one more ran into the limit for a hang at 290. Their workers run at the lowest priority. I did not trace them.

@@ -1,0 +1,1 @@
+"""An Iceberg table that `append` and `compact` keep, as pyiceberg sees it."""

@@ -1,0 +1,75 @@
+"""Describes a table's snapshots for the judge. All of Iceberg is read by pyiceberg."""
+
+import datetime
+from collections import defaultdict
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.conversions import from_bytes
+from pyiceberg.manifest import DataFile
+from pyiceberg.table import Table
+from pyiceberg.table.snapshots import Snapshot, ancestors_of
+from pyiceberg.types import LongType
+
+from ..record import Json
+
+KEY = "user"
+#: A row's `id` is its input file's number times this, plus its place there.
+IDS_OF_A_FILE = 100_000
+_EPOCH = datetime.date(1970, 1, 1)
+
+
+def describe(table: Table, inputs: list[list[Json]], reads_all: bool) -> list[Json]:
+    """The current snapshot and its ancestors, oldest first. The files of the last are read, or those of all."""
+    line = list(ancestors_of(table.current_snapshot(), table.metadata))[::-1]
+    described = []
+    for snapshot in line:
+        assert snapshot.summary
+        described.append({"id": snapshot.snapshot_id, "operation": snapshot.summary.operation.value})
+        if reads_all or snapshot is line[-1]:
+            described[-1] |= _contents(table, snapshot, inputs)
+    return described
+
+
+def compare(rows: pa.Table, inputs: list[list[Json]]) -> Json:
+    """The numbers of the input files whose rows are all there once (`whole`), and of the others that have any."""
+    found: dict[int, list[Json]] = defaultdict(list)
+    for row in rows.sort_by("id").to_pylist():
+        found[row["id"] // IDS_OF_A_FILE].append({name: it for name, it in row.items() if it is not None})
+    whole = [number for number in found if inputs[number : number + 1] == [found[number]]]
+    return {"whole": whole, "wrong": [[number, len(found[number])] for number in found if number not in whole]}
+
+
+def _contents(table: Table, snapshot: Snapshot, inputs: list[list[Json]]) -> Json:
+    scan = table.scan(snapshot_id=snapshot.snapshot_id)
+    try:
+        files = {task.file.file_path: _file(table, task.file) for task in scan.plan_files()}
+        return compare(scan.to_arrow(), inputs) | {"files": files}
+    except (OSError, pa.ArrowException) as error:
+        return {"unreadable": str(error)}
+
+
+def _file(table: Table, file: DataFile) -> Json:
+    """What the manifest has `listed` of a file, and what is `actual`."""
+    source, key = table.io.new_input(file.file_path), table.schema().find_field(KEY)
+    with source.open() as stream:
+        rows = pq.ParquetFile(stream).read([KEY, "id", "ts"]).to_pydict()
+    keys = [it for it in rows[KEY] if it is not None]
+    places = [(it is None, it or 0, serial) for it, serial in zip(rows[KEY], rows["id"], strict=True)]
+    listed = {
+        "records": file.record_count,
+        "bytes": file.file_size_in_bytes,
+        "nulls": file.null_value_counts.get(key.field_id),
+        "bounds": [from_bytes(LongType(), it[key.field_id]) for it in (file.lower_bounds, file.upper_bounds) if keys],
+        "days": [file.partition[0]] if len(file.partition) else [],
+    }
+    actual = {
+        "records": len(places),
+        "bytes": len(source),
+        "nulls": len(places) - len(keys),
+        "bounds": [min(keys), max(keys)] if keys else [],
+        "days": sorted({(it.date() - _EPOCH).days for it in rows["ts"]}) if table.spec().fields else [],
+    }
+    order = [place[:2] for place in places]
+    ordering = {"is_sorted": order == sorted(order), "is_stable": places == sorted(places)}
+    return {"listed": listed, "actual": actual, "first": order[0], "last": order[-1]} | ordering
