@@ -223,7 +223,7 @@ def test_nanoseconds_are_kept_and_the_way_to_spark_is_named(job: Job) -> None:
     written = "2026-01-05T09:30:00.1234567Z"
     (job.raw / "a.csv").write_text(f"id,ts\n1,{written}\n")
     assert pd.read_parquet(job.sort("--by", "id", "--to", "parquet"))["ts"][0] == pd.Timestamp(written)
-    assert "Spark" in job.said and "--type ts=text" in job.said
+    assert "Spark" in job.said and "--type 'ts=text'" in job.said
     file = job.sort("--by", "id", "--to", "parquet", "--type", "ts=text")
     assert rows_for_every_engine(file) == [{"id": 1, "ts": written}]
     assert "Spark" not in job.said

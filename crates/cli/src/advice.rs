@@ -5,6 +5,7 @@
 
 use clap::ArgMatches;
 use skysort_engine::plan::SUGGESTED_SCRATCH_BUCKETS;
+use skysort_engine::shell::quoted;
 use skysort_engine::{Error, ErrorKind, Remedy};
 
 const MIB: u64 = 1 << 20;
@@ -222,18 +223,6 @@ impl<'a> Adviser<'a> {
 pub fn command_line(words: &[impl AsRef<str>]) -> String {
     let words = Vec::from_iter(words.iter().map(|word| quoted(word.as_ref())));
     format!("skysort {}", words.join(" "))
-}
-
-/// A word for a shell. Control characters cannot be printed, so it gets their bytes in `$'…'`.
-fn quoted(word: &str) -> String {
-    if !word.contains(char::is_control) {
-        return (shlex::try_quote(word).expect("a NUL is a control character")).into_owned();
-    }
-    let spell = |c: char| match c.is_control() || "\\'!`".contains(c) {
-        true => String::from_iter(c.to_string().bytes().map(|byte| format!("\\{byte:03o}"))),
-        false => c.to_string(),
-    };
-    format!("$'{}'", String::from_iter(word.chars().map(spell)))
 }
 
 /// A size to type, of four digits at most. `divide` rounds it to the side on which it still works.

@@ -6,6 +6,7 @@ use skysort_engine::job::Share;
 use skysort_engine::plan::{Plan, Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_engine::result::{Checksum, Column, Manifest, REJECTED, Rejected, Table, Totals};
 use skysort_engine::spec::{Format, JobSpec};
+use skysort_engine::word;
 use skysort_engine::{Client, Error, ErrorKind, Location, Preview, SortOptions, Sorted};
 
 use crate::advice::Adviser;
@@ -335,9 +336,11 @@ fn warning_for_spark(column: &Column) -> Option<String> {
     let name = &column.name;
     let ways = match column.column_type.find("Timestamp(ns")? {
         0 => format!(
-            "--type {name}=text, or drop the finer digits with --type '{name}=timestamp[us]'"
+            "--type {}, or drop the finer digits with --type {}",
+            word!("{name}=text"),
+            word!("{name}=timestamp[us]")
         ),
-        _ => format!("--type {name}=json"),
+        _ => format!("--type {value}", value = word!("{name}=json")),
     };
     Some(format!(
         "`{name}` is in nanoseconds, which Spark cannot read. For Spark, sort with {ways}"

@@ -41,6 +41,7 @@ pub mod report;
 pub mod safeguard;
 pub mod scheduler;
 pub mod shape;
+pub mod shell;
 pub mod spec;
 pub mod stage;
 pub mod step;

@@ -47,7 +47,7 @@ pub use driver::{
     S3Address, Settings, SortOptions, Sorted, Standing, State, Status, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
-pub use skysort_core::cost;
+pub use skysort_core::{cost, shell, word};
 pub use skysort_store::{self as store, Location, aws, http};
 pub use skysort_units as units;
 pub use worker::list::Inputs;

@@ -7,6 +7,7 @@ use skysort_core::names::JobId;
 use skysort_core::stage::Stage;
 use skysort_core::table::{BadRowLimit, Column, Table};
 use skysort_core::task::Stop;
+use skysort_core::word;
 
 use crate::columns::Unread;
 use crate::error::{Error, ErrorKind};
@@ -74,7 +75,7 @@ pub(crate) fn judge(
     if let Some(name) = table.guesses.unquoted.iter().find(is_mixed) {
         let mut partitions = table.keys.iter().take(table.partitions.len());
         let advice = match partitions.any(|key| key.name == *name) {
-            true => format!("pass --partition-by {name}:text"),
+            true => format!("pass --partition-by {value}", value = word!("{name}:text")),
             false => format!("write {name}:text in --by"),
         };
         return Err(Stop::Abort(format!(

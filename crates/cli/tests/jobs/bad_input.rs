@@ -208,7 +208,7 @@ fn an_account_that_cannot_do_the_job() {
         (
             "sort @in/ local",
             2,
-            &["aws s3 cp --recursive 's3://bucket/in/'"],
+            &["aws s3 cp --recursive s3://bucket/in/ FOLDER/"],
         ),
         ("sort local @out/", 2, &["aws s3 cp"]),
     ] {

@@ -406,7 +406,8 @@ impl Column {
     pub fn compared_as_floats(name: &str) -> String {
         format!(
             "--where compared `{name}` as floats, and other files make doubles of it. Pass \
-             --to parquet --type '{name}=double'"
+             --to parquet --type {value}",
+            value = crate::word!("{name}=double")
         )
     }
 

@@ -11,6 +11,7 @@ use skysort_core::lifecycle::{
     Action, Command, Doubt, Fact, Facts, Listing, Record, Refusal, State, decide,
 };
 use skysort_core::names::MANIFEST;
+use skysort_core::word;
 
 use super::output::{Output, StoredJob, Whole};
 use super::sessions::Sessions;
@@ -273,8 +274,7 @@ impl Output {
         ErrorKind::Damaged
             .error(format!(
                 "the job at {url} has committed, but has lost a file that it cannot make again: \
-                 {cause}. `skysort clean {url}` deletes its intermediates, and keeps its other files"
-            ))
+                 {cause}. `skysort clean {value}` deletes its intermediates, and keeps its other files", value = word!("{url}")))
             .with_remedy(Remedy::OtherOutput)
     }
 

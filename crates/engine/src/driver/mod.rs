@@ -381,11 +381,12 @@ fn take_finished<T>(task: &mut Option<AbortOnDropHandle<T>>) -> Option<T> {
 }
 
 fn mixed_locations(input: &Location, output: &Location) -> Error {
+    let source = skysort_core::shell::quoted(input);
     let copy = match input.path() {
-        Some(path) if path.is_file() => format!("aws s3 cp '{input}' s3://BUCKET/PREFIX/"),
-        Some(_) => format!("aws s3 cp --recursive '{input}' s3://BUCKET/PREFIX/"),
-        None if input.as_file().is_some() => format!("aws s3 cp '{input}' FOLDER/"),
-        None => format!("aws s3 cp --recursive '{input}' FOLDER/"),
+        Some(path) if path.is_file() => format!("aws s3 cp {source} s3://BUCKET/PREFIX/"),
+        Some(_) => format!("aws s3 cp --recursive {source} s3://BUCKET/PREFIX/"),
+        None if input.as_file().is_some() => format!("aws s3 cp {source} FOLDER/"),
+        None => format!("aws s3 cp --recursive {source} FOLDER/"),
     };
     ErrorKind::Usage.error(format!(
         "{input} and {output} must both be local or both be in S3; copy the input first: {copy}"

@@ -91,7 +91,7 @@ impl Client {
                 self.notice(format!(
                     "the manifest's index is missing or wrong, so a lookup by key reads the whole \
                      manifest; `skysort clean {}` stores it",
-                    output.url()
+                    skysort_core::shell::quoted(output.url())
                 ));
             }
             for (part, listed) in parts.iter_mut().zip(&manifest.files) {

@@ -13,6 +13,7 @@ use skysort_core::table::{
     ColumnType, Dialect, FolderColumn, Format, GivenType, KeyRequest, KeyType, Request, Table,
     is_same_name,
 };
+use skysort_core::word;
 
 use super::datum::{ID_BYTES, Leaf};
 use super::fault::{Fault, Result};
@@ -349,7 +350,8 @@ impl Missing {
             if let Some(early) = value.filter(|it| self.is_legacy && is_time && is_early(it)) {
                 return Err(Fault::Refused(format!(
                     "the file is in Spark's legacy calendar, in which the folder {name}={early} \
-                     would be another time. Pass --type {name}=text"
+                     would be another time. Pass --type {}",
+                    word!("{name}=text")
                 )));
             }
             Ok(typed.datum(value)?)

@@ -4,6 +4,7 @@ use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
 use skysort_core::table::{Column, ColumnType, Key, KeyType, Table, key};
+use skysort_core::word;
 
 use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
@@ -101,7 +102,8 @@ pub(super) fn check_widened(table: &Table, own: &Schema, result: &Schema) -> Res
         if becomes_double && !own_key.is_double {
             return Err(Fault::Refused(format!(
                 "the key `{name}` was sorted as floats, and other files make doubles of it. Pass \
-                 --to parquet --type '{name}=double'"
+                 --to parquet --type {value}",
+                value = word!("{name}=double")
             )));
         }
         let spelt = own.descriptor.column(index);
@@ -160,9 +162,10 @@ impl KeyColumn {
             }
             Some(natural) if !has_own_order(field, key.key_type) && !can_be_parsed(field) => {
                 Some(format!(
-                    "so it sorts as `{natural}` and not as `{}`. Pass {option} {name}:{natural}, or if the \
+                    "so it sorts as `{natural}` and not as `{}`. Pass {option} {value}, or if the \
                  files differ, sort the two kinds separately",
-                    key.key_type
+                    key.key_type,
+                    value = word!("{name}:{natural}")
                 ))
             }
             _ => None,
@@ -276,8 +279,9 @@ impl KeyColumn {
         let (name, form) = (&self.key.name, self.key.key_type.form());
         let shown: String = String::from_utf8_lossy(value).chars().take(60).collect();
         Fault::Refused(format!(
-            "{shown:?} in column `{name}` is not {form}. To sort it as text, pass {} {name}:text",
-            self.option
+            "{shown:?} in column `{name}` is not {form}. To sort it as text, pass {} {}",
+            self.option,
+            word!("{name}:text")
         ))
     }
 }

@@ -10,6 +10,7 @@ use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::file::metadata::KeyValue;
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::{KeyType, Partition, Period, Profile, Table, Target, is_same_name};
+use skysort_core::word;
 
 use super::by_id::is_dropped;
 use super::cast::{Cast, is_utc};
@@ -190,8 +191,9 @@ fn check_partitions(table: &Table, schema: &Schema, needed: &Schema) -> Result<(
             "a column has that name".to_owned()
         } else if meaning == Meaning::Bytes && key.key_type != KeyType::Text && period.is_none() {
             format!(
-                "its column needs strings, and it was divided by {}s. Pass --partition-by {name}:text",
-                key.key_type
+                "its column needs strings, and it was divided by {}s. Pass --partition-by {value}",
+                key.key_type,
+                value = word!("{name}:text")
             )
         } else if natural_type(meaning) != Some(key.key_type)
             && physical(field) != Some(Physical::BOOLEAN)

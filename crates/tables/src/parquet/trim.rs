@@ -4,6 +4,7 @@
 use parquet::basic::LogicalType;
 use parquet::schema::types::Type;
 use skysort_core::table::{Key, KeyType, Table};
+use skysort_core::word;
 
 use super::datum::{ID_BYTES, Leaf, NULL_DATUM};
 use super::fault::{Fault, Result};
@@ -144,6 +145,7 @@ fn is_misjudged(table: &Table, key: &Key, whole: &Schema) -> bool {
 fn needs_text(Key { name, .. }: &Key) -> Fault {
     Fault::Refused(format!(
         "the sample had only numbers in `{name}`, but later rows need it as text, and its folders \
-         would lose their spelling. Pass --partition-by {name}:text"
+         would lose their spelling. Pass --partition-by {value}",
+        value = word!("{name}:text")
     ))
 }

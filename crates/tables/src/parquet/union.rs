@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::{ColumnType, is_same_name};
+use skysort_core::word;
 
 use super::cast::{is_utc, wider};
 use super::fault::{Fault, Result};
@@ -207,8 +208,9 @@ fn way_on(a: &Type, b: &Type) -> Option<String> {
         _ => ", or with text if a value does not fit that",
     };
     Some(format!(
-        "If they were converted from text, {how} with --type '{name}={shared}'{fallback}. \
-         Where the text is gone, `skysort cat` prints a result as JSON Lines"
+        "If they were converted from text, {how} with --type {value}{fallback}. \
+         Where the text is gone, `skysort cat` prints a result as JSON Lines",
+        value = word!("{name}={shared}")
     ))
 }
 

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use skysort_core::records::{Row, Token};
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Quote, Table, key};
+use skysort_core::word;
 
 use super::csv::header::repeats_header;
 use super::csv::{Field, escapes, quoting};
@@ -125,8 +126,10 @@ impl<'a> Value<'a> {
 fn respelt(name: &str, text: &[u8]) -> String {
     format!(
         "the sample had only plain numbers in `{name}`, and the folder of {:?} would lose its spelling. \
-         Pass --partition-by {name}:text, or {name}:number if only its value matters",
-        String::from_utf8_lossy(text)
+         Pass --partition-by {}, or {} if only its value matters",
+        String::from_utf8_lossy(text),
+        word!("{name}:text"),
+        word!("{name}:number")
     )
 }
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use regex::bytes::Regex;
 use skysort_core::table::{ColumnType, Table, is_same_name, key};
+use skysort_core::word;
 
 use super::{pruning, sql};
 use crate::text::fault::excerpt;
@@ -484,7 +485,8 @@ impl Values {
         let word = String::from_utf8_lossy(&self.cells[cell].text);
         format!(
             "`{name}` is `{word}`, and the sample does not show whether that is a null or text. Pass \
-             --null '{word}' for the first, or --to parquet --type '{name}=text' for the second"
+             --null '{word}' for the first, or --to parquet --type {} for the second",
+            word!("{name}=text")
         )
     }
 

@@ -1,6 +1,7 @@
 //! Finding the columns that options name, among those that a sample has.
 
 use skysort_core::table::{KeyRequest, Request, Table, find_columns};
+use skysort_core::word;
 
 use super::{Condition, Projection};
 use crate::text::fault::list;
@@ -79,10 +80,10 @@ impl Known {
         let may_be_unseen = self.is_whole || self.trusts_keys || key.key_type.is_some();
         if found.is_none() && !may_be_unseen {
             return Err(format!(
-                "{}. If only rows after the sample have it, give its type, as in {} {}:text",
+                "{}. If only rows after the sample have it, give its type, as in {} {}",
                 self.missing(&key.name),
                 table.option_of(table.keys.len()),
-                key.name
+                word!("{}:text", key.name)
             ));
         }
         let name = found.map_or(key.name.clone(), |path| path.join("."));
@@ -114,7 +115,8 @@ impl Known {
             if self.find(name)?.is_some() && kept.member(name.as_bytes()).is_some() {
                 return Err(format!(
                     "the input has a column `{name}`, which folders of that name would hide. Give \
-                     --partition-by another name, or pass --drop {name}"
+                     --partition-by another name, or pass --drop {value}",
+                    value = word!("{name}")
                 ));
             }
         }

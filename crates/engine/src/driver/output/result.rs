@@ -11,6 +11,7 @@ use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex, Overview};
 use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, JobId, Series, split_partition};
+use skysort_core::word;
 
 use super::{Output, StoredJob, load};
 use crate::commit::{
@@ -101,8 +102,7 @@ impl Output {
         if unread > 0 {
             self.store.notify(format!(
                 "{unread} of the result's files have their sizes, but no checksum to compare in the \
-                 store, and are too much to download; `skysort verify {url}` reads them on the workers"
-            ));
+                 store, and are too much to download; `skysort verify {value}` reads them on the workers", value = word!("{url}")));
         }
     }
 

@@ -14,6 +14,7 @@ mod shape;
 mod shredder;
 
 use skysort_core::table::{Format, GivenType, KeyType, Table};
+use skysort_core::word;
 
 pub(super) use self::causes::Causes;
 pub use self::profiler::Profiler;
@@ -128,14 +129,16 @@ fn no_doubles(table: &Table, name: &str, what: &str) -> String {
     let by = table.option_with(index.expect("it is a key"), KeyType::Number);
     format!(
         "`{name}` was taken for doubles, but it has {what}, which doubles would not keep as written. \
-         To keep every digit, pass {by}. For doubles, pass --type '{name}=double'"
+         To keep every digit, pass {by}. For doubles, pass --type {value}",
+        value = word!("{name}=double")
     )
 }
 
 fn no_common_unit(name: &str) -> String {
     format!(
         "`{name}` has both nanoseconds and a year outside 1677 to 2262, and no timestamp holds \
-         both. To drop the nanoseconds, pass --type '{name}=timestamp[us]'"
+         both. To drop the nanoseconds, pass --type {value}",
+        value = word!("{name}=timestamp[us]")
     )
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Profile, Table, is_same_name};
+use skysort_core::word;
 
 use super::causes::Causes;
 use super::names::Twins;
@@ -196,8 +197,9 @@ fn given_type(table: &Table, name: &str) -> Result<Option<ColumnType>, String> {
     match (table.given_type(name), twin) {
         (None, Some(twin)) => Err(format!(
             "the record has `{name}`, and --type names `{}`. If they are one column, pass --type \
-             '{name}={}'. If not, give each a --type",
-            twin.name, twin.column_type
+             {}. If not, give each a --type",
+            twin.name,
+            word!("{name}={}", twin.column_type)
         )),
         (given, _) => Ok(given),
     }
