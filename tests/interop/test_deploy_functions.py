@@ -69,7 +69,8 @@ def test_a_lone_function_gains_the_others_and_undeploy_removes_all(deploy, skyso
     assert of_workers < of_drivers and all(action.startswith("s3:") for action, _ in of_workers)
     assert ("s3:ListBucketMultipartUploads", "arn:aws:s3:::data") in of_workers
     assert ("s3:AbortMultipartUpload", "arn:aws:s3:::data/sorted/*") in of_workers
-    of_jobs = [f"{below}{name}*" for below in ["", "*/"] for name in ["_job/", "part-", "*=*/part-", "_rejected/"]]
+    names = ["_job/", "part-????????????-????????", "_rejected/"]
+    of_jobs = [f"{below}{name}*" for below in ["", "*/"] for name in names]
     assert of_drivers - of_workers == {
         *(("lambda:InvokeFunction", FIRST + ending) for ending in ["", ":*", "-extra-*", "-driver"]),
         ("lambda:GetFunctionConfiguration", FIRST),
@@ -102,3 +103,12 @@ def test_with_a_given_role_the_driver_function_needs_one_too(deploy, skysort, mo
     assert client("lambda", moto).get_function_configuration(FunctionName="skysort-driver")["Role"] == drivers
     skysort(moto, "undeploy")
     assert contents(moto) == ["for-drivers", "for-workers"]
+
+
+@pytest.mark.parametrize("withdrawal", [["--input", "s3://data/sorted/"], ["--replace"]])
+def test_a_role_that_cannot_be_updated_keeps_no_right_that_is_withdrawn(deploy, moto, withdrawal):
+    deploy(*LOCATIONS, *SMALL)
+    assert ("s3:PutObject", "arn:aws:s3:::data/sorted/*") in grants(moto, DRIVER_ROLE)
+    weeks = [f"--output=s3://data/results/2026-week-{week:02}/" for week in range(24)]
+    assert "with one function" in deploy(*weeks, *withdrawal).stderr
+    assert not {"skysort-driver", DRIVER_ROLE} & set(contents(moto))

@@ -146,6 +146,8 @@ def test_the_template_declares_what_deploy_makes(deploy, worker, moto, tmp_path)
 
     deploy(*arguments)
     assert deploy(*arguments, "--print", "cloudformation").stdout == printed.stdout
+    # Without a bucket, the AWS CLI refuses a template of over 51,200 bytes.
+    assert "--template-file skysort.json --s3-bucket BUCKET" in printed.stderr
     assert declared.pop("Role") == role_as_declared(moto, ROLE)
     assert declared.pop("DriverRole") == role_as_declared(moto, DRIVER_ROLE)
     for number, name in enumerate(scratch(moto)):

@@ -177,7 +177,7 @@ async fn print_template(deployer: &Deployer, request: &Request) -> Result<(), Er
     eprintln!(
         "To make the function {deployer}, save this as skysort.json, and with a BUCKET in that region run:
   skysort deploy --print worker --arch {} | aws s3 cp - s3://BUCKET/{}
-  aws cloudformation deploy --template-file skysort.json --stack-name STACK --capabilities CAPABILITY_NAMED_IAM \
+  aws cloudformation deploy --template-file skysort.json --s3-bucket BUCKET --stack-name STACK --capabilities CAPABILITY_NAMED_IAM \
          --parameter-overrides {}=BUCKET",
         template.architecture,
         template.worker_key,

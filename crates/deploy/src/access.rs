@@ -159,6 +159,18 @@ impl Access {
         }
     }
 
+    /// Whether it allows anything that `other` does not.
+    pub(crate) fn exceeds(&self, other: &Self) -> bool {
+        let rights = |access: &Self, place: &Location| {
+            let [input, output] = [&access.inputs, &access.outputs]
+                .map(|all| all.iter().any(|it| it.contains(place)));
+            (input || output, output && !input)
+        };
+        let places = [&self.inputs, &self.outputs, &other.inputs];
+        (places.into_iter().flatten()).any(|it| rights(self, it) > rights(other, it))
+            || !self.kms_keys.is_subset(&other.kms_keys)
+    }
+
     /// Takes out the locations in `bucket`.
     pub(crate) fn withdraw(&mut self, bucket: &str) {
         self.inputs.retain(|input| input.bucket() != bucket);
@@ -272,12 +284,13 @@ impl Access {
 
         if let Some(first) = grant.drives {
             use_scratch.push(LIST_UPLOADS);
-            // A driver rewrites its records, and removes the files of a job that fails.
+            // A driver rewrites its records, and removes the files of a job that fails. IAM's `*` crosses
+            // slashes, so the widths of a job's id and a cell's number keep other folders out.
             add(
                 "DeleteVersionsOfJobs",
                 "Allow",
                 &[DELETE_VERSION],
-                [RECORDS, PART, &format!("*=*/{PART}"), REJECTED]
+                [RECORDS, &format!("{PART}????????????-????????"), REJECTED]
                     .map(in_outputs)
                     .concat(),
             );

@@ -129,6 +129,32 @@ impl Deployer {
         Ok(true)
     }
 
+    /// The deletion of the drivers' own role, if `plan` would leave it with rights beyond `access`.
+    pub(crate) async fn stale_driver_role(
+        &self,
+        plan: &Plan,
+        access: &Access,
+        had: Company,
+    ) -> Result<Option<Change>, Error> {
+        let is_kept = |policy: &Option<Policy>| matches!(policy, Some(Policy::Kept(_)));
+        if !is_kept(&plan.policy) || is_kept(&plan.driver_policy) {
+            return Ok(None);
+        }
+        let role = match plan.existing(self.driver_role.describe()).await {
+            Err(Error::Denied { .. }) if !(had.has_driver && plan.withdraws) => None,
+            Err(Error::NotOurs { .. }) => None,
+            role => role?,
+        };
+        let held = role
+            .and_then(|it| it.policy)
+            .map(|it| Access::from_policy(&it));
+        let name = self.driver_role.name().to_owned();
+        let deletion = Change::OfDriverRole(Box::new(Change::DeleteRole { name }));
+        Ok(held
+            .is_some_and(|it| it.exceeds(access))
+            .then_some(deletion))
+    }
+
     /// The changes to those in `company`, and the deletions of any others. With no `first` function to
     /// follow, they keep their code and settings.
     pub(crate) async fn companion_changes(

@@ -176,7 +176,9 @@ impl Deployer {
                 .await?,
         );
         // Only once the function has stopped offering them.
-        plan.extend(deletions.filter(|_| !request.is_alone));
+        let stale_role = self.stale_driver_role(&plan, &access, had_company).await?;
+        plan.extend(deletions.filter(|_| !request.is_alone || stale_role.is_some()));
+        plan.extend(stale_role);
         plan.extend(surplus);
         Ok(plan)
     }
@@ -261,6 +263,7 @@ impl Deployer {
         if access.outputs.is_empty() {
             return Err(Error::NoOutput);
         }
+        plan.withdraws = policy.is_some_and(|it| Access::from_policy(it).exceeds(&access));
         let document = access.policy(&grant)?;
         let had_boundary = existing.as_ref().and_then(|role| role.boundary.clone());
         plan.boundary = request.permissions_boundary.clone().or(had_boundary);

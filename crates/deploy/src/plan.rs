@@ -55,6 +55,8 @@ pub struct Plan {
     pub policy: Option<Policy>,
     /// The drivers' permissions.
     pub driver_policy: Option<Policy>,
+    /// Whether the workers' own role loses a right.
+    pub(crate) withdraws: bool,
     /// What the plan leaves undone.
     pub notes: Vec<Note>,
     /// Whether it is for a template, and so takes nothing of the deployment to exist.

@@ -237,7 +237,7 @@ impl Model<'_> {
         // After their first splits, sorters are out of step, and open the next without a wait.
         let unawaited = (pass.cells - SHORT_SPAN_CELLS * spans.count).max(0.0);
         // Sorters that read many files are started only as fast as earlier ones leave reads unused.
-        (seconds(reads - unawaited).hypot(spans.share_s))
+        overlapped(seconds(reads - unawaited), spans.share_s)
             .max(seconds(reads.max(split_reads * pass.cells)))
     }
 
@@ -265,7 +265,10 @@ impl Model<'_> {
         };
         let opening_s = opening_reads / (read_use * pass.reads_per_s);
         // Where the store and the driver are about as slow, each also holds up the other.
-        let starting_s = opening_s.hypot(slots * start_bytes / self.platform.driver_bytes_per_s);
+        let starting_s = overlapped(
+            opening_s,
+            slots * start_bytes / self.platform.driver_bytes_per_s,
+        );
         let at_once = slots * (paced_s(share_s, starting_s) / starting_s).min(1.0);
         let count = (at_once * waves).min(pass.cells) * copies;
         Spans {
@@ -329,4 +332,9 @@ fn paced_s(busy_s: f64, starting_s: f64) -> f64 {
     } else {
         (2.0 * busy_s * starting_s).sqrt()
     }
+}
+
+/// How long two things take that partly overlap. `f64::hypot` would need a newer glibc than Lambda's.
+fn overlapped(a_s: f64, b_s: f64) -> f64 {
+    (a_s * a_s + b_s * b_s).sqrt()
 }
