@@ -175,6 +175,7 @@ fn failure(check: &Check) -> String {
     let who = match check.who {
         Who::You => "you",
         Who::Workers => "workers",
+        Who::Drivers => "drivers",
     };
     let (action, on) = (&check.action, &check.on);
     let problem = check.problem.as_deref().unwrap_or_default();

@@ -1,6 +1,6 @@
 //! Examining a deployment: trying each permission, and measuring what the planner would guess.
 //!
-//! The [`permissions`] are tried from this machine and from a worker. Then one worker of each size
+//! The [`permissions`] are tried from this machine, a worker and a driver. Then one worker of each size
 //! measures its [`link`] and its [`processor`]. What [`worker`]s are asked is no task of a job, and
 //! leaves no record.
 
@@ -16,6 +16,7 @@ use futures::{StreamExt, stream};
 pub use permissions::{Check, Who};
 use permissions::{Place, Role};
 use skysort_core::cost::{Bill, InputReads, Prices, Usage};
+use skysort_core::functions::DRIVER_MEMORY_MIB;
 pub use skysort_core::measured::{Link, Measured, Size};
 use skysort_core::names::WORK;
 use skysort_core::platform::Platform;
@@ -88,6 +89,15 @@ pub async fn examine(request: &Request, interrupt: &CancellationToken) -> Result
     Ok(diagnosis)
 }
 
+/// What is invoked.
+#[derive(Clone, Copy)]
+enum Callee<'a> {
+    /// Any worker with so much memory.
+    Size(u64),
+    /// One function, which has so much memory.
+    Named(&'a str, u64),
+}
+
 struct Doctor<'a> {
     request: &'a Request,
     config: SdkConfig,
@@ -134,18 +144,30 @@ impl<'a> Doctor<'a> {
 
     /// Also returns what the workers have used.
     async fn examine(&self) -> (Diagnosis, Usage) {
-        let order = Order::Check {
-            places: self.places.clone(),
-            name: format!("{}workers", self.folder),
-        };
         let name = format!("{}you", self.folder);
+        let worker = Callee::Size(self.platform.memory_bytes);
         let (own, mut found) = tokio::join!(
             permissions::check(Who::You, &self.config, &self.stores, &self.places, &name),
-            self.ask(self.platform.memory_bytes, &order),
+            self.try_rights(worker, Who::Workers, &self.places),
         );
         if found.checks.iter().any(|it| it.who == Who::Workers) || self.places.is_empty() {
             let measurements = self.measure(&found.checks).await;
             measurements.into_iter().for_each(|it| found.add(it));
+        }
+        // They have the first one's role.
+        let try_extra = async |name: String| {
+            let callee = Callee::Named(&name, self.platform.memory_bytes);
+            self.try_rights(callee, Who::Workers, &[]).await
+        };
+        let extras = stream::iter(self.lambda.extra_functions()).map(try_extra);
+        let extras: Vec<_> = extras
+            .buffered(self.platform.concurrency as usize)
+            .collect()
+            .await;
+        extras.into_iter().for_each(|it| found.add(it));
+        if let Some(name) = self.lambda.driver_function() {
+            let callee = Callee::Named(name, DRIVER_MEMORY_MIB << 20);
+            found.add(self.try_rights(callee, Who::Drivers, &self.places).await);
         }
         let measured = Measured {
             architecture: self.platform.architecture,
@@ -170,6 +192,16 @@ impl<'a> Doctor<'a> {
         (diagnosis, found.usage)
     }
 
+    /// Has `callee` try the rights of `who` in `places`.
+    async fn try_rights(&self, callee: Callee<'_>, who: Who, places: &[Place]) -> Findings {
+        let order = Order::Check {
+            who,
+            places: places.to_vec(),
+            name: format!("{}{who:?}", self.folder),
+        };
+        self.ask(callee, &order).await
+    }
+
     /// Has a worker of each size measure, in the first place where its `checks` show that it can
     /// store objects and be rid of them.
     async fn measure(&self, checks: &[Check]) -> Vec<Findings> {
@@ -192,41 +224,44 @@ impl<'a> Doctor<'a> {
                 duration: self.request.duration,
                 copies: may_copy && memory_bytes == self.platform.memory_bytes,
             };
-            self.ask(memory_bytes, &order).await
+            self.ask(Callee::Size(memory_bytes), &order).await
         };
         let measurements = stream::iter(self.platform.memory_choices()).map(measure);
         let at_once = self.platform.concurrency as usize;
         measurements.buffered(at_once).collect().await
     }
 
-    /// What a worker with `memory_bytes` finds, or else a failed check that says why it could not.
-    async fn ask(&self, memory_bytes: u64, order: &Order) -> Findings {
+    /// What `callee` finds, or else a failed check that says why it could not.
+    async fn ask(&self, callee: Callee<'_>, order: &Order) -> Findings {
         let started = Instant::now();
         let longest = 2 * FUNCTION_PATIENCE + order.longest();
-        let answer = timeout(longest, self.invoke(memory_bytes, order)).await;
+        let answer = timeout(longest, self.invoke(callee, order)).await;
         let answer = answer.unwrap_or_else(|_| Err(("it never replied".to_owned(), true)));
         let (mut findings, outcome, has_run) = match answer {
             Ok(findings) => (findings, Ok(()), true),
             Err((cause, has_run)) => (Findings::default(), Err(cause), has_run),
         };
+        let (function, memory_bytes) = match callee {
+            Callee::Size(bytes) => (self.request.function.as_str(), bytes),
+            Callee::Named(name, bytes) => (name, bytes),
+        };
         if has_run {
             findings.usage.invocations += 1;
             (findings.usage).add_time(memory_bytes, started.elapsed().as_secs_f64());
         }
-        let size = format!(
-            "{} with {}",
-            self.request.function,
-            units::memory(memory_bytes)
-        );
+        let size = format!("{function} with {}", units::memory(memory_bytes));
         (findings.checks).push(Check::new(Who::You, "run a worker", &size, outcome));
         findings
     }
 
     /// A failure comes with whether a worker may have run.
-    async fn invoke(&self, memory_bytes: u64, order: &Order) -> Result<Findings, (String, bool)> {
+    async fn invoke(&self, callee: Callee<'_>, order: &Order) -> Result<Findings, (String, bool)> {
         let started = Instant::now();
         loop {
-            let answer = self.lambda.call(memory_bytes, order.payload()).await;
+            let answer = match callee {
+                Callee::Size(bytes) => self.lambda.call(bytes, order.payload()).await,
+                Callee::Named(name, _) => self.lambda.call_named(name, order.payload()).await,
+            };
             let cause = match answer.map_err(|stop| (stop.to_string(), false))? {
                 Ok(reply) => return read_findings(&reply).map_err(|cause| (cause, true)),
                 Err(Reply::Died(cause) | Reply::Lost(cause)) => return Err((cause, true)),

@@ -38,7 +38,7 @@ pub struct Check {
     pub problem: Option<String>,
 }
 
-/// The two who make a sort's requests.
+/// Those who make a sort's requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Who {
@@ -46,6 +46,8 @@ pub enum Who {
     You,
     /// The function's role.
     Workers,
+    /// The role of the function that runs drivers.
+    Drivers,
 }
 
 /// An object or a folder in S3, and what sorts do with it.

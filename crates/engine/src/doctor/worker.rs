@@ -25,7 +25,11 @@ const SLACK: Duration = Duration::from_secs(10);
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Order {
     /// Try each permission, with an empty object called `name`.
-    Check { places: Vec<Place>, name: String },
+    Check {
+        who: Who,
+        places: Vec<Place>,
+        name: String,
+    },
     /// Measure the link with objects in `folder`, the processor, and perhaps the store's copies.
     Measure {
         place: Place,
@@ -81,9 +85,8 @@ impl Order {
         let stores = connect(config, patience);
         let mut findings = Findings::default();
         match self {
-            Self::Check { places, name } => {
-                findings.checks =
-                    permissions::check(Who::Workers, config, &stores, places, name).await;
+            Self::Check { who, places, name } => {
+                findings.checks = permissions::check(*who, config, &stores, places, name).await;
             }
             Self::Measure {
                 place,

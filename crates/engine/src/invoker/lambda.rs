@@ -105,6 +105,25 @@ impl Lambda {
         Ok(answer.inspect_err(|reply| pick.settle(reply)))
     }
 
+    /// The functions that run workers beside the first.
+    pub fn extra_functions(&self) -> impl Iterator<Item = String> {
+        (1..=self.offer.extra_functions as usize).map(|it| worker_function(&self.function, it))
+    }
+
+    /// The function that runs drivers.
+    pub fn driver_function(&self) -> Option<&str> {
+        self.offer.driver.as_deref()
+    }
+
+    /// As [`call`](Self::call), for the one of those that is called `function`.
+    pub async fn call_named(
+        &self,
+        function: &str,
+        task: Vec<u8>,
+    ) -> Result<Result<Vec<u8>, Reply>, Stop> {
+        self.caller.invoke(function, None, None, task).await
+    }
+
     /// Has the function keep `measured`, for all who look it up later.
     pub async fn keep(&self, config: &SdkConfig, measured: &Measured) -> Result<()> {
         let client = Client::new(&aws::config_for(config, "Lambda"));
