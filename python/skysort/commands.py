@@ -58,7 +58,8 @@ def sort(
     With `dry_run`, it only plans. With `detach`, it returns once the job runs in the cloud, and `wait` has the result.
     """
     paths = _paths(inputs, output)
-    figures = run_for_json("sort", paths, {**options, "by": by, "dry_run": dry_run, "detach": detach}, progress)
+    own = {"by": by, "dry_run": dry_run or None, "detach": detach or None}
+    figures = run_for_json("sort", paths, {**options, **own}, progress)
     if detach:
         return None
     return Plan(figures) if dry_run else Sorted(output, figures, **options)
@@ -93,7 +94,7 @@ def resume(
     output: Path, *, detach: bool = False, progress: OnProgress = print_progress, **options: object
 ) -> Sorted | None:
     """Goes on with the job in `output`, by what its records say. `detach` is as in `sort`."""
-    figures = run_for_json("resume", [output], {**options, "detach": detach}, progress)
+    figures = run_for_json("resume", [output], {**options, "detach": detach or None}, progress)
     return None if detach else Sorted(output, figures, **options)
 
 

@@ -5,6 +5,7 @@ import functools
 import importlib.metadata
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -31,7 +32,8 @@ def run(
 ) -> bytes:
     """Runs a command to its end, and returns its standard output."""
     program = os.environ.get("SKYSORT_PROGRAM") or _installed()
-    line = [program, "--events", *arguments.words(command, paths, options)]
+    words = arguments.words(command, paths, options, lambda name: name in _switches(program, command))
+    line = [program, "--events", *words]
     with tempfile.TemporaryFile() as out, subprocess.Popen(line, stdout=out, stderr=subprocess.PIPE) as process:
         assert process.stderr
         try:
@@ -64,6 +66,14 @@ def _installed() -> str:
     """The program that was installed with this package, whatever is on the PATH."""
     files = importlib.metadata.files("skysort") or []
     return str(next(file for file in files if file.parts[-2:] == ("bin", "skysort")).locate())
+
+
+@functools.cache
+def _switches(program: str, command: str) -> set[str]:
+    """The options of `command` that take no value."""
+    plain = os.environ | {"NO_COLOR": "1"}
+    usage = subprocess.run([program, command, "--help"], capture_output=True, check=True, env=plain).stdout.decode()
+    return set(re.findall(r"^ +(?:-\w, )?--([\w-]+)(?:$|  )", usage, re.MULTILINE))
 
 
 def _events(lines: Iterable[bytes]) -> Iterator[Json]:

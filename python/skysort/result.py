@@ -89,12 +89,18 @@ class Sorted(Figures, Result):
 
 
 def _folder_type(name: str) -> "pyarrow.DataType":
-    """Folders give integers, dates, booleans, and strings of any kind."""
+    """Folders give integers, durations, dates, booleans, and strings of any kind."""
     import pyarrow
 
     if name.startswith(("Int", "UInt")):
         return pyarrow.type_for_alias(name.lower())
-    return pyarrow.type_for_alias({"Date32": "date32", "Date64": "date32", "Boolean": "bool"}.get(name, "string"))
+    if name.startswith("Duration("):
+        return pyarrow.duration(name.removeprefix("Duration(").removesuffix(")").replace("µ", "u"))
+    if "Utf8" in name or name == "Null":
+        return pyarrow.string()
+    if alias := {"Date32": "date32", "Date64": "date32", "Boolean": "bool"}.get(name):
+        return pyarrow.type_for_alias(alias)
+    raise UsageError(f"pyarrow reads no {name} from the names of folders; read the result with cat() or files()")
 
 
 def _keys(key: object, from_: object, through: object) -> dict[str, object]:

@@ -44,7 +44,7 @@ pub struct KeyFlags {
     /// End with the last record that has this key, or comes before it in the result
     #[arg(long, allow_hyphen_values = true, value_name = "KEY")]
     through: Option<String>,
-    /// Each KEY is a JSON list of strings and nulls, such as ["42",null]
+    /// Each KEY is a JSON list of strings, nulls and lists of bytes, such as ["42",null]
     #[arg(long, hide_short_help = true)]
     json_keys: bool,
 }

@@ -1,15 +1,19 @@
 //! What an option with one value means if it is given twice.
 //!
 //! A setting's last value counts, so that a flag that an error advises can be added to the command.
-//! An option that names a key is refused: its user may mean both, and to drop one would change the
+//! An option that gives a key or a condition is refused: its user may mean both, and to drop one would change the
 //! records that come out.
 
 use clap::builder::StyledStr;
 use clap::error::{ContextKind, ContextValue};
 use clap::{Arg, ArgAction, Command, Error};
 
-/// The options that name keys, each with the way to name several.
-const KEY_OPTIONS: [(&str, &str); 6] = [
+/// The options that give keys or conditions, each with the way to name several.
+const KEY_OPTIONS: [(&str, &str); 7] = [
+    (
+        "where",
+        "join the conditions with AND or OR, in one --where",
+    ),
     ("by", "name all the keys in one --by, as in --by user,hour"),
     ("key-offset", ONE_RANGE),
     ("key-size", ONE_RANGE),
@@ -26,7 +30,7 @@ fn advice(long: &str) -> Option<&'static str> {
     Some(advice)
 }
 
-/// `command`, in which a later value replaces an earlier one, unless it names a key.
+/// `command`, in which a later value replaces an earlier one, unless it gives a key or a condition.
 pub fn allow(command: Command) -> Command {
     command.mut_args(allow_for)
 }

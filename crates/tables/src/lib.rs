@@ -36,8 +36,8 @@ pub use infer::{Inferred, Sample, infer, infer_empty, infer_in};
 pub use io::{File, Rows};
 pub use listing::Listing;
 pub use parquet::{
-    FileStatistics, Fitted, LeafStatistics, Plain, Profiler, columns, decimal_storage, merge_files,
-    merge_profiles, target,
+    FileStatistics, Fitted, LeafStatistics, Plain, Profiler, columns, decimal_storage, key_columns,
+    merge_files, merge_profiles, target,
 };
 pub use partitions::expected_partitions;
 pub use print::{Reader, print};

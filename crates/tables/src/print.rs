@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde_json::Value;
 use skysort_core::records::Row;
-use skysort_core::table::{Column, Format, KeyType, Table};
+use skysort_core::table::{Column, Format, KeyType, Table, find_columns};
 
 use crate::{Decoder, Error, File, Rows};
 
@@ -52,12 +52,17 @@ pub fn print(
 /// The name and the JSON of each column that the folders of the file called `name` give.
 fn folder_values(result: &Table, schema: &[Column], name: &str) -> Vec<(String, Value)> {
     let values = result.partition_values(&result.key_of_folder(name).unwrap_or_default());
+    let names = Vec::from_iter(schema.iter().map(|it| &it.name));
     let levels = result.partitions.iter().zip(&result.keys).zip(values);
     Vec::from_iter(levels.filter_map(|((level, key), value)| {
-        let column = schema.iter().find(|it| it.name == level.name)?;
+        let name = Some(&key.name).filter(|_| level.period.is_none())?;
+        let [name] = result.path(name) else {
+            return None;
+        };
+        let column = &schema[*find_columns(&names, name).first()?];
         let is_literal = key.key_type == KeyType::Number || column.column_type == "Boolean";
         let literal = (value.as_ref().filter(|_| is_literal)).and_then(|it| it.parse().ok());
-        Some((level.name.clone(), literal.unwrap_or(value.into())))
+        Some((column.name.clone(), literal.unwrap_or(value.into())))
     }))
 }
 

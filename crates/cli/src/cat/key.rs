@@ -1,91 +1,119 @@
 //! Reading a key that the user has typed.
 
-use skysort_engine::result::{Column, Key, Manifest, key};
-use skysort_engine::spec::KeyType;
+use serde::Deserialize;
+use skysort_engine::result::{Column, Key, Manifest, Table, key, key_columns};
+use skysort_engine::spec::{Format, KeyType};
+
+/// What the user gives for one column of a key.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Value {
+    Null,
+    Text(String),
+    Bytes(Vec<u8>),
+}
 
 /// The bytes that the keys of the result start with, if they are the one that is `written`.
 pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
-    match manifest.form.table() {
-        Some(_) => of_values(manifest, &split(written)?),
-        None => of_values(manifest, &[Some(written.to_owned())]),
-    }
+    let values = match manifest.form.table() {
+        Some(_) => split(written)?,
+        None => vec![Some(written.to_owned())],
+    };
+    let values = values
+        .into_iter()
+        .map(|it| it.map_or(Value::Null, Value::Text));
+    of_values(manifest, &Vec::from_iter(values))
 }
 
 /// The same, for a key whose values are a JSON `list`.
 pub fn encode_json(manifest: &Manifest, list: &str) -> Result<Vec<u8>, String> {
-    let values: Vec<Option<String>> = serde_json::from_str(list)
-        .map_err(|_| format!("{list} is not a JSON list of strings and nulls"))?;
+    let values: Vec<Value> = serde_json::from_str(list)
+        .map_err(|_| format!("{list} is not a JSON list of strings, nulls and lists of bytes"))?;
     of_values(manifest, &values)
 }
 
-fn of_values(manifest: &Manifest, values: &[Option<String>]) -> Result<Vec<u8>, String> {
-    match (manifest.form.table(), values) {
-        (_, []) => Err("a key needs at least one value".to_owned()),
-        (Some(table), _) => {
-            // Up to 0.3.0 the manifest's own list calls an enum binary.
-            let profile = manifest.profile.as_ref();
-            let schema = profile.and_then(|it| skysort_engine::result::columns(table, it).ok());
-            let mut values = values.to_vec();
-            for (value, partition) in values.iter_mut().zip(&table.partitions) {
-                *value = value.as_deref().map(|it| partition.key_value(it));
-            }
-            of_table(
-                &table.keys,
-                schema.as_ref().unwrap_or(&manifest.schema),
-                &values,
-            )
+fn of_values(manifest: &Manifest, values: &[Value]) -> Result<Vec<u8>, String> {
+    let start = match (manifest.form.table(), values) {
+        (_, []) => return Err("a key needs at least one value".to_owned()),
+        (Some(table), _) => return of_table(manifest, table, values),
+        (None, [Value::Text(digits)]) if digits.starts_with("0x") => hexadecimal(digits)?,
+        (None, [Value::Text(text)]) => text.clone().into(),
+        (None, [Value::Bytes(bytes)]) => bytes.clone(),
+        (None, _) => {
+            return Err("a key of fixed-width records is one value, and not null".to_owned());
         }
-        (None, [Some(start)]) => of_records(manifest.form.layout().key_size(), start),
-        (None, _) => Err("a key of fixed-width records is one value, and not null".to_owned()),
-    }
-}
-
-fn of_records(key_size: usize, written: &str) -> Result<Vec<u8>, String> {
-    let start = match written.strip_prefix("0x") {
-        Some(_) => hexadecimal(written)?,
-        None => written.into(),
     };
-    if start.len() > key_size {
+    let (given, key_size) = (start.len(), manifest.form.layout().key_size());
+    if given > key_size {
         return Err(format!(
-            "{written:?} is longer than this result's keys, which have {key_size} bytes"
+            "a key of {given} bytes is longer than this result's keys, which have {key_size} bytes"
         ));
     }
     Ok(start)
 }
 
-fn of_table(keys: &[Key], schema: &[Column], values: &[Option<String>]) -> Result<Vec<u8>, String> {
-    if values.len() > keys.len() {
-        let (count, keys) = (values.len(), Key::list(keys));
+fn of_table(manifest: &Manifest, table: &Table, values: &[Value]) -> Result<Vec<u8>, String> {
+    if values.len() > table.keys.len() {
+        let (count, keys) = (values.len(), Key::list(&table.keys));
         return Err(format!(
             "{count} values are too many for the key {keys}; put a value that has a comma in double quotes"
         ));
     }
+    let columns = key_columns(table, manifest.profile.as_ref()).map_err(|it| it.to_string())?;
+    // A result of text still has its words for nulls.
+    let is_null = |text: &[u8]| match table.output {
+        Format::Parquet => false,
+        Format::Csv | Format::Tsv if text.is_empty() => true,
+        _ => table.edits.is_null(text),
+    };
     let mut encoded = Vec::new();
-    for (key, value) in keys.iter().zip(values) {
-        let column = schema.iter().find(|column| column.name == key.name);
-        let column_type = column.map_or("", |column| &column.column_type);
-        let time = value
-            .as_deref()
-            .filter(|_| key.key_type == KeyType::Timestamp);
-        if let Some(nanoseconds) = time.and_then(far_instant) {
-            key::instant(nanoseconds, key.descending, &mut encoded);
-            continue;
-        }
-        let shortest = (value.as_deref()).and_then(|it| shortest(column_type, it));
-        let value = match (column_type, value.as_deref()) {
-            (_, Some(digits))
-                if column.is_some_and(Column::is_binary) && key.key_type == KeyType::Text =>
-            {
-                key::text(&hexadecimal(digits)?, key.descending, &mut encoded);
-                continue;
-            }
-            ("Boolean", Some("false")) if key.key_type == KeyType::Number => Some("0"),
-            ("Boolean", Some("true")) if key.key_type == KeyType::Number => Some("1"),
-            (_, value) => shortest.as_deref().or(value),
+    for (at, (key, value)) in table.keys.iter().zip(values).enumerate() {
+        let column = columns
+            .iter()
+            .chain(&manifest.schema)
+            .find(|it| it.name == key.name);
+        let is_binary = column.is_some_and(Column::is_binary) && key.key_type == KeyType::Text;
+        let written = match (value, table.partitions.get(at)) {
+            (Value::Null, _) => None,
+            (Value::Bytes(bytes), _) => Some(bytes.clone()),
+            (Value::Text(digits), _) if is_binary => Some(hexadecimal(digits)?),
+            (Value::Text(text), Some(partition)) => Some(partition.key_value(text).into()),
+            (Value::Text(text), None) => Some(text.clone().into()),
         };
-        encoded.extend(key::encode(std::slice::from_ref(key), &[value])?);
+        match written.filter(|it| !is_null(it)) {
+            None => key::null(&mut encoded),
+            Some(written) => {
+                let column_type = column.map_or("", |it| &it.column_type);
+                append(key, column_type, &written, &mut encoded)?
+            }
+        }
     }
     Ok(encoded)
+}
+
+/// Appends the value that is `written`, as a column of this `column_type` has it for `key`.
+fn append(key: &Key, column_type: &str, written: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+    let (name, text) = (&key.name, String::from_utf8_lossy(written));
+    if let Some(nanoseconds) = far_instant(&text).filter(|_| key.key_type == KeyType::Timestamp) {
+        key::instant(nanoseconds, key.descending, out);
+        return Ok(());
+    }
+    let truth = text.to_ascii_lowercase().parse::<bool>();
+    let stored = match (column_type, key.key_type, truth) {
+        ("Boolean", KeyType::Number, Ok(truth)) => Some(u8::from(truth).to_string()),
+        ("Boolean", KeyType::Text, Ok(truth)) => Some(truth.to_string()),
+        ("Boolean", KeyType::Text, Err(_)) => {
+            return Err(format!("{text:?} is not true or false, as {name} is"));
+        }
+        _ => shortest(column_type, &text),
+    };
+    match key::value(key, stored.as_ref().map_or(written, String::as_bytes), out) {
+        true => Ok(()),
+        false => Err(format!(
+            "{text:?} is not {}, as {name} is",
+            key.key_type.form()
+        )),
+    }
 }
 
 /// The decimal that a float of this `column_type` is sorted as, if `written` spells that float.
@@ -160,7 +188,9 @@ mod tests {
             let mut encoded = Vec::new();
             key::instant(i128::from(micros) * 1000, true, &mut encoded);
             let printed = key::decode(&keys, &encoded).remove(0).unwrap();
-            assert_eq!(of_table(&keys, &[], &[Some(printed)]), Ok(encoded));
+            let mut found = Vec::new();
+            append(&keys[0], "", printed.as_bytes(), &mut found).unwrap();
+            assert_eq!(found, encoded);
         }
     }
 

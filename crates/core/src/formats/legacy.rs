@@ -43,6 +43,11 @@ impl Protocol {
     pub fn names_empty_result(self) -> bool {
         self >= Self(6)
     }
+
+    /// Whether its manifests have format 5 where that applies, and the bytes of a nested key in hexadecimal.
+    pub fn describes_transforms(self) -> bool {
+        self >= Self(9)
+    }
 }
 
 /// The file that was being written as `name`, if that is an unmarked temporary.

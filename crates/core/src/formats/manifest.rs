@@ -27,6 +27,8 @@ const ENCODED_FORMAT: u64 = 2;
 const COMPRESSED_FORMAT: u64 = 3;
 /// The version of a table whose files lie in folders, and may leave columns to them.
 const PARTITIONED_FORMAT: u64 = 4;
+/// The version of any other table that [is transformed](is_transformed).
+const TRANSFORMED_FORMAT: u64 = 5;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;
 /// How much of a key a manifest has, which is all of any fixed-width key.
@@ -300,12 +302,20 @@ fn check_format(bytes: &[u8]) -> Result<(), Damage> {
     }
     match serde_json::from_slice(bytes).map_err(Damage::new)? {
         Version {
-            format: PLAIN_FORMAT..=PARTITIONED_FORMAT,
+            format: PLAIN_FORMAT..=TRANSFORMED_FORMAT,
         } => Ok(()),
         Version { format } => Err(Damage::new(format!(
-            "it has format {format}, and this version of skysort reads format {PARTITIONED_FORMAT}"
+            "it has format {format}, and this version of skysort reads format {TRANSFORMED_FORMAT}"
         ))),
     }
+}
+
+/// Whether a reader of [`ENCODED_FORMAT`] would take `table` to have other keys or other rows.
+fn is_transformed(table: &Table) -> bool {
+    !table.paths.is_empty()
+        || !table.edits.is_empty()
+        || table.unique_keys.is_some()
+        || table.skip_lines.is_some()
 }
 
 /// Whether so many `bytes` can be so many `records` of this `form`.

@@ -1,12 +1,12 @@
 //! `files`: where a committed result's records lie, for other programs to read.
 
 use serde::Serialize;
-use skysort_core::formats::manifest::Overview;
-use skysort_core::table::{Format, Period};
+use skysort_core::formats::manifest::{Manifest, Overview};
+use skysort_core::table::{Format, Period, Table};
 
 use super::environment::S3Address;
 use super::{Client, KeyBounds};
-use crate::error::Result;
+use crate::error::{ErrorKind, Result};
 use crate::store::Location;
 
 /// Some of the files of a result.
@@ -28,7 +28,7 @@ pub struct ResultFiles {
 pub struct FolderLevel {
     /// What its folders have before the `=`.
     pub name: String,
-    /// The type of their values, as a manifest's schema has it.
+    /// The Arrow type of their values.
     #[serde(rename = "type")]
     pub value_type: String,
 }
@@ -44,26 +44,9 @@ impl Client {
             let folder = self.access(output, &[]).await?.output();
             let (_, manifest) = folder.within(choose).await?;
             let chosen = manifest.files.iter();
-            let levels = manifest
-                .form
-                .table()
-                .into_iter()
-                .flat_map(|it| &it.partitions);
-            let levels = levels.map(|level| {
-                let column = manifest.schema.iter().find(|it| it.name == level.name);
-                let value_type = match (level.period, column) {
-                    (None, Some(column)) => &column.column_type,
-                    (Some(Period::Day), _) => "Date32",
-                    (Some(Period::Year), _) => "Int64",
-                    _ => "Utf8",
-                };
-                FolderLevel {
-                    name: level.name.clone(),
-                    value_type: value_type.to_owned(),
-                }
-            });
+            let levels = manifest.form.table().map(|it| levels(it, &manifest));
             Ok(ResultFiles {
-                partitions: levels.collect(),
+                partitions: levels.transpose()?.unwrap_or_default(),
                 files: chosen.map(|file| folder.store.url(&file.path)).collect(),
                 format: manifest.form.table().map(|table| table.output),
                 s3: self.environment.s3_address(),
@@ -71,4 +54,30 @@ impl Client {
         })
         .await
     }
+}
+
+fn levels(table: &Table, manifest: &Manifest) -> Result<Vec<FolderLevel>> {
+    let columns = skysort_tables::key_columns(table, manifest.profile.as_ref())
+        .map_err(|error| ErrorKind::Damaged.error(error))?;
+    let levels = table
+        .partitions
+        .iter()
+        .zip(&table.keys)
+        .map(|(level, key)| {
+            let column = columns
+                .iter()
+                .chain(&manifest.schema)
+                .find(|it| it.name == key.name);
+            let value_type = match (level.period, column) {
+                (None, Some(column)) => &column.column_type,
+                (Some(Period::Day), _) => "Date32",
+                (Some(Period::Year), _) => "Int64",
+                _ => "Utf8",
+            };
+            FolderLevel {
+                name: level.name.clone(),
+                value_type: value_type.to_owned(),
+            }
+        });
+    Ok(levels.collect())
 }

@@ -132,15 +132,17 @@ impl<'a> Stages<'a> {
     /// What the job's parts must add up to, as far as its stages have been decided.
     pub fn expected(&self) -> Result<Expected, Stop> {
         let profile = self.shape.profile();
-        let schema = self
-            .job
-            .form
-            .table()
-            .map(|table| columns::schema(table, profile));
+        let table = self.job.form.table();
+        let schema = table.map(|table| columns::schema(table, profile));
+        let key_columns = table.map(|table| skysort_tables::key_columns(table, profile));
+        let key_columns = key_columns
+            .transpose()
+            .map_err(|error| Stop::Abort(error.to_string()))?;
         let sifted = self.account().1;
         Ok(Expected {
             form: self.job.form.setting_aside(sifted.rejected.records > 0),
             schema: schema.transpose().map_err(Stop::Abort)?.unwrap_or_default(),
+            key_columns: key_columns.unwrap_or_default(),
             profile: profile.cloned(),
             sifted,
             together_bytes: self.shape.together_bytes(),

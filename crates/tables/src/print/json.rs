@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
 };
-use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
+use parquet::basic::{ConvertedType, LogicalType, Repetition, Type as Physical};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
@@ -92,25 +92,50 @@ fn with_column(
 /// of an interval, and take an enum's words for bytes.
 fn readable(field: &TypePtr) -> Result<TypePtr, ParquetError> {
     let info = field.get_basic_info();
-    let of = |physical| {
-        Type::primitive_type_builder(info.name(), physical).with_repetition(info.repetition())
-    };
-    let marked = |id| (of(Physical::FIXED_LEN_BYTE_ARRAY).with_length(12)).with_id(Some(id));
     let changed = match field.as_ref() {
-        Type::GroupType { basic_info, fields } => Type::GroupType {
-            basic_info: basic_info.clone(),
-            fields: fields.iter().map(readable).collect::<Result<_, _>>()?,
-        },
-        leaf if leaf.get_physical_type() == Physical::INT96 => marked(INT96_ID).build()?,
-        leaf => match info.converted_type() {
-            ConvertedType::INTERVAL => marked(INTERVAL_ID).build()?,
-            ConvertedType::ENUM => {
-                (of(Physical::BYTE_ARRAY).with_logical_type(Some(LogicalType::String))).build()?
+        Type::GroupType { basic_info, fields } => {
+            let member = |inner| match info.converted_type() {
+                ConvertedType::LIST => in_three_levels(readable(inner)?),
+                _ => readable(inner),
+            };
+            Type::GroupType {
+                basic_info: basic_info.clone(),
+                fields: fields.iter().map(member).collect::<Result<_, _>>()?,
             }
+        }
+        leaf if leaf.get_physical_type() == Physical::INT96 => {
+            marked(info.name(), info.repetition(), INT96_ID)?
+        }
+        leaf => match info.converted_type() {
+            ConvertedType::INTERVAL => marked(info.name(), info.repetition(), INTERVAL_ID)?,
+            ConvertedType::ENUM => Type::primitive_type_builder(info.name(), Physical::BYTE_ARRAY)
+                .with_repetition(info.repetition())
+                .with_logical_type(Some(LogicalType::String))
+                .build()?,
             _ => leaf.clone(),
         },
     };
     Ok(Arc::new(changed))
+}
+
+/// The `items` of a list, inside a group if they are a marked leaf. Arrow drops the mark of a bare one.
+fn in_three_levels(items: TypePtr) -> Result<TypePtr, ParquetError> {
+    let info = items.get_basic_info();
+    if !(info.has_id() && [INT96_ID, INTERVAL_ID].contains(&info.id())) {
+        return Ok(items);
+    }
+    let element = marked("element", Repetition::REQUIRED, info.id())?;
+    let list = Type::group_type_builder("list").with_repetition(Repetition::REPEATED);
+    Ok(Arc::new(list.with_fields(vec![Arc::new(element)]).build()?))
+}
+
+/// A leaf of 12 bytes, whose `id` says what they are.
+fn marked(name: &str, repetition: Repetition, id: i32) -> Result<Type, ParquetError> {
+    let leaf = Type::primitive_type_builder(name, Physical::FIXED_LEN_BYTE_ARRAY);
+    leaf.with_repetition(repetition)
+        .with_length(12)
+        .with_id(Some(id))
+        .build()
 }
 
 /// A file as the Parquet reader takes it.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use arrow_array::*;
 use bytes::Bytes;
-use parquet::data_type::{ByteArray, ByteArrayType, FixedLenByteArray, FixedLenByteArrayType};
+use parquet::data_type::{
+    ByteArray, ByteArrayType, FixedLenByteArray, FixedLenByteArrayType, Int96, Int96Type,
+};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -83,4 +85,14 @@ fn an_interval_keeps_its_months() {
 fn an_enum_is_text() {
     let input = write_column::<ByteArrayType>("binary x (ENUM)", &[ByteArray::from("DEAD")]);
     assert_eq!(printed("x", input), json!(["DEAD"]));
+}
+
+#[test]
+fn timestamps_in_sparks_legacy_lists_are_timestamps() {
+    let list = "group x (LIST) { repeated int96 array; }";
+    let epoch = Int96::from(vec![0, 0, 2_440_588]);
+    assert_eq!(
+        printed("key", write_column::<Int96Type>(list, &[epoch])),
+        json!([["1970-01-01T00:00:00Z"]])
+    );
 }

@@ -33,8 +33,12 @@ pub fn write_with(batch: &RecordBatch, properties: WriterProperties) -> Bytes {
 }
 
 /// A file with a `key` from 0, and a required `column`, as a schema's text has it, of these `values`.
+/// A list has one in each row.
 pub fn write_column<T: DataType>(column: &str, values: &[T::T]) -> Bytes {
-    let schema = format!("message m {{ required int64 key; required {column}; }}");
+    let is_list = column.ends_with('}');
+    let end = if is_list { "" } else { ";" };
+    let schema = format!("message m {{ required int64 key; required {column}{end} }}");
+    let [defined, repeated] = [1, 0].map(|level| is_list.then(|| vec![level; values.len()]));
     let schema = Arc::new(parse_message_type(&schema).unwrap());
     let mut writer = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
     let mut group = writer.next_row_group().unwrap();
@@ -43,7 +47,10 @@ pub fn write_column<T: DataType>(column: &str, values: &[T::T]) -> Bytes {
     (column.typed::<Int64Type>().write_batch(&keys, None, None)).unwrap();
     column.close().unwrap();
     let mut column = group.next_column().unwrap().unwrap();
-    column.typed::<T>().write_batch(values, None, None).unwrap();
+    column
+        .typed::<T>()
+        .write_batch(values, defined.as_deref(), repeated.as_deref())
+        .unwrap();
     column.close().unwrap();
     group.close().unwrap();
     writer.into_inner().unwrap().into()

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     COMPRESSED_FORMAT, ENCODED_FORMAT, File, Hashed, Manifest, ManifestIndex, Overview,
-    PARTITIONED_FORMAT, PLAIN_FORMAT, Section, check_files,
+    PARTITIONED_FORMAT, PLAIN_FORMAT, Section, TRANSFORMED_FORMAT, check_files, is_transformed,
 };
 use crate::facts::Sifted;
 use crate::form::Form;
-use crate::formats::Damage;
 use crate::formats::job::Job;
+use crate::formats::{Damage, Protocol};
 use crate::names::{JobId, Series};
 use crate::records::{Edges, Summary, Ties, Totals};
 use crate::safeguard::Safeguard;
@@ -21,10 +21,14 @@ use crate::table::{Column, Compression, Profile, key};
 pub struct Expected {
     /// The job.
     pub job: JobId,
+    /// Its protocol. A manifest that is made again must have the bytes that it had.
+    pub protocol: Protocol,
     /// How its records are read and written.
     pub form: Form,
     /// Its columns, if they are known.
     pub schema: Vec<Column>,
+    /// The columns or fields that hold its keys, by the keys' names.
+    pub key_columns: Vec<Column>,
     /// What its rows showed of their columns, if the parts are Parquet.
     pub profile: Option<Profile>,
     /// What was done about equal keys.
@@ -100,8 +104,10 @@ impl Expected {
     pub fn new(job: &Job, parts: u32, read: Option<Totals>) -> Self {
         Self {
             job: job.id,
+            protocol: job.protocol,
             form: job.form.clone(),
             schema: Vec::new(),
+            key_columns: Vec::new(),
             profile: None,
             ties: job.plan.ties,
             together_bytes: 0,
@@ -210,6 +216,11 @@ impl Expected {
         let head = Manifest {
             format: match self.form.compression() {
                 _ if self.form.partitioned().is_some() => PARTITIONED_FORMAT,
+                _ if self.protocol.describes_transforms()
+                    && self.form.table().is_some_and(is_transformed) =>
+                {
+                    TRANSFORMED_FORMAT
+                }
                 Compression::None if self.is_plain() => PLAIN_FORMAT,
                 Compression::None => ENCODED_FORMAT,
                 _ => COMPRESSED_FORMAT,
@@ -316,8 +327,12 @@ impl Expected {
     }
 
     fn values(&self, key: &[u8]) -> Vec<Option<String>> {
+        let columns = match self.protocol.describes_transforms() {
+            true => &self.key_columns,
+            false => &self.schema,
+        };
         match self.form.table() {
-            Some(table) => key::decode_in(&self.schema, &table.keys, key),
+            Some(table) => key::decode_in(columns, &table.keys, key),
             None => Vec::new(),
         }
     }

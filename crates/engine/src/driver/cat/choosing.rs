@@ -45,9 +45,11 @@ impl Output {
         Ok((bounds, manifest))
     }
 
-    /// Those of `files` that exist.
+    /// Those of `files` that exist, in the order of a listing.
     async fn look_up(&self, files: &[File]) -> Result<Vec<InputFile>> {
         let heads = Vec::from_iter(files.iter().map(|it| self.file(&it.path)));
-        Ok(try_join_all(heads).await?.into_iter().flatten().collect())
+        let mut found = Vec::from_iter(try_join_all(heads).await?.into_iter().flatten());
+        found.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(found)
     }
 }
