@@ -217,8 +217,16 @@ pub async fn copy(
 
 /// `s3s` does not parse a copy's conditions on its target.
 fn condition_in(headers: &HeaderMap) -> Result<Condition> {
-    let header = |name| ETagCondition::parse_http_header(headers.get(name)?.as_bytes()).ok();
-    condition(header("if-match"), header("if-none-match"))
+    let header = |name| {
+        let parsed = (headers.get(name)).map(|it| ETagCondition::parse_http_header(it.as_bytes()));
+        parsed.transpose().map_err(|_| {
+            Refusal::new(
+                S3ErrorCode::InvalidArgument,
+                format_args!("{name} is neither an ETag nor *."),
+            )
+        })
+    };
+    condition(header("If-Match")?, header("If-None-Match")?)
 }
 
 pub fn condition(

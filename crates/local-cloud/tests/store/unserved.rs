@@ -98,3 +98,16 @@ async fn parts_must_have_the_size_that_is_claimed_for_them() {
     assert_eq!(code(wrong.send().await), "InvalidRequest");
     complete.mpu_object_size(4).send().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_copy_with_a_malformed_condition_replaces_nothing() {
+    let Machine { bucket, .. } = &Machine::start("").await;
+    bucket.put("source", "old").send().await.unwrap();
+    bucket.put("key", "kept").send().await.unwrap();
+    let copy = bucket.s3.copy_object().bucket("data").key("key");
+    let (copy, etag) = (copy.copy_source("data/source"), r#"\"stale\""#);
+    for copy in [copy.clone().if_match(etag), copy.if_none_match(etag)] {
+        assert_eq!(code(copy.send().await), "InvalidArgument");
+    }
+    assert_eq!(bucket.read("key").await.unwrap(), b"kept");
+}
