@@ -45,7 +45,8 @@ byte late_table, late_to;
 byte backup_held, backup_promised;
 byte damaged;
 
-byte terms_used, settled;
+/* The terms whose changes are settled, and those whose changes a settled successor has not inherited. */
+byte terms_used, settled, disowned;
 hidden byte k;
 
 #define MAY_VOTE(voter) (!HAS(silent, voter) && \
@@ -55,7 +56,7 @@ inline step_down(store) {
     role[store] = following; term[store] = 0; table[store] = 0; voters[store] = 0; backers[store] = 0
 }
 
-/* Any term that nobody has used will do, so the trial vote is left out. */
+/* Any term that nobody has used will do, so the trial vote and announcements are left out. */
 inline stand(number) {
     d_step {
         role[me] == following && !HAS(silent, me) && !HAS(terms_used, number) ->
@@ -98,7 +99,9 @@ inline take_update(store, update) {
         for (k : 0 .. STORES - 1) {
             if :: term[k] == TERM_OF(update) -> ADD(backers[k], store) :: else fi;
             if
-            :: role[k] != standing && IS_MAJORITY(backers[k]) -> settled = settled | table[k]; backers[k] = ALL
+            :: role[k] != standing && IS_MAJORITY(backers[k]) ->
+                settled = settled | table[k]; backers[k] = ALL;
+                disowned = disowned | ((1 << term[k]) - 1) & ~table[k]
             :: else
             fi
         };
@@ -131,6 +134,8 @@ end:
     :: take_lease(3) :: take_lease(5) :: take_lease(6) :: take_lease(ALL)
     :: send_update(0) :: send_update(1) :: send_update(2)
     :: d_step { role[me] != following -> step_down(me) }
+    /* A candidate first waits, with no deadline, for votes to be saved. Then it counts them anew. */
+    :: d_step { role[me] == standing -> table[me] = 0; voters[me] = 0; backers[me] = 0 }
     :: d_step {
         late_table && late_to == me && !HAS(silent, me) ->
         take_update(me, late_table); late_table = 0; late_to = 0
@@ -159,7 +164,9 @@ end:
     :: d_step {
         role[me] == leading ->
         assert(role[(me + 1) % STORES] != leading);
-        assert((table[me] & settled) == settled)
+        assert((table[me] & settled) == settled);
+        /* A disowned change is sent again, so it must never come back. */
+        assert(!(table[me] & disowned))
     }
     od
 }

@@ -66,6 +66,9 @@ pub struct Entry {
     /// The stores that hold the blob, in a fleet that keeps copies.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub holders: Vec<usize>,
+    /// The stores that have lost a copy which is yet to be made again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_by: Vec<usize>,
 }
 
 /// The list of an object's parts follows its bytes in the blob, since 10,000 of them would weigh on
@@ -159,6 +162,7 @@ impl Entry {
             },
             labels: Labels::default(),
             part_table: None,
+            lost_by: Vec::new(),
             holders: Vec::new(),
         }
     }

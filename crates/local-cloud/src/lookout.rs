@@ -71,7 +71,7 @@ impl Lookout {
             let state = self.0.clone();
             tokio::spawn(async move {
                 // A broken connection is no answer: that to a silent member breaks every few seconds.
-                while timeout(PING_TIMEOUT, ping()).await != Ok(true) {
+                while !is_answered(ping()).await {
                     state.send_replace(State::Silent);
                     sleep(PING_PAUSE).await;
                 }
@@ -81,11 +81,33 @@ impl Lookout {
     }
 }
 
+/// The time is counted in steps. So a process that has stood still does not take that for another's silence.
+async fn is_answered(ping: impl Future<Output = bool>) -> bool {
+    const STEPS: u32 = 20;
+    let mut ping = pin!(ping);
+    for _ in 0..STEPS {
+        if let Ok(answered) = timeout(PING_TIMEOUT / STEPS, &mut ping).await {
+            return answered;
+        }
+    }
+    false
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::{Instant, sleep_until};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_process_that_stood_still_holds_no_other_to_be_silent() {
+        let lookout = Lookout::default();
+        lookout.check(std::future::pending);
+        tokio::task::yield_now().await;
+        tokio::time::advance(PING_TIMEOUT * 5).await;
+        sleep(PING_TIMEOUT / 2).await;
+        assert!(!lookout.is_silent());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn slow_work_is_waited_for_but_a_silent_member_is_not() {

@@ -79,6 +79,7 @@ impl Member {
     async fn answer(&self, call: Call) -> Result<Body> {
         Ok(match call {
             Call::Ping => json(()),
+            Call::Serves => json(self.store.is_caught_up()),
             Call::Charge(charge) => json(self.limiter.charge(charge)),
             Call::Tell(order) => {
                 self.workers.tell_all(&order);

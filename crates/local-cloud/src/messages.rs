@@ -45,6 +45,8 @@ pub enum Call {
     List(Query),
     Group(GroupCall),
     Ping,
+    /// Whether the member answers clients, and so its own workers.
+    Serves,
     Charge(Charge),
     /// An order for all of the member's fronts.
     Tell(Order),
@@ -62,6 +64,10 @@ pub enum GroupCall {
     /// Whether its disk works, and it expects to find another store for the copy of an upload.
     TakesUploads,
     Standing,
+    /// A candidate says that it is still collecting votes, so that no other stands meanwhile.
+    Announce(Term),
+    /// A leader is asked for the stamp of the table that its term began with.
+    Inheritance,
     Vote {
         term: Term,
         lease: bool,
@@ -71,7 +77,11 @@ pub enum GroupCall {
     Introduce,
     /// A leader asks for the number that the store drew when it started, and whether it has been
     /// vouched for since.
-    Examine(Term),
+    Examine {
+        term: Term,
+        /// The stores that have been away, and for how long. The next leader counts on from there.
+        away: Vec<(usize, Duration)>,
+    },
     /// Only a leader whose term is settled may ask, since the store takes on its lineage.
     Inventory(Term),
     /// Copy a blob from another store, and answer as its [`Holder`].
@@ -127,6 +137,8 @@ pub struct Standing {
     pub run: u64,
     pub stamp: Stamp,
     pub promised: Term,
+    /// The latest term that a candidate is collecting votes for.
+    pub announced: Option<Term>,
     /// Whether it has granted a lease that still holds.
     pub is_bound: bool,
     /// Whether a leader has brought it up to date since it started.

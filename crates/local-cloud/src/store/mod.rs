@@ -93,6 +93,13 @@ impl Store {
         }
     }
 
+    pub fn is_caught_up(&self) -> bool {
+        match &self.scheme {
+            Scheme::Single(_) => true,
+            Scheme::Copies(copies) => copies.is_caught_up(),
+        }
+    }
+
     /// The number of the shard or the group that decides about `name`.
     fn owner(&self, name: &str) -> usize {
         let home = home_of(name, self.fleet.stores().len());
@@ -263,6 +270,7 @@ impl Store {
             labels: put.labels,
             part_table,
             holders: holders.iter().map(|holder| holder.store).collect(),
+            lost_by: Vec::new(),
         };
         let change = Change {
             name: put.name,

@@ -18,7 +18,7 @@ use tokio::{
 use super::disk::on_disk;
 
 /// Far longer than a busy disk takes for one call, besides the time to flush what is ahead of it.
-const LONGEST_CALL: Duration = Duration::from_secs(15);
+pub const LONGEST_CALL: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: u64 = 10 << 20;
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 /// Half of the runtime's threads for blocking work. A disk that hangs keeps all that it is given, and a

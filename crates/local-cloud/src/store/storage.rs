@@ -71,7 +71,7 @@ impl Storage {
                 Call::Stat { name, version } => {
                     json(keeper.leader()?.stat(&name, version.as_deref()).await?)
                 }
-                Call::Change(changes) => json(keeper.leader()?.change(changes).await?),
+                Call::Change(changes) => json(keeper.change(changes).await?),
                 Call::List(query) => json(keeper.leader()?.list(&query).await?),
                 Call::Group(call) => Box::pin(keeper.answer(call)).await?,
                 _ => return Err(differ()),

@@ -57,15 +57,22 @@ impl Table {
         listing::page(&self.entries, |(_, entry)| &entry.summary, query)
     }
 
-    /// The stores that hold `blob`, if that is still the one under `name`.
-    pub fn holders(&self, name: &str, blob: BlobId) -> Option<&[usize]> {
+    /// The entry under `name`, if it is still that of `blob`.
+    pub fn entry_of(&self, name: &str, blob: BlobId) -> Option<&Entry> {
         let (_, entry) = self.entries.get(name)?;
-        (entry.blob == blob).then_some(&entry.holders)
+        (entry.blob == blob).then_some(entry)
     }
 
-    pub fn set_holders(&mut self, name: &str, holders: Vec<usize>) {
+    pub fn set_holders(&mut self, name: &str, holders: Vec<usize>, lost_by: Vec<usize>) {
         let entry = self.entries[name].1.clone();
-        self.set(name, Some(Entry { holders, ..entry }));
+        self.set(
+            name,
+            Some(Entry {
+                holders,
+                lost_by,
+                ..entry
+            }),
+        );
     }
 
     pub fn apply(&mut self, change: Change) -> Result<Changed> {

@@ -70,10 +70,6 @@ impl Machine {
     }
 }
 
-pub fn numbered_keys(count: usize) -> Vec<String> {
-    Vec::from_iter((0..count).map(|number| format!("key-{number:04}")))
-}
-
 impl Bucket {
     /// Every key and folder, page after page.
     pub async fn list(&self, prefix: &str, delimiter: Option<&str>, page_size: i32) -> Vec<String> {
@@ -131,7 +127,9 @@ impl Bucket {
 
     /// Stores `count` objects that each hold their own key, and returns the keys in order.
     pub async fn fill(&self, count: usize) -> Vec<String> {
-        let keys = numbered_keys(count);
+        let keys: Vec<_> = (0..count)
+            .map(|number| format!("key-{number:04}"))
+            .collect();
         futures::future::try_join_all(keys.iter().map(|key| self.put(key, key.as_str()).send()))
             .await
             .unwrap();

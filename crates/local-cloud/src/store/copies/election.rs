@@ -4,6 +4,9 @@
 //! holds all that any of them holds. Only a current replica counts towards a majority. When too few
 //! are current, as after the whole fleet has restarted, it takes the votes of all.
 //!
+//! A vote waits for the voter's disk, which may take far longer than a lease lasts. So a candidate keeps
+//! announcing itself, which fails every other's trial vote, and counts its votes only once they are saved.
+//!
 //! `model/election.pml` in this crate is a model of these rules. Change it with them.
 
 use std::{
@@ -22,13 +25,15 @@ use super::{
     replica::{LEASE, Replica},
 };
 use crate::{
-    messages::{GroupCall, Standing, Term},
-    store::{clock::since_epoch, table::Table},
+    messages::{GroupCall, Stamp, Standing, Term},
+    store::{clock::since_epoch, stalls::LONGEST_CALL, table::Table},
 };
 
 /// A leader counts on less than it was granted, since clocks differ in speed.
 const USABLE_LEASE: Duration = LEASE.saturating_sub(Duration::from_millis(100));
 pub const RENEWAL_PERIOD: Duration = Duration::from_millis(250);
+/// It takes two syncs to save a vote.
+const LONGEST_VOTE: Duration = LONGEST_CALL.saturating_mul(2);
 
 pub struct Electorate {
     pub copies: Arc<Copies>,
@@ -39,6 +44,8 @@ pub struct Electorate {
 /// What a new leader starts from.
 pub struct Mandate {
     pub term: Term,
+    /// The stamp that the table had.
+    pub inherited: Stamp,
     pub table: Table,
     pub lease_end: Instant,
 }
@@ -56,14 +63,26 @@ impl Electorate {
         let (held, table) = building.await.ok()??;
         let election = async {
             let term = self.trial_vote(own).await?;
+            let votes = |deadline| {
+                let call = move || GroupCall::Vote { term, lease: false };
+                let agrees = move |voter: &Standing| voter.promised == term && voter.stamp <= held;
+                self.canvass(call, agrees, deadline)
+            };
+            self.announce(term, held).await?;
+            let announcing = async {
+                while self.announce(term, held).await.is_some() {
+                    sleep(RENEWAL_PERIOD).await;
+                }
+            };
+            tokio::select! {
+                saved = votes(Instant::now() + LONGEST_VOTE) => saved?,
+                () = announcing => return None,
+            };
             // A voter that loses its disk forgets its vote, so a vote is worth something only for as long
             // as such a voter keeps out of everything.
             let deadline = Instant::now() + USABLE_LEASE;
-            let voters = self.claim(term, false, deadline).await?;
-            let is_newest = own.standing().ok()?.stamp == held
-                && held.term < term
-                && voters.iter().all(|voter| voter.stamp <= held);
-            is_newest.then_some(())?;
+            votes(deadline).await?;
+            (own.standing().ok()?.stamp == held && held.term < term).then_some(())?;
             Some((term, self.lease(term, deadline).await?))
         };
         let Some((term, lease_end)) = election.await else {
@@ -72,6 +91,7 @@ impl Electorate {
         };
         Some(Mandate {
             term,
+            inherited: held,
             table,
             lease_end,
         })
@@ -84,6 +104,7 @@ impl Electorate {
         let would_vote = |voter: &Standing| {
             !self.is_foreign(voter, me.stamp.term)
                 && voter.is_free_for(own.run)
+                && voter.announced.is_none()
                 && voter.stamp <= me.stamp
         };
         let deadline = Instant::now() + USABLE_LEASE;
@@ -101,6 +122,20 @@ impl Electorate {
                 known => known,
             },
         })
+    }
+
+    /// Fails once a candidate that holds `held` can no longer win. Of two that stand at once, that is the
+    /// one with the earlier term.
+    async fn announce(&self, term: Term, held: Stamp) -> Option<()> {
+        let may_vote = |voter: &Standing| {
+            voter.announced == Some(term)
+                && voter.promised <= term
+                && voter.stamp <= held
+                && voter.is_free_for(term.run)
+        };
+        let deadline = Instant::now() + USABLE_LEASE;
+        let voters = self.canvass(|| GroupCall::Announce(term), may_vote, deadline);
+        voters.await.map(drop)
     }
 
     /// Whether a `term` from before there were lineages seems to be another fleet's. A majority of its own
@@ -148,13 +183,9 @@ impl Electorate {
 
     async fn lease(&self, term: Term, deadline: Instant) -> Option<Instant> {
         let end = Instant::now() + USABLE_LEASE;
-        self.claim(term, true, deadline).await.map(|_| end)
-    }
-
-    async fn claim(&self, term: Term, lease: bool, deadline: Instant) -> Option<Vec<Standing>> {
-        let call = || GroupCall::Vote { term, lease };
-        self.canvass(call, |voter| voter.promised == term, deadline)
-            .await
+        let call = || GroupCall::Vote { term, lease: true };
+        let voters = self.canvass(call, |voter| voter.promised == term, deadline);
+        voters.await.map(|_| end)
     }
 
     /// Asks every replica, and returns those that agree as soon as they are enough.
@@ -229,6 +260,7 @@ mod tests {
                     .to_bytes();
                 let standing = match serde_json::from_slice(&call).unwrap() {
                     Call::Group(GroupCall::Vote { term, lease }) => self.vote(term, lease),
+                    Call::Group(GroupCall::Announce(term)) => self.hear_of(term),
                     _ => self.standing(),
                 };
                 Response::new(json(standing.unwrap()))

@@ -1,6 +1,7 @@
 //! What one store does for its group: it holds bytes, keeps a replica, and leads when it is chosen.
 
 use std::{
+    collections::BTreeMap,
     path::Path,
     sync::{
         Arc, Mutex, Once,
@@ -11,13 +12,16 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt};
 use s3s::Body;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 use super::{Copies, election::Electorate, leader::Leader, repair::Repair, replica::Replica};
 use crate::{
-    entry::BlobId,
+    entry::{BlobId, Change, Changed},
     fleet::json,
-    messages::{Errand, GroupCall, Holder, Term},
+    messages::{Call, Errand, GroupCall, Holder, Term},
     refusal::{Refusal, Result},
     store::{blobs::Blobs, disk::on_disk, journal::Place},
 };
@@ -35,6 +39,8 @@ pub struct Keeper {
     has_vote: bool,
     /// Whether the folder is of another fleet than the leader that was last heard from.
     is_foreign: AtomicBool,
+    /// Since when stores have been away, as the last leader told it.
+    away: Mutex<BTreeMap<usize, Instant>>,
     leader: Mutex<Option<Arc<Leader>>>,
 }
 
@@ -52,6 +58,7 @@ impl Keeper {
             replica: Arc::new(Replica::open(dir.into(), place)?),
             has_vote: placement.replicas_of(group).contains(&store),
             is_foreign: AtomicBool::new(false),
+            away: Mutex::default(),
             leader: Mutex::default(),
             copies,
             blobs,
@@ -77,9 +84,10 @@ impl Keeper {
             let leader = Arc::new(Leader::new(mandate, electorate.replicas.len()));
             *self.leader.lock().unwrap() = Some(leader.clone());
             eprintln!("this store now leads its group");
+            let away = self.away.lock().unwrap().clone();
             tokio::select! {
                 () = leader.lead(&electorate) => {}
-                () = Repair::new(&self.copies, &leader, self.group).run() => {}
+                () = Repair::new(&self.copies, &leader, self.group, &away).run() => {}
             }
             *self.leader.lock().unwrap() = None;
             eprintln!("this store no longer leads its group");
@@ -98,13 +106,23 @@ impl Keeper {
             .ok_or_else(|| Refusal::misdirected("This store does not lead its group."))
     }
 
+    /// Has this store's leader make changes. If that loses its place meanwhile, the next one tells what
+    /// became of them.
+    pub async fn change(&self, changes: Vec<Change>) -> Result<Vec<Changed>> {
+        let call = Call::Group(GroupCall::Inheritance);
+        let inherited = async { Box::pin(self.copies.consult(self.group, &call)).await };
+        self.leader()?.change(changes, inherited).await
+    }
+
     pub async fn answer(&self, call: GroupCall) -> Result<Body> {
-        if let GroupCall::Examine(term) | GroupCall::Inventory(term) = call {
+        if let GroupCall::Examine { term, .. } | GroupCall::Inventory(term) = call {
             self.compare_folder(term);
         }
         Ok(match call {
             GroupCall::Leads => json(self.leader().is_ok()),
             GroupCall::Standing => json(self.replica.standing()?),
+            GroupCall::Announce(term) => json(self.replica.hear_of(term)?),
+            GroupCall::Inheritance => json(self.leader()?.inheritance().await?),
             GroupCall::Vote { term, lease } => {
                 // Several come each second, and each could hold a thread.
                 self.blobs.check_stalls()?;
@@ -123,7 +141,11 @@ impl Keeper {
             }
             GroupCall::TakesUploads => json(!self.blobs.is_failing() && self.has_company()),
             GroupCall::Introduce => json(self.as_holder()),
-            GroupCall::Examine(_) => json((self.replica.run, *self.copies.is_caught_up.borrow())),
+            GroupCall::Examine { away, .. } => {
+                let since = |(store, time)| Some((store, Instant::now().checked_sub(time)?));
+                *self.away.lock().unwrap() = away.into_iter().filter_map(since).collect();
+                json((self.replica.run, self.copies.is_caught_up()))
+            }
             GroupCall::Inventory(term) => {
                 let held = self.blobs.audit().await?;
                 if !self.has_vote {

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
-    sync::watch,
+    sync::{MutexGuard, watch},
     task::{JoinSet, block_in_place, spawn_blocking},
     time::{Instant, sleep, timeout},
 };
@@ -25,10 +25,11 @@ use crate::{
     fleet::json,
     messages::{Call, Errand, GroupCall, Holder, Page, Query, Stamp, Standing, Term, Update},
     refusal::{Refusal, Result},
-    store::table::Table,
+    store::{stalls::LONGEST_CALL, table::Table},
 };
 
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A change may wait for three syncs: two of the update that is under way, and its own.
+const SETTLE_TIMEOUT: Duration = LONGEST_CALL.saturating_mul(3);
 /// Lets changes gather, so that a busy leader does not spend itself on a call for each.
 const UPDATE_PAUSE: Duration = Duration::from_millis(5);
 /// An upload whose entry comes this late is refused, so that a much older blob that no entry names
@@ -37,6 +38,7 @@ pub const LATEST_ENTRY: Duration = Duration::from_secs(600);
 
 pub struct Leader {
     pub term: Term,
+    inherited: Stamp,
     lease_end: Mutex<Instant>,
     /// A large table is held for seconds. Requests that waited on their threads would leave none to renew
     /// the lease.
@@ -73,6 +75,7 @@ impl Leader {
     pub fn new(mandate: Mandate, replicas: usize) -> Self {
         Self {
             term: mandate.term,
+            inherited: mandate.inherited,
             lease_end: Mutex::new(mandate.lease_end),
             state: tokio::sync::Mutex::new(State {
                 table: mandate.table,
@@ -115,8 +118,20 @@ impl Leader {
         !self.progress.borrow().is_over && Instant::now() < *self.lease_end.lock().unwrap()
     }
 
+    /// The state, which is the group's true one only if the lease holds.
+    async fn true_state(&self) -> Result<MutexGuard<'_, State>> {
+        let state = self.state.lock().await;
+        self.has_lease().then_some(state).ok_or_else(deposed)
+    }
+
+    /// The stamp of the table that this term began with. Of earlier terms' changes, every later leader has
+    /// exactly those.
+    pub async fn inheritance(&self) -> Result<Stamp> {
+        self.confirm(0).await.map(|()| self.inherited)
+    }
+
     pub async fn stat(&self, name: &str, version: Option<&str>) -> Result<Option<Entry>> {
-        let (since, entry) = self.state.lock().await.table.look_up(name, version);
+        let (since, entry) = self.true_state().await?.table.look_up(name, version);
         self.confirm(since).await?;
         Ok(entry)
     }
@@ -125,8 +140,13 @@ impl Leader {
         self.decide(|table| table.list(query)).await
     }
 
-    /// Applies each change whose condition holds, and fails if any does not.
-    pub async fn change(&self, changes: Vec<Change>) -> Result<Vec<Changed>> {
+    /// Applies each change whose condition holds, and fails if any does not. `next_inheritance` is
+    /// awaited only if the term ends before the outcome is settled.
+    pub async fn change(
+        &self,
+        changes: Vec<Change>,
+        next_inheritance: impl Future<Output = Result<Stamp>>,
+    ) -> Result<Vec<Changed>> {
         let apply = |table: &mut Table, change: Change| match &change.action {
             Action::Store(entry)
                 if (entry.summary.modified.elapsed()).is_ok_and(|age| age > LATEST_ENTRY) =>
@@ -148,7 +168,19 @@ impl Leader {
         let apply_all = |table: &mut Table| {
             Vec::from_iter(changes.into_iter().map(|change| apply(table, change)))
         };
-        self.decide(apply_all).await?.into_iter().collect()
+        let (version, outcomes) = self.act(apply_all).await?;
+        if let Err(doubt) = self.confirm(version).await {
+            if !self.progress.borrow().is_over {
+                return Err(doubt);
+            }
+            let term = self.term;
+            match next_inheritance.await {
+                Ok(inherited) if inherited < (Stamp { term, version }) => return Err(deposed()),
+                Ok(inherited) if inherited.term == term => {}
+                _ => return Err(doubt),
+            }
+        }
+        outcomes.into_iter().collect()
     }
 
     fn has_audited_only(&self, holders: &[Holder]) -> bool {
@@ -178,22 +210,25 @@ impl Leader {
 
     /// Reads or changes the table, and waits until the outcome is settled.
     pub async fn decide<T>(&self, act: impl FnOnce(&mut Table) -> T) -> Result<T> {
-        let (version, outcome) = {
-            let state = &mut *self.state.lock().await;
-            let outcome = act(&mut state.table);
-            let version = state.table.version;
-            for (name, _) in state.table.unjournaled.drain(..) {
-                for backlog in state.backlogs.iter_mut().flatten() {
-                    backlog.insert(name.clone());
-                }
-                self.changed.send_replace(());
-            }
-            let replaced = state.table.replaced.drain(..);
-            (state.replaced).extend(replaced.map(|entry| (version, entry)));
-            (version, outcome)
-        };
+        let (version, outcome) = self.act(act).await?;
         self.confirm(version).await?;
         Ok(outcome)
+    }
+
+    /// Reads or changes the table. The outcome holds once the version that comes with it is settled.
+    async fn act<T>(&self, act: impl FnOnce(&mut Table) -> T) -> Result<(u64, T)> {
+        let state = &mut *self.true_state().await?;
+        let outcome = act(&mut state.table);
+        let version = state.table.version;
+        for (name, _) in state.table.unjournaled.drain(..) {
+            for backlog in state.backlogs.iter_mut().flatten() {
+                backlog.insert(name.clone());
+            }
+            self.changed.send_replace(());
+        }
+        let replaced = state.table.replaced.drain(..);
+        (state.replaced).extend(replaced.map(|entry| (version, entry)));
+        Ok((version, outcome))
     }
 
     /// Vouches for what has just been read off the table, which holds from `version` on.
@@ -201,11 +236,9 @@ impl Leader {
         let mut progress = self.progress.subscribe();
         let is_settled = |progress: &Progress| progress.settled() >= Some(version);
         let waiting = progress.wait_for(|progress| progress.is_over || is_settled(progress));
-        match self.has_lease()
-            && matches!(timeout(SETTLE_TIMEOUT, waiting).await, Ok(Ok(now)) if is_settled(&now))
-        {
-            true => Ok(()),
-            false => Err(Refusal::unavailable(
+        match timeout(SETTLE_TIMEOUT, waiting).await {
+            Ok(Ok(now)) if is_settled(&now) => Ok(()),
+            _ => Err(Refusal::unavailable(
                 "Too few of this key's stores answer to vouch for it.",
             )),
         }
@@ -309,6 +342,10 @@ impl Leader {
     }
 }
 
+fn deposed() -> Refusal {
+    Refusal::misdirected("This store no longer leads its group.")
+}
+
 #[cfg(test)]
 mod tests {
     use std::thread;
@@ -330,6 +367,7 @@ mod tests {
                 run: 0,
                 stamp: Stamp::default(),
                 promised: Term::default(),
+                announced: None,
                 is_bound: true,
                 is_current: true,
             };
@@ -345,6 +383,7 @@ mod tests {
     fn elect(voter: &Arc<Voter>, lease_end: Instant) -> (Arc<Leader>, Arc<Electorate>) {
         let mandate = Mandate {
             term: Term::default(),
+            inherited: Stamp::default(),
             table: Table::default(),
             lease_end,
         };

@@ -70,14 +70,19 @@ impl Copies {
         }
     }
 
+    pub fn is_caught_up(&self) -> bool {
+        *self.is_caught_up.borrow()
+    }
+
     /// Takes a call to a group's leader. A change is sent again only if it was certainly not made.
     pub async fn consult<R: DeserializeOwned>(&self, group: usize, call: &Call) -> Result<R> {
-        let deadline = Instant::now() + PATIENCE;
+        let mut deadline = Instant::now() + PATIENCE;
         loop {
             let leader = timeout_at(deadline, self.leader(group)).await;
             let leader = leader.map_err(|_| {
                 Refusal::unavailable("Too few of this key's stores answer to choose a leader.")
             })?;
+            let sent = Instant::now();
             let refusal = match self.fleet.call(self.fleet.stores()[leader], call).await {
                 Err(refusal) if refusal.is(S3ErrorCode::ServiceUnavailable) => refusal,
                 answer => return answer,
@@ -85,6 +90,10 @@ impl Copies {
             // Whoever holds the lock may be looking for the next leader already.
             if let Ok(mut known) = self.leaders[group].try_lock() {
                 known.take_if(|known| *known == leader);
+            }
+            // A leader that has lost its place may have taken long to find that out.
+            if refusal.had_no_effect() {
+                deadline += sent.elapsed();
             }
             let may_repeat = refusal.had_no_effect() || !matches!(call, Call::Change(_));
             if !may_repeat || Instant::now() >= deadline {

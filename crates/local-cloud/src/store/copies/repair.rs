@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use s3s::S3ErrorCode;
 use tokio::time::{Instant, sleep};
 
@@ -44,7 +44,7 @@ struct Health {
     /// One that cannot read its disk does not, nor does one on another fleet's folder.
     answers: bool,
     is_waiting: bool,
-    heard: Instant,
+    away_since: Option<Instant>,
     /// The run that was last audited, and when.
     audited: Option<(u64, Instant)>,
 }
@@ -59,16 +59,22 @@ struct Job {
 }
 
 impl<'a> Repair<'a> {
-    pub fn new(copies: &'a Copies, leader: &'a Leader, group: usize) -> Self {
-        let health = Health {
+    /// `away` has the stores that earlier leaders have missed, and since when.
+    pub fn new(
+        copies: &'a Copies,
+        leader: &'a Leader,
+        group: usize,
+        away: &BTreeMap<usize, Instant>,
+    ) -> Self {
+        let health = |store| Health {
             answers: false,
             is_waiting: false,
-            heard: Instant::now(),
+            away_since: away.get(&store).copied(),
             audited: None,
         };
         let stores = copies.placement.stores_of(group);
         Self {
-            stores: stores.map(|store| (store, health)).collect(),
+            stores: stores.map(|store| (store, health(store))).collect(),
             copies,
             leader,
         }
@@ -87,7 +93,13 @@ impl<'a> Repair<'a> {
 
     async fn examine(&self, store: usize) -> (usize, Health) {
         let mut health = self.stores[&store];
-        let examine = GroupCall::Examine(self.leader.term);
+        let began = Instant::now();
+        let away = (self.stores.iter())
+            .filter_map(|(&it, health)| Some((it, health.away_since?.elapsed())));
+        let examine = GroupCall::Examine {
+            term: self.leader.term,
+            away: away.collect(),
+        };
         let answer = self.copies.ask::<(u64, bool)>(store, examine).await;
         health.answers = answer.is_ok();
         health.is_waiting = matches!(answer, Ok((_, false)));
@@ -101,9 +113,7 @@ impl<'a> Repair<'a> {
                 }
             }
         }
-        if health.answers {
-            health.heard = Instant::now();
-        }
+        health.away_since = (!health.answers).then(|| health.away_since.unwrap_or(began));
         (store, health)
     }
 
@@ -139,44 +149,61 @@ impl<'a> Repair<'a> {
     /// Records whether a store holds a blob. A scratch object goes with its only copy. Any other
     /// stays and answers 503: it must never seem not to have been written, and a disk may return.
     fn note(&self, table: &mut Table, name: String, blob: BlobId, store: usize, holds: bool) {
-        let Some(holders) = (table.holders(&name, blob)).filter(|it| it.contains(&store) != holds)
-        else {
+        let is_news = |entry: &&Entry| entry.holders.contains(&store) != holds;
+        let Some(entry) = table.entry_of(&name, blob).filter(is_news) else {
             return;
         };
-        let others = holders.iter().copied().filter(|&other| other != store);
-        let holders = Vec::from_iter(others.chain(holds.then_some(store)));
+        let with_store_if = |belongs: bool, stores: &[usize]| {
+            let others = stores.iter().copied().filter(|&other| other != store);
+            Vec::from_iter(others.chain(belongs.then_some(store)))
+        };
+        let holders = with_store_if(holds, &entry.holders);
+        let lost_by = match holds && self.are_enough(&name, &holders) {
+            true => Vec::new(),
+            false => with_store_if(!holds, &entry.lost_by),
+        };
         if holders.is_empty() && self.copies.placement.copies_of(&name) == 1 {
             table.forget(&name);
         } else {
-            table.set_holders(&name, holders);
+            table.set_holders(&name, holders, lost_by);
         }
     }
 
-    /// Makes some of the copies that are lacking, and tells whether it made any. Stores are vouched
-    /// for once all that disks have lost is made good.
+    fn are_enough(&self, name: &str, holders: &[usize]) -> bool {
+        let answering = holders.iter().filter(|store| self.stores[store].answers);
+        answering.count() >= self.copies.placement.copies_of(name)
+    }
+
+    /// The stores whose losses are not yet made good. Nobody waits for an object that has no copy left.
+    fn unmended(&self, table: &Table) -> HashSet<usize> {
+        let lacking = table.entries().filter(|(name, entry)| {
+            !(entry.lost_by.is_empty()
+                || entry.holders.is_empty()
+                || self.are_enough(name, &entry.holders))
+        });
+        lacking
+            .flat_map(|(_, entry)| &entry.lost_by)
+            .copied()
+            .collect()
+    }
+
+    /// Makes some of the copies that are lacking, and tells whether it made any. A store is vouched
+    /// for once all that its own disk has lost is made good.
     async fn mend(&self) -> Result<bool> {
         let plan_all = |table: &mut Table| {
-            Vec::from_iter(
-                table
-                    .entries()
-                    .filter_map(|(name, entry)| self.plan(name, entry)),
-            )
+            let jobs = (table.entries()).filter_map(|(name, entry)| self.plan(name, entry));
+            (Vec::from_iter(jobs), self.unmended(table))
         };
-        let (mut lost, mut away): (Vec<_>, Vec<_>) =
-            (self.leader.survey(plan_all).await?.into_iter()).partition(|job| {
-                job.entry.holders.len() < self.copies.placement.copies_of(&job.name)
-            });
-        if lost.is_empty() {
-            let vouchers = self.stores.iter().filter_map(|(&store, health)| {
-                let (run, _) = health.audited.filter(|_| health.is_waiting)?;
-                Some(self.copies.ask::<()>(store, GroupCall::Vouch { run }))
-            });
-            join_all(vouchers).await;
-        }
+        let (mut jobs, unmended) = self.leader.survey(plan_all).await?;
+        let vouchers = self.stores.iter().filter_map(|(&store, health)| {
+            let is_due = health.is_waiting && !unmended.contains(&store);
+            let (run, _) = health.audited.filter(|_| is_due)?;
+            Some(self.copies.ask::<()>(store, GroupCall::Vouch { run }))
+        });
+        join_all(vouchers).await;
         // Otherwise copies that no store can take would be the only ones tried.
-        lost.shuffle(&mut rand::rng());
-        away.shuffle(&mut rand::rng());
-        let jobs = lost.into_iter().chain(away).take(COPIES_PER_ROUND);
+        jobs.shuffle(&mut rand::rng());
+        let jobs = jobs.into_iter().take(COPIES_PER_ROUND);
         let copying = Vec::from_iter(jobs.map(|job| self.copy(job)));
         let outcomes = stream::iter(copying).buffer_unordered(COPIES_AT_ONCE);
         Ok(outcomes.collect::<Vec<_>>().await.contains(&true))
@@ -185,14 +212,14 @@ impl<'a> Repair<'a> {
     fn plan(&self, name: &str, entry: &Entry) -> Option<Job> {
         let holders = || entry.holders.iter().copied();
         let counts = |store: &usize| {
-            let health = self.stores[store];
-            health.answers || health.heard.elapsed() < GRACE
+            (self.stores[store].away_since).is_none_or(|since| since.elapsed() < GRACE)
         };
         if holders().filter(counts).count() >= self.copies.placement.copies_of(name) {
             return None;
         }
         let answers = |store: &usize| self.stores[store].answers;
-        let from = holders().find(answers)?;
+        // One holder's file may be unreadable.
+        let from = holders().filter(answers).choose(&mut rand::rng())?;
         let candidates = self.copies.placement.candidates(name).filter(answers);
         let to = Vec::from_iter(candidates.filter(|store| !entry.holders.contains(store)));
         (!to.is_empty()).then(|| Job {

@@ -27,6 +27,8 @@ use crate::{
 
 /// For this long after it has granted a lease, a replica votes for nobody else.
 pub const LEASE: Duration = Duration::from_secs(3);
+/// A candidate that has not announced itself for this long has given up.
+const ANNOUNCEMENT: Duration = Duration::from_secs(1);
 const PROMISE_FILE: &str = "promise.json";
 
 pub struct Replica {
@@ -55,6 +57,8 @@ struct State {
     stamp: Stamp,
     promised: Term,
     bound_until: Instant,
+    announced: Term,
+    announced_until: Instant,
     is_current: bool,
 }
 
@@ -76,6 +80,8 @@ impl Replica {
                 stamp,
                 promised: stamp.term.max(promise),
                 bound_until: started,
+                announced: Term::default(),
+                announced_until: started,
                 is_current: false,
             }),
             contents: Mutex::new(Some(Contents { journal, entries })),
@@ -120,6 +126,16 @@ impl Replica {
     pub fn contents(&self) -> Option<(Stamp, HashMap<String, Entry>)> {
         let contents = self.contents.lock().unwrap();
         Some((self.stamp(), contents.as_ref()?.entries.clone()))
+    }
+
+    /// Notes that a candidate stands, unless one stands for a later term. It does not wait for the disk.
+    pub fn hear_of(&self, term: Term) -> Result<Standing> {
+        self.check_age()?;
+        let mut state = self.state.lock().unwrap();
+        if self.describe(&state).announced <= Some(term) && !state.stamp.is_foreign_to(term) {
+            (state.announced, state.announced_until) = (term, Instant::now() + ANNOUNCEMENT);
+        }
+        Ok(self.describe(&state))
     }
 
     /// Promises to take no update of an earlier term, if it is free to. With `lease` it also binds
@@ -204,6 +220,7 @@ impl Replica {
             run: self.run,
             stamp: state.stamp,
             promised: state.promised,
+            announced: (Instant::now() < state.announced_until).then_some(state.announced),
             is_bound: Instant::now() < state.bound_until,
             is_current: state.is_current,
         }

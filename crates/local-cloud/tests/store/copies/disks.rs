@@ -11,7 +11,7 @@ use aws_sdk_s3::types::{Delete, ObjectIdentifier};
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::{fill, holds, rig::Rig};
+use super::{holds, rig::Rig};
 use crate::{
     fleet::eventually,
     support::{Bucket, code},
@@ -29,7 +29,7 @@ async fn replace_disk(rig: &mut Rig, store: usize) {
 /// Stores `count` objects, and then enables versioning: each has the version `null`.
 async fn versioned(rig: &Rig, count: usize) -> (Bucket, Vec<String>) {
     let bucket = rig.front();
-    let keys = fill(&bucket, count).await;
+    let keys = bucket.fill(count).await;
     eventually(async || bucket.enable_versioning().send().await.is_ok()).await;
     (bucket, keys)
 }
@@ -94,7 +94,7 @@ async fn versions_that_move_while_disks_are_replaced_are_copied_again() {
 async fn an_upload_is_not_acknowledged_on_a_disk_that_was_emptied_while_it_waited() {
     let mut rig = Rig::start(5, "").await;
     let bucket = rig.front();
-    let mut keys = fill(&bucket, 1).await;
+    let mut keys = bucket.fill(1).await;
     for store in 2..5 {
         rig.kill(store).await;
     }
@@ -152,7 +152,7 @@ async fn nor_does_one_if_an_earlier_version_wrote_all() {
 async fn a_stray_folder_erases_nothing(age: fn(&Path, bool)) {
     let mut rig = Rig::start(3, "").await;
     let mut other = Rig::start(3, "").await;
-    let keys = fill(&rig.front(), 10).await;
+    let keys = rig.front().fill(10).await;
     // Each restart gives the other fleet a later term.
     for _ in 0..2 {
         for store in 0..3 {
@@ -281,7 +281,7 @@ async fn so_is_what_it_can_list_and_not_read() {
 async fn objects_are_read_around_a_store_that_can_open_and_not_read_them() {
     let rig = Rig::start(3, "").await;
     let bucket = rig.front();
-    let keys = fill(&bucket, 30).await;
+    let keys = bucket.fill(30).await;
     spoil(&rig.dir(0).join("blobs"));
     for key in &keys {
         eventually(async || bucket.read(key).await.is_ok_and(|it| it == key.as_bytes())).await;
@@ -314,21 +314,25 @@ async fn a_read_that_breaks_off_goes_on_from_another_copy() {
     }
 }
 
-/// A link to a folder has the size of its text, and no user can read it.
 fn spoil(blobs: &Path) {
     for file in Vec::from_iter(fs::read_dir(blobs).unwrap().flatten()) {
-        let bytes = file.metadata().unwrap().len() as usize;
-        if bytes > 0 {
-            fs::remove_file(file.path()).unwrap();
-            symlink(format!("{:/<bytes$}", "."), file.path()).unwrap();
-        }
+        spoil_file(&file.path());
+    }
+}
+
+/// A link to a folder has the size of its text, and no user can read it.
+pub fn spoil_file(file: &Path) {
+    let bytes = file.metadata().unwrap().len() as usize;
+    if bytes > 0 {
+        fs::remove_file(file).unwrap();
+        symlink(format!("{:/<bytes$}", "."), file).unwrap();
     }
 }
 
 /// Waits for the other stores to hold everything, once `spoil` has had the first one's blobs.
 async fn is_copied_after(spoil: impl FnOnce(&Path)) {
     let mut rig = Rig::start(3, "").await;
-    fill(&rig.front(), 30).await;
+    rig.front().fill(30).await;
     // A start brings on the audit that would otherwise take a minute to come.
     rig.kill(0).await;
     rig.cut_off(&[0]);

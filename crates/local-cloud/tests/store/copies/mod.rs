@@ -3,9 +3,12 @@
 mod clients;
 mod disks;
 mod history;
+mod repairs;
 mod restores;
 mod rig;
 mod single;
+mod slow;
+mod syncs;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,7 +19,6 @@ use tokio::time::sleep;
 use self::{clients::Clients, rig::Rig};
 use crate::{
     fleet::eventually,
-    harness::numbered_keys,
     support::{Bucket, code, pattern},
 };
 
@@ -141,21 +143,6 @@ async fn a_history_is_linearizable_through_overlapping_faults() {
     clients.check();
 }
 
-/// Stores `count` objects that hold their keys. It asks again after a 503, which writes under way get if
-/// a busy machine costs their leader its lease, but accepts no other refusal.
-async fn fill(bucket: &Bucket, count: usize) -> Vec<String> {
-    let keys = numbered_keys(count);
-    let put = |key| {
-        eventually(async move || {
-            let answer = code(bucket.put(key, key).send().await);
-            assert!(matches!(&*answer, "ok" | "ServiceUnavailable"), "{answer}");
-            answer == "ok"
-        })
-    };
-    join_all(keys.iter().map(String::as_str).map(put)).await;
-    keys
-}
-
 /// Asks again after a 503, but accepts no other refusal.
 async fn holds(bucket: &Bucket, keys: &[String]) {
     let read = |key| {
@@ -230,7 +217,7 @@ async fn copied_parts_have_the_copies_of_their_bucket_and_outlast_a_holder_of_th
 async fn a_store_that_is_cut_off_acknowledges_nothing_and_uploads_go_around_it() {
     let rig = Rig::start(3, "").await;
     let bucket = &rig.front();
-    let keys = fill(bucket, 1).await;
+    let keys = bucket.fill(1).await;
     rig.divide(|store| store);
     // A delete needs no second copy, so only the count of replicas can hold it back.
     assert_eq!(
@@ -248,13 +235,13 @@ async fn a_store_that_is_cut_off_acknowledges_nothing_and_uploads_go_around_it()
 #[tokio::test]
 async fn a_store_that_returns_empty_is_whole_again_before_it_answers() {
     let mut rig = Rig::start(12, "").await;
-    let keys = fill(&rig.front(), 300).await;
+    let keys = rig.front().fill(300).await;
     // The twelfth store has no vote, and so nothing else to wait for.
     for store in [11, 0, 1] {
         rig.destroy(store).await;
         rig.boot(store).await;
         rig.until_it_answers(store).await;
-        assert!(rig.blobs().iter().sum::<usize>() >= 2 * 301);
+        assert!(rig.has_two_copies_of(&keys));
     }
     holds(&rig.front(), &keys).await;
 }
@@ -263,7 +250,7 @@ async fn a_store_that_returns_empty_is_whole_again_before_it_answers() {
 async fn objects_that_lost_every_copy_hold_up_no_store_and_return_with_a_disk() {
     let mut rig = Rig::start(5, "").await;
     let bucket = rig.front();
-    let keys = fill(&bucket, 50).await;
+    let keys = bucket.fill(50).await;
     rig.back_up(0);
     for store in [0, 1] {
         rig.destroy(store).await;
@@ -286,12 +273,12 @@ async fn objects_that_lost_every_copy_hold_up_no_store_and_return_with_a_disk() 
 #[tokio::test]
 async fn what_a_destroyed_store_held_is_copied_so_that_another_can_go() {
     let mut rig = Rig::start(10, "--stores-per-index 5").await;
-    let keys = fill(&rig.front(), 100).await;
+    let keys = rig.front().fill(100).await;
     // These are neighbours in the first of two groups.
     rig.destroy(0).await;
     holds(&rig.front(), &keys).await;
-    eventually(async || rig.blobs().iter().sum::<usize>() >= 2 * 101).await;
-    // A store that has started since is vouched for only after the round that made those copies.
+    eventually(async || rig.has_two_copies_of(&keys)).await;
+    // If this store leads, it may not have recorded the last of those copies.
     rig.kill(4).await;
     rig.boot(4).await;
     rig.until_it_answers(4).await;
@@ -304,7 +291,7 @@ async fn what_a_destroyed_store_held_is_copied_so_that_another_can_go() {
 async fn scratch_objects_are_away_with_their_store_and_gone_with_its_disk() {
     let mut rig = Rig::start(3, "").await;
     let scratch = Bucket::new(&rig.front().env, "skysort-scratch-0");
-    let keys = fill(&scratch, 30).await;
+    let keys = scratch.fill(30).await;
     let answers = async || {
         let reads = join_all(keys.iter().map(|key| scratch.read(key))).await;
         Vec::from_iter(reads.into_iter().map(code))
@@ -330,9 +317,9 @@ async fn scratch_objects_are_away_with_their_store_and_gone_with_its_disk() {
 async fn an_old_disk_brings_nothing_back_even_when_the_whole_fleet_restarts() {
     let mut rig = Rig::start(3, "").await;
     let bucket = rig.front();
-    let deleted = fill(&bucket, 10).await;
+    let deleted = bucket.fill(10).await;
     rig.back_up(0);
-    let keys = fill(&bucket, 30).await;
+    let keys = bucket.fill(30).await;
     bucket.delete(&deleted).send().await.unwrap();
     rig.restore(0).await;
     rig.kill(1).await;

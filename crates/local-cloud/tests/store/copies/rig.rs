@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     fs,
     net::{SocketAddr, TcpListener, TcpStream},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
@@ -18,6 +19,7 @@ use tokio::{
     sync::{oneshot, watch},
 };
 
+use super::syncs;
 use crate::{fleet::eventually, harness, ports::claim_port, support::Bucket};
 
 /// The stores come first. The last member is a launcher, which nothing strikes.
@@ -184,7 +186,44 @@ impl Rig {
         self.root.path().join(member.to_string())
     }
 
-    /// How many blobs each running store has on its disk.
+    /// From now on, each sync of a file takes a random time within `milliseconds`.
+    pub fn delay_syncs(&self, milliseconds: RangeInclusive<u64>) {
+        syncs::delay(self.root.path(), milliseconds);
+    }
+
+    /// For any contents, the running stores that have them under one name, and their files. A copy that is
+    /// being made has another name until it is whole.
+    pub fn copies(&self) -> BTreeMap<Vec<u8>, Vec<(usize, PathBuf)>> {
+        let mut blobs = BTreeMap::<_, Vec<_>>::new();
+        for (&store, _) in self.running.range(..self.stores) {
+            for file in fs::read_dir(self.dir(store).join("blobs"))
+                .unwrap()
+                .flatten()
+            {
+                if let Ok(contents) = fs::read(file.path()) {
+                    let copies = blobs.entry((contents, file.file_name())).or_default();
+                    copies.push((store, file.path()));
+                }
+            }
+        }
+        let mut most = BTreeMap::<_, Vec<_>>::new();
+        for ((contents, _), copies) in blobs {
+            if most.get(&contents).is_none_or(|it| it.len() < copies.len()) {
+                most.insert(contents, copies);
+            }
+        }
+        most
+    }
+
+    /// Whether two running stores have each of these objects, which hold their keys, and the bucket's
+    /// empty record.
+    pub fn has_two_copies_of(&self, keys: &[String]) -> bool {
+        let copies = self.copies();
+        let mut contents = keys.iter().map(String::as_str).chain([""]);
+        contents.all(|it| copies.get(it.as_bytes()).is_some_and(|it| it.len() >= 2))
+    }
+
+    /// How many files of blobs each running store has, with drafts and those that no entry names.
     pub fn blobs(&self) -> Vec<usize> {
         let stores = self.running.range(..self.stores);
         let count = |store| fs::read_dir(self.dir(store).join("blobs")).unwrap().count();
