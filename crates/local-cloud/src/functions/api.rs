@@ -88,7 +88,7 @@ pub fn parse(request: Request<Bytes>, deployment: &Deployment) -> Operation {
                 None => error(
                     StatusCode::BAD_REQUEST,
                     "InvalidParameterValueException",
-                    "The stand-in cloud can change only the variables, of which it takes 4 KB",
+                    "The stand-in cloud can change only variables named SKYSORT_*, of which it takes 4 KB",
                 ),
             }
         }
@@ -111,12 +111,20 @@ pub fn parse(request: Request<Bytes>, deployment: &Deployment) -> Operation {
     })
 }
 
-/// The variables in an UpdateFunctionConfiguration, if it sets nothing else and they fit.
+/// The variables in an UpdateFunctionConfiguration, if it sets nothing else and they fit. Any but
+/// skysort's own could choose code for a worker to run, as `LD_PRELOAD` does.
 fn new_variables(payload: &[u8]) -> Option<BTreeMap<String, String>> {
     let mut settings: BTreeMap<String, Value> = serde_json::from_slice(payload).ok()?;
     let variables = settings.remove("Environment")?.get("Variables")?.clone();
     let fits = variables.to_string().len() <= MAX_VARIABLES_BYTES;
-    (fits && settings.is_empty()).then(|| serde_json::from_value(variables).ok())?
+    let variables: BTreeMap<String, String> = serde_json::from_value(variables).ok()?;
+    let is_own = |name: &String| {
+        name.starts_with("SKYSORT_")
+            && name
+                .bytes()
+                .all(|it| it.is_ascii_alphanumeric() || it == b'_')
+    };
+    (fits && settings.is_empty() && variables.keys().all(is_own)).then_some(variables)
 }
 
 fn parse_invoke(kind: &[u8], version: Version, payload: Bytes) -> Operation {

@@ -12,7 +12,7 @@ use super::api::{self, Answer, Invoke};
 use super::launcher::Launcher;
 use super::log::Trigger;
 use super::routes::{Outcome, Routes};
-use crate::workers::Workers;
+use crate::{messages::Call, workers::Workers};
 
 /// Marks an offer to a launcher as an asynchronous event.
 const EVENT_HEADER: &str = "x-event";
@@ -29,10 +29,9 @@ pub struct Front {
 
 impl Front {
     pub fn new(workers: Arc<Workers>, launcher: Arc<Launcher>) -> Self {
-        let routes = Routes::new(
-            launcher.conditions.concurrency,
-            workers.fleet().launchers().len(),
-        );
+        let (launchers, me) = (workers.fleet().launchers(), workers.fleet().me());
+        let own = launchers.iter().position(|&member| member == me);
+        let routes = Routes::new(launcher.conditions.concurrency, launchers.len(), own);
         Self {
             workers,
             event_dice: Mutex::new(StdRng::seed_from_u64(launcher.seed)),
@@ -97,34 +96,7 @@ impl Front {
         let function = invoke.version.function;
         for _ in fleet.launchers() {
             let index = self.routes.lock().unwrap().pick(function, Instant::now())?;
-            let member = fleet.launchers()[index];
-            let mut offer = Request::post("/invoke").header(VERSION_HEADER, invoke.version.arn());
-            if trigger == Trigger::Event {
-                offer = offer.header(EVENT_HEADER, "true");
-            }
-            let offer = offer
-                .body(invoke.payload.clone())
-                .expect("the request is valid");
-            let result = if member == fleet.me() {
-                Ok(self.accept(offer).await)
-            } else {
-                fleet.send(member, offer).await
-            };
-            let (outcome, answer) = match result {
-                Ok(answer) if answer.status() == StatusCode::TOO_MANY_REQUESTS => {
-                    (Outcome::Refused, None)
-                }
-                Ok(answer) => (Outcome::Ran, Some(answer)),
-                Err(error) if error.kind() == io::ErrorKind::NotConnected => {
-                    (Outcome::Unreachable, None)
-                }
-                // It may have run, or be running still, so whether to try again is the caller's
-                // decision.
-                Err(error) => (
-                    Outcome::Unreachable,
-                    Some(api::service_error(&format!("Lost the launcher: {error}"))),
-                ),
-            };
+            let (outcome, answer) = self.offer(fleet.launchers()[index], invoke, trigger).await;
             self.routes
                 .lock()
                 .unwrap()
@@ -134,5 +106,47 @@ impl Front {
             }
         }
         None
+    }
+
+    async fn offer(
+        &self,
+        member: usize,
+        invoke: &Invoke,
+        trigger: Trigger,
+    ) -> (Outcome, Option<Answer>) {
+        let fleet = self.workers.fleet();
+        // It is asked first, since an offer that gets no answer cannot be made to another.
+        match fleet.call(member, &Call::Serves).await {
+            Ok(true) => {}
+            Ok(false) => return (Outcome::Refused, None),
+            Err(_) => return (Outcome::Unreachable, None),
+        }
+        let mut offer = Request::post("/invoke").header(VERSION_HEADER, invoke.version.arn());
+        if trigger == Trigger::Event {
+            offer = offer.header(EVENT_HEADER, "true");
+        }
+        let offer = offer
+            .body(invoke.payload.clone())
+            .expect("the request is valid");
+        let result = if member == fleet.me() {
+            Ok(self.accept(offer).await)
+        } else {
+            fleet.send(member, offer).await
+        };
+        match result {
+            Ok(answer) if answer.status() == StatusCode::TOO_MANY_REQUESTS => {
+                (Outcome::Refused, None)
+            }
+            Ok(answer) => (Outcome::Ran, Some(answer)),
+            Err(error) if error.kind() == io::ErrorKind::NotConnected => {
+                (Outcome::Unreachable, None)
+            }
+            // It may have run, or be running still, so whether to try again is the caller's
+            // decision.
+            Err(error) => (
+                Outcome::Unreachable,
+                Some(api::service_error(&format!("Lost the launcher: {error}"))),
+            ),
+        }
     }
 }

@@ -30,6 +30,7 @@ pub enum Outcome {
 pub struct Routes(Vec<Route>);
 
 struct Route {
+    is_own: bool,
     slots: usize,
     offered: usize,
     /// For each function, since one may be scaling up while another has room.
@@ -37,8 +38,10 @@ struct Route {
 }
 
 impl Routes {
-    pub fn new(concurrency: u32, launchers: usize) -> Self {
+    /// `own` is the launcher on the front's machine.
+    pub fn new(concurrency: u32, launchers: usize, own: Option<usize>) -> Self {
         let route = |index| Route {
+            is_own: own == Some(index),
             slots: share_of(concurrency, index, launchers),
             offered: 0,
             avoid_until: BTreeMap::new(),
@@ -60,7 +63,10 @@ impl Routes {
             .iter_mut()
             .enumerate()
             .filter(|(_, route)| open(route));
-        let (index, route) = candidates.min_by_key(|(_, route)| route.offered)?;
+        // A driver starts its standby through its own machine's front, and the two must not be lost together.
+        let is_shunned = |route: &Route| route.is_own && function == Function::Drivers;
+        let (index, route) =
+            candidates.min_by_key(|(_, route)| (is_shunned(route), route.offered))?;
         route.offered += 1;
         Some(index)
     }
@@ -90,14 +96,14 @@ mod tests {
     #[test]
     fn offers_spread_evenly_up_to_the_quota() {
         assert_eq!(
-            pick_all(&mut Routes::new(7, 3), Instant::now()),
+            pick_all(&mut Routes::new(7, 3, None), Instant::now()),
             [0, 1, 2, 0, 1, 2, 0]
         );
     }
 
     #[test]
     fn a_dead_launcher_is_skipped_and_tried_again_later() {
-        let mut routes = Routes::new(4, 2);
+        let mut routes = Routes::new(4, 2, None);
         let now = Instant::now();
         assert_eq!(routes.pick(FIRST, now), Some(0));
         routes.settle(0, FIRST, Outcome::Unreachable, now);

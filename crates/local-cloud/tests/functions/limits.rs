@@ -6,7 +6,7 @@ use aws_sdk_lambda::types::{InvocationType, State};
 use serde_json::json;
 
 use crate::harness::{Rig, read_pid, wait_for_death};
-use crate::ports::claim_port;
+use crate::launchers::List;
 
 pub async fn the_function_and_its_quota_are_described() {
     let rig = Rig::start("--memory 128MiB --timeout 2m --concurrency 7").await;
@@ -265,29 +265,9 @@ pub async fn workers_end_when_the_cloud_is_killed() {
 }
 
 pub async fn a_fleet_shares_one_quota_and_skips_a_dead_launcher() {
-    let dir = tempfile::tempdir().unwrap();
-    let (list, secret) = (dir.path().join("fleet"), dir.path().join("secret"));
-    let claims = [(); 4].map(|()| claim_port());
-    let [store, absent, first, second] = claims
-        .each_ref()
-        .map(|claim| format!("127.0.0.1:{}", claim.local_addr().unwrap().port() - 1));
-    std::fs::write(
-        &list,
-        format!("{store} store\n{absent} launcher\n{first} launcher\n{second} launcher"),
-    )
-    .unwrap();
-    std::fs::write(&secret, "a secret for this test").unwrap();
-    let options = format!(
-        "--concurrency 3 --fleet {} --secret-file {}",
-        list.display(),
-        secret.display()
-    );
-    let member = async |address| Rig::start(&format!("{options} --listen {address}")).await;
-    let (store, first, second) = (
-        member(store).await,
-        member(first).await,
-        member(second).await,
-    );
+    let list = List::new(&["store", "launcher", "launcher", "launcher"]);
+    let member = async |number| list.start(number, "--concurrency 3").await;
+    let (store, first, second) = (member(0).await, member(2).await, member(3).await);
 
     let (a, b) = (store.hold("a").await.1, store.hold("b").await.1);
     for front in [&store, &first, &second] {

@@ -6,10 +6,12 @@
 mod drivers;
 mod faults;
 mod harness;
+mod launchers;
 mod limits;
 #[path = "../common/ports.rs"]
 mod ports;
 mod sizes;
+mod variables;
 mod worker;
 
 use std::time::Duration;
@@ -49,6 +51,10 @@ fn main() {
         limits::workers_end_when_the_cloud_stops,
         limits::workers_end_when_the_cloud_is_killed,
         limits::a_fleet_shares_one_quota_and_skips_a_dead_launcher,
+        launchers::one_that_is_frozen_is_offered_nothing,
+        launchers::nor_is_one_whose_store_does_not_serve,
+        launchers::a_driver_starts_another_on_another_machine,
+        variables::a_request_sets_only_skysorts_own,
         drivers::a_driver_has_its_own_memory_and_only_drivers_may_invoke,
         drivers::drivers_and_workers_are_struck_apart,
         drivers::an_event_can_run_twice_or_never,
