@@ -6,7 +6,6 @@ use iceberg::spec::{Operation, TableMetadataBuilder};
 use skysort_core::input::Roster;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
-use skysort_tables::Pruner;
 
 use crate::addition::Room;
 use crate::batch::Batch;
@@ -121,34 +120,11 @@ async fn next_batch(
         target.dropped =
             Vec::from_iter(dropped.filter(|it| session.taken.list.dropped.contains(it)));
     }
-    let batch_of = |mut job: JobSpec, roster: Roster| {
-        typing::type_folders(&mut job.transform, table.current_schema(), &roster);
-        Batch::new(asked, job, roster, &session.version, session.restart)
-    };
-    let mut new = session.taken.rest_of(listed).await?;
-    // Files that the condition rules out by their folders stay new. The batch is narrowed until its very own
-    // job rules out none, so its files are those that the job reads and those that are taken.
-    let mut texts = Vec::new();
-    while asked.transform.condition.is_some() && !new.files.is_empty() {
-        let batch = Some((batch_of(job.clone(), new.clone()), asked.clone()));
-        let planned = session.preview(batch, SortOptions::default()).await?;
-        let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) else {
-            break;
-        };
-        if typing::type_compared(&mut job.transform, table, sampled, &texts) {
-            continue;
-        }
-        texts.clone_from(&sampled.guesses.compared_text);
-        let (mut pruner, count) = (Pruner::exact(sampled, &new.folder), new.files.len());
-        new.files.retain(|it| !pruner.skips(&it.table_path()));
-        if new.files.len() == count {
-            break;
-        }
+    let new = session.taken.rest_of(listed).await?;
+    match typing::narrow(session, asked, job, new).await? {
+        Some(fresh) => session.choose(asked, fresh).await,
+        None => Ok(None),
     }
-    if new.files.is_empty() {
-        return Ok(None);
-    }
-    session.choose(asked, batch_of(job, new)).await
 }
 
 async fn add_snapshot(session: &Session<'_>, room: Room, id: i64) -> Result<TableMetadataBuilder> {

@@ -8,7 +8,46 @@ use iceberg::spec::{PrimitiveType, Schema, TableMetadata};
 use percent_encoding::percent_decode_str;
 use skysort_core::input::Roster;
 use skysort_core::table::{Format, Table, is_same_name};
-use skysort_engine::spec::{ColumnType, GivenType, Transform};
+use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Transform};
+use skysort_engine::{Result, SortOptions};
+use skysort_tables::Pruner;
+
+use crate::batch::Batch;
+use crate::session::Session;
+
+/// The batch of those `new` files that `job` would read, unless there are none.
+pub async fn narrow(
+    session: &Session<'_>,
+    asked: &JobSpec,
+    mut job: JobSpec,
+    mut new: Roster,
+) -> Result<Option<Batch>> {
+    let table = &session.version.metadata;
+    let batch_of = |mut job: JobSpec, roster: Roster| {
+        type_folders(&mut job.transform, table.current_schema(), &roster);
+        Batch::new(asked, job, roster, &session.version, session.restart)
+    };
+    // Files that the condition rules out by their folders stay new. The batch is narrowed until its very own
+    // job rules out none, so its files are those that the job reads and those that are taken.
+    let mut texts = Vec::new();
+    while asked.transform.condition.is_some() && !new.files.is_empty() {
+        let batch = Some((batch_of(job.clone(), new.clone()), asked.clone()));
+        let planned = session.preview(batch, SortOptions::default()).await?;
+        let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) else {
+            break;
+        };
+        if type_compared(&mut job.transform, table, sampled, &texts) {
+            continue;
+        }
+        texts.clone_from(&sampled.guesses.compared_text);
+        let (mut pruner, count) = (Pruner::exact(sampled, &new.folder), new.files.len());
+        new.files.retain(|it| !pruner.skips(&it.table_path()));
+        if new.files.len() == count {
+            break;
+        }
+    }
+    Ok((!new.files.is_empty()).then(|| batch_of(job, new)))
+}
 
 /// Gives a type in `transform` to each column of `schema` that a folder of `roster` has, even above its INPUT.
 pub fn type_folders(transform: &mut Transform, schema: &Schema, roster: &Roster) {
