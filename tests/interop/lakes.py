@@ -64,6 +64,18 @@ class Lake:
     def refusal(self, *options, by="id"):
         return outcome(self.start_append(*options, by=by), fails=True)
 
+    def compact(self, *options, fails=False):
+        return outcome(self.start("compact", *self.table, *options), fails)
+
+    def sort(self, name, fails=False):
+        """The ids that `sort` gives of a local table into the folder `name`, or if it `fails`, its message."""
+        said = outcome(self.start("sort", *self.table, self.folder / name, "--by=id"), fails)
+        return said if fails else pq.read_table(self.folder / name)["id"].to_pylist()
+
+    def ids(self, condition="true", **options):
+        """Those of the rows that pyiceberg finds."""
+        return sorted(self.load().scan(condition, **options).to_arrow()["id"].to_pylist())
+
     def catalog(self):
         return RestCatalog("", uri=self.catalog_url, token=self.env["SKYSORT_CATALOG_TOKEN"], **self.properties)
 

@@ -2,9 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use iceberg::spec::{
-    ManifestEntry, ManifestStatus, Operation, TableMetadata, TableMetadataBuilder,
-};
+use iceberg::spec::{Operation, TableMetadata, TableMetadataBuilder};
 use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
 use skysort_tables::Pruner;
@@ -13,9 +11,10 @@ use crate::Lake;
 use crate::addition::Room;
 use crate::batch::Batch;
 use crate::layout::{self, job_for};
+use crate::manifest::Entry;
 use crate::session::{Changed, Session};
 use crate::snapshot::{self, Draft};
-use crate::source::{self, Entry};
+use crate::source;
 use crate::taken::urls;
 
 /// How a table is to be compacted.
@@ -99,7 +98,7 @@ async fn next_batch(
     let contents = snapshot::contents(objects, table).await?;
     let mut partitions = HashMap::<_, Vec<_>>::new();
     for file in
-        Entry::all(&contents).filter(|it| it.is_data() && it.1.sequence_number <= Some(last_number))
+        snapshot::entries(&contents).filter(|it| it.is_data && it.sequence_number <= last_number)
     {
         partitions.entry(file.partition()).or_default().push(file);
     }
@@ -131,16 +130,16 @@ async fn next_batch(
 }
 
 /// Whether the `files` of a partition are in that order, and are one file or were made by one job.
-fn is_one_run(table: &TableMetadata, files: &[Entry], order_id: Option<i32>) -> bool {
-    let is_sorted = |Entry(spec_id, entry): &Entry| {
-        *spec_id == table.default_partition_spec_id()
+fn is_one_run(table: &TableMetadata, files: &[&Entry], order_id: Option<i32>) -> bool {
+    let is_sorted = |entry: &&Entry| {
+        entry.spec_id == table.default_partition_spec_id()
             && order_id.is_some()
-            && entry.data_file.sort_order_id() == order_id
+            && entry.sort_order_id == order_id
     };
     let jobs = HashSet::<_>::from_iter(
         files
             .iter()
-            .map(|it| skysort_core::input::job_of_part(it.1.file_path().rsplit('/').next()?)),
+            .map(|it| skysort_core::input::job_of_part(it.path.rsplit('/').next()?)),
     );
     files.iter().all(is_sorted) && (files.len() == 1 || jobs.len() == 1 && !jobs.contains(&None))
 }
@@ -166,40 +165,19 @@ async fn replace(
     };
     let old: Vec<_> = urls(&batch.roster).map(take).collect::<Result<_>>()?;
     source::check_no_deletes(&contents, &old)?;
-    let before: u64 = old.iter().map(|it| it.1.record_count()).sum();
+    let before: u64 = old.iter().map(|it| it.rows).sum();
     let after: u64 = room.files.iter().map(|it| it.record_count()).sum();
     if before != after {
         return Err(ErrorKind::Damaged.error(format!(
             "the table says that the files to replace have {before} rows, but they have {after}"
         )));
     }
-    let old = HashSet::<_>::from_iter(old.iter().map(|it| it.1.file_path()));
+    let old = HashSet::<_>::from_iter(old.iter().map(|it| it.path.clone()));
     let mut draft = Draft::new(&session.objects, &room.table, id);
     // A delete that another writer has based on the old files must apply to the new.
     draft
         .add(room.spec_id, room.files, Some(batch.sequence_number))
         .await?;
-    for listed in contents.iter().filter(|it| !it.entries.is_empty()) {
-        let is_old = |entry: &ManifestEntry| old.contains(entry.file_path());
-        let mark = |entry: &ManifestEntry| ManifestEntry {
-            status: if is_old(entry) {
-                ManifestStatus::Deleted
-            } else {
-                ManifestStatus::Existing
-            },
-            ..entry.clone()
-        };
-        match listed.entries.iter().any(is_old) {
-            true => {
-                draft
-                    .write(
-                        listed.manifest.partition_spec_id,
-                        listed.entries.iter().map(mark).collect(),
-                    )
-                    .await?
-            }
-            false => draft.manifests.push(listed.manifest.clone()),
-        }
-    }
+    draft.keep_all_but(&contents, old).await?;
     draft.finish(Operation::Replace, room.next).await
 }

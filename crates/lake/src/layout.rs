@@ -1,9 +1,9 @@
 //! A table's partitions and order as a job's, and a job's as the table's.
 
 use iceberg::spec::{
-    DataFile, Literal, NestedField, NullOrder, PartitionSpec, PartitionSpecRef, PrimitiveType,
-    Schema, SchemaRef, SortDirection, SortField, SortOrder, Struct, TableMetadata, Transform,
-    UnboundPartitionField, UnboundPartitionSpec,
+    DataFile, Literal, NestedField, NullOrder, PartitionSpecRef, PrimitiveType, Schema,
+    SortDirection, SortField, SortOrder, Struct, TableMetadata, Transform, UnboundPartitionField,
+    UnboundPartitionSpec,
 };
 use iceberg::transform::create_transform_function;
 use skysort_core::table::{
@@ -286,23 +286,4 @@ impl Layout {
             ))
         })
     }
-}
-
-/// `spec` with only such names as Avro allows a manifest's fields. Readers find those by their ids.
-pub fn with_avro_names(spec: &PartitionSpec, schema: &SchemaRef) -> iceberg::Result<PartitionSpec> {
-    let fields = spec.fields().iter().map(|field| {
-        let is_plain = field
-            .name
-            .chars()
-            .all(|it| it.is_ascii_alphanumeric() || it == '_');
-        let mut unbound = field.clone().into_unbound();
-        if !is_plain || field.name.starts_with(|it: char| it.is_ascii_digit()) {
-            unbound.name = format!("_partition_{}", field.field_id);
-        }
-        unbound
-    });
-    PartitionSpec::builder(schema.clone())
-        .with_spec_id(spec.spec_id())
-        .add_unbound_fields(fields)?
-        .build()
 }

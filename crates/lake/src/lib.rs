@@ -6,12 +6,13 @@
 
 mod addition;
 mod append;
+mod avro;
 mod batch;
 mod catalog;
 mod compact;
 mod data_file;
-mod deflate;
 mod layout;
+mod manifest;
 mod objects;
 mod schema;
 mod session;

@@ -15,9 +15,9 @@ use crate::addition::{Addition, Room};
 use crate::batch::{Batch, Batches, RECORDS, folder_of};
 use crate::catalog::{Catalog, Version};
 use crate::layout::is_blank;
+use crate::manifest::Entry;
 use crate::objects::{METADATA, Objects, delete_temporaries, join};
 use crate::snapshot::{self, Listed};
-use crate::source::Entry;
 use crate::taken::{Taken, urls};
 use crate::{Lake, unfit};
 
@@ -308,9 +308,9 @@ impl<'a> Session<'a> {
     }
 
     /// The files among the `contents` of the table, by the URLs that a roster gives them.
-    pub fn by_url<'b>(&self, contents: &'b [Listed]) -> Result<HashMap<String, Entry<'b>>> {
-        let with_url = |it: Entry<'b>| Ok((self.objects.locate(it.1.file_path())?.to_string(), it));
-        Entry::all(contents).map(with_url).collect()
+    pub fn by_url<'b>(&self, contents: &'b [Listed]) -> Result<HashMap<String, &'b Entry>> {
+        let with_url = |it: &'b Entry| Ok((self.objects.locate(&it.path)?.to_string(), it));
+        snapshot::entries(contents).map(with_url).collect()
     }
 
     pub async fn end(self) -> Changed {
@@ -338,5 +338,5 @@ impl<'a> Session<'a> {
 /// Whether a table with these `contents` has a file of the batch `id`. Someone may have had it forget what it took.
 fn is_in_use(id: &str, contents: &[Listed]) -> bool {
     let folder = folder_of(id);
-    Entry::all(contents).any(|it| it.1.file_path().contains(&folder))
+    snapshot::entries(contents).any(|it| it.path.contains(&folder))
 }

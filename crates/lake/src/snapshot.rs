@@ -1,27 +1,25 @@
 //! Reading the manifests of a table's current snapshot, and writing those of its next.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use backon::ExponentialBuilder;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
-    DataFile, FormatVersion, MAIN_BRANCH, Manifest, ManifestEntry, ManifestFile, ManifestList,
-    ManifestListWriter, ManifestStatus, ManifestWriterBuilder, Operation, PartitionSpec,
-    PartitionSpecRef, SchemaRef, Snapshot, SnapshotReference, SnapshotRetention,
-    SnapshotSummaryCollector, Summary, TableMetadata, TableMetadataBuilder,
-    UNASSIGNED_SEQUENCE_NUMBER,
+    DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, ManifestList, ManifestListWriter,
+    Operation, Snapshot, SnapshotReference, SnapshotRetention, Summary, TableMetadata,
+    TableMetadataBuilder,
 };
 use skysort_engine::Result;
-use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use uuid::Uuid;
 
-use crate::deflate::deflate;
-use crate::layout::with_avro_names;
+use crate::manifest::Entry;
+use crate::manifest::write::{self, Encoded};
 use crate::objects::{Objects, damaged, join};
-use crate::unfit;
+use crate::{avro, unfit};
 
 const MANIFESTS_AT_ONCE: usize = 16;
 /// Of one manifest. With 30 columns, they take the library most of a second to encode.
@@ -57,7 +55,13 @@ pub fn new_id() -> i64 {
 /// A manifest, with the entries of the files that are still in the table.
 pub struct Listed {
     pub manifest: ManifestFile,
-    pub entries: Vec<ManifestEntry>,
+    pub entries: Vec<Entry>,
+    bytes: Arc<[u8]>,
+}
+
+/// The files that these `contents` of a table list.
+pub fn entries(contents: &[Listed]) -> impl Iterator<Item = &Entry> {
+    contents.iter().flat_map(|it| &it.entries)
 }
 
 /// The manifests of the current snapshot of `table`.
@@ -76,20 +80,13 @@ pub async fn manifests(objects: &Objects, table: &TableMetadata) -> Result<Vec<M
 pub async fn contents(objects: &Objects, table: &TableMetadata) -> Result<Vec<Listed>> {
     let read = async |manifest: ManifestFile| {
         let url = &manifest.manifest_path;
-        let parsed =
-            Manifest::parse_avro(&objects.read(url).await?).map_err(|it| damaged(url, it))?;
-        let alive = parsed.entries().iter().filter(|it| it.is_alive());
-        let entries = Vec::from_iter(alive.map(|entry| {
-            ManifestEntry {
-                snapshot_id: entry.snapshot_id.or(Some(manifest.added_snapshot_id)),
-                sequence_number: entry.sequence_number.or(Some(manifest.sequence_number)),
-                file_sequence_number: entry
-                    .file_sequence_number
-                    .or(Some(manifest.sequence_number)),
-                ..ManifestEntry::clone(entry)
-            }
-        }));
-        Ok(Listed { manifest, entries })
+        let bytes = Arc::from(objects.read(url).await?);
+        let entries = Entry::all_in(&bytes, &manifest, table).map_err(|it| damaged(url, it))?;
+        Ok(Listed {
+            manifest,
+            entries,
+            bytes,
+        })
     };
     let reads = Vec::from_iter(manifests(objects, table).await?.into_iter().map(read));
     stream::iter(reads)
@@ -105,7 +102,8 @@ pub struct Draft<'a> {
     table: &'a TableMetadata,
     id: i64,
     pub manifests: Vec<ManifestFile>,
-    summary: SnapshotSummaryCollector,
+    /// What it adds and takes away.
+    summary: HashMap<&'static str, u64>,
 }
 
 impl<'a> Draft<'a> {
@@ -115,7 +113,7 @@ impl<'a> Draft<'a> {
             table,
             id,
             manifests: Vec::new(),
-            summary: SnapshotSummaryCollector::default(),
+            summary: HashMap::new(),
         }
     }
 
@@ -127,44 +125,59 @@ impl<'a> Draft<'a> {
         files: Vec<DataFile>,
         sequence_number: Option<i64>,
     ) -> Result<()> {
-        let entry = |data_file| ManifestEntry {
-            status: ManifestStatus::Added,
-            snapshot_id: None,
-            sequence_number,
-            file_sequence_number: None,
-            data_file,
-        };
-        self.write(spec_id, files.into_iter().map(entry).collect())
-            .await
+        for file in &files {
+            self.count("added-data-files", 1);
+            self.count("added-records", file.record_count());
+            self.count("added-files-size", file.file_size_in_bytes());
+        }
+        let (table, ids) = (Arc::new(self.table.clone()), (self.id, spec_id));
+        self.write(files.chunks(MOST_ENTRIES).map(|files| {
+            let (table, files) = (table.clone(), files.to_vec());
+            move || write::of_new(&table, ids, &files, sequence_number)
+        }))
+        .await
     }
 
-    /// Stores manifests of these `entries`. Some are encoded while others are uploaded.
-    pub async fn write(&mut self, spec_id: i32, entries: Vec<ManifestEntry>) -> Result<()> {
-        let schema = self.table.current_schema();
-        let spec = (self.table.partition_spec_by_id(spec_id))
-            .ok_or_else(|| unfit("a partition spec is gone"))?;
-        // The library's summary of partitions panics on some times before 1970.
-        let whole = PartitionSpecRef::new(PartitionSpec::unpartition_spec());
-        for ManifestEntry {
-            status, data_file, ..
-        } in &entries
-        {
-            let (schema, whole) = (schema.clone(), whole.clone());
-            match status {
-                ManifestStatus::Added => self.summary.add_file(data_file, schema, whole),
-                ManifestStatus::Deleted => self.summary.remove_file(data_file, schema, whole),
-                ManifestStatus::Existing => {}
-            }
+    /// Keeps all the `contents` of its parent but the files at these `paths`.
+    pub async fn keep_all_but(
+        &mut self,
+        contents: &[Listed],
+        paths: HashSet<String>,
+    ) -> Result<()> {
+        for file in entries(contents).filter(|it| paths.contains(&it.path)) {
+            self.count("deleted-data-files", 1);
+            self.count("deleted-records", file.rows);
+            self.count("removed-files-size", file.bytes);
         }
-        let store = async |entries| {
-            let encode = encode(self.id, schema.clone(), spec.clone(), entries);
-            let encoded = spawn_blocking(|| Handle::current().block_on(encode)).await;
-            let (mut manifest, bytes) = encoded.map_err(unfit)?.map_err(unfit)?;
-            manifest.manifest_length = bytes.len() as i64;
+        let (changed, same): (Vec<_>, Vec<_>) = (contents.iter())
+            .filter(|it| !it.entries.is_empty())
+            .partition(|it| it.entries.iter().any(|it| paths.contains(&it.path)));
+        let (id, paths) = (self.id, Arc::new(paths));
+        self.manifests
+            .extend(same.iter().map(|it| it.manifest.clone()));
+        self.write(changed.into_iter().map(|it| {
+            let (manifest, bytes, paths) = (it.manifest.clone(), it.bytes.clone(), paths.clone());
+            move || write::without(&manifest, &bytes, id, &paths)
+        }))
+        .await
+    }
+
+    fn count(&mut self, what: &'static str, more: u64) {
+        *self.summary.entry(what).or_default() += more;
+    }
+
+    /// Stores the manifest that each of the `encoders` gives. Some are encoded while others are uploaded.
+    async fn write(
+        &mut self,
+        encoders: impl Iterator<Item = impl FnOnce() -> avro::Result<Encoded> + Send + 'static>,
+    ) -> Result<()> {
+        let store = async |encode| {
+            let encoded: avro::Result<Encoded> = spawn_blocking(encode).await.map_err(unfit)?;
+            let (mut manifest, bytes) = encoded.map_err(unfit)?;
             manifest.manifest_path = self.store("", bytes).await?;
             Result::Ok(manifest)
         };
-        let stored = stream::iter(entries).chunks(MOST_ENTRIES).map(store);
+        let stored = stream::iter(encoders).map(store);
         let stored: Result<Vec<_>> = stored.buffered(MANIFESTS_AT_ONCE).try_collect().await;
         self.manifests.extend(stored?);
         Ok(())
@@ -219,7 +232,8 @@ impl<'a> Draft<'a> {
 
     /// What it adds and takes away, and each total that its parent has too.
     fn counts(&self) -> HashMap<String, String> {
-        let mut counts = self.summary.build();
+        let changes = self.summary.iter();
+        let mut counts = HashMap::from_iter(changes.map(|it| (it.0.to_string(), it.1.to_string())));
         let count =
             |counts: &HashMap<String, String>, key: &str| counts.get(key)?.parse::<u64>().ok();
         for (things, removed) in TOTALS {
@@ -237,35 +251,6 @@ impl<'a> Draft<'a> {
         counts.insert("engine-name".to_owned(), "skysort".to_owned());
         counts
     }
-}
-
-/// A manifest of these `entries` for the snapshot `id`, and its bytes.
-async fn encode(
-    id: i64,
-    schema: SchemaRef,
-    spec: PartitionSpecRef,
-    entries: Vec<ManifestEntry>,
-) -> iceberg::Result<(ManifestFile, Vec<u8>)> {
-    let (memory, renamed) = (FileIO::new_with_memory(), with_avro_names(&spec, &schema)?);
-    let mut writer =
-        ManifestWriterBuilder::new(memory.new_output(BUFFER)?, Some(id), schema, renamed)
-            .build_v2_data();
-    for entry in entries {
-        let (file, file_number) = (entry.data_file, entry.file_sequence_number);
-        let number = entry.sequence_number.unwrap_or(UNASSIGNED_SEQUENCE_NUMBER);
-        match entry.status {
-            ManifestStatus::Added => writer.add_file(file, number)?,
-            ManifestStatus::Deleted => writer.add_delete_file(file, number, file_number)?,
-            ManifestStatus::Existing => writer.add_existing_file(
-                file,
-                entry.snapshot_id.unwrap_or(id),
-                number,
-                file_number,
-            )?,
-        }
-    }
-    let manifest = writer.write_manifest_file().await?;
-    Ok((manifest, deflate(&memory.new_input(BUFFER)?.read().await?)?))
 }
 
 /// How long the main branch of `table` keeps its snapshots. The library shows that only in JSON.

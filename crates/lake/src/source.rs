@@ -1,12 +1,10 @@
 //! The files of a table's current snapshot, as the input of a sort.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{
-    DataContentType, DataFileFormat, ManifestEntry, Struct, TableMetadata, Transform,
-};
+use iceberg::spec::{TableMetadata, Transform};
 use skysort_core::input::{Roster, StoredRoster};
 use skysort_engine::job::RECORDS;
 use skysort_engine::spec::{Filter, Format, JobSpec, SourceFormat};
@@ -14,31 +12,10 @@ use skysort_engine::store::READS_AT_ONCE;
 use skysort_engine::{Client, Error, ErrorKind, Location, Result};
 
 use crate::catalog::is_table;
+use crate::manifest::Entry;
 use crate::objects::{Objects, join};
 use crate::snapshot::{self, Listed};
 use crate::{Lake, schema};
-
-/// A file of a table, with the id of its partition spec.
-#[derive(Clone, Copy)]
-pub struct Entry<'a>(pub i32, pub &'a ManifestEntry);
-
-impl<'a> Entry<'a> {
-    pub fn all(contents: &'a [Listed]) -> impl Iterator<Item = Self> {
-        (contents.iter()).flat_map(|it| {
-            it.entries
-                .iter()
-                .map(|entry| Self(it.manifest.partition_spec_id, entry))
-        })
-    }
-
-    pub fn is_data(&self) -> bool {
-        self.1.content_type() == DataContentType::Data
-    }
-
-    pub fn partition(self) -> (i32, &'a Struct) {
-        (self.0, self.1.data_file.partition())
-    }
-}
 
 impl Lake<'_> {
     /// Whether `location`, an INPUT of `spec`, is the folder of a table that needs no catalog.
@@ -63,7 +40,7 @@ impl Lake<'_> {
             let version = self.existing().await?;
             let (objects, table) = (self.objects(&version).await?, version.metadata);
             let contents = snapshot::contents(&objects, &table).await?;
-            let files = Vec::from_iter(Entry::all(&contents).filter(Entry::is_data));
+            let files = Vec::from_iter(snapshot::entries(&contents).filter(|it| it.is_data));
             let roster = roster(&objects, &table, &contents, files).await?;
             if roster.files.is_empty() {
                 return Err(ErrorKind::Input
@@ -102,14 +79,14 @@ pub async fn roster(
     objects: &Objects,
     table: &TableMetadata,
     contents: &[Listed],
-    mut files: Vec<Entry<'_>>,
+    mut files: Vec<&Entry>,
 ) -> Result<Roster> {
     check_no_deletes(contents, &files)?;
-    files.sort_by_key(|it| (it.1.sequence_number, it.1.file_path()));
+    files.sort_by_key(|it| (it.sequence_number, &it.path));
     let mut urls = Vec::new();
     for &file in &files {
         check_readable(objects, table, file).await?;
-        urls.push(objects.locate(file.1.file_path())?.to_string());
+        urls.push(objects.locate(&file.path)?.to_string());
     }
     let list = async |folder: String| {
         let found = objects.folder(&folder)?.list("").await?.into_iter();
@@ -125,10 +102,8 @@ pub async fn roster(
         .map(list)
         .buffer_unordered(READS_AT_ONCE);
     let found = HashMap::<_, _>::from_iter(listings.try_concat().await?);
-    let pin = |(url, Entry(_, entry)): (&String, Entry)| {
-        let file = found
-            .get(url)
-            .filter(|it| it.bytes == entry.file_size_in_bytes());
+    let pin = |(url, entry): (&String, &Entry)| {
+        let file = found.get(url).filter(|it| it.bytes == entry.bytes);
         let missing = || format!("the table lists {url}, which is missing or has another size");
         let files = vec![
             file.ok_or_else(|| ErrorKind::Input.error(missing()))?
@@ -146,65 +121,57 @@ pub async fn roster(
 }
 
 /// Fails if a delete file among the `contents` may apply to one of these `files`.
-pub fn check_no_deletes(contents: &[Listed], files: &[Entry]) -> Result<()> {
+pub fn check_no_deletes(contents: &[Listed], files: &[&Entry]) -> Result<()> {
     let mut oldest = HashMap::new();
     for file in files {
-        let number = oldest
-            .entry(file.partition())
-            .or_insert(file.1.sequence_number);
-        *number = file.1.sequence_number.min(*number);
+        let number = oldest.entry(file.partition()).or_insert(i64::MAX);
+        *number = file.sequence_number.min(*number);
     }
-    let (oldest_of_all, paths) = (
-        oldest.values().min(),
-        HashSet::<_>::from_iter(files.iter().map(|it| it.1.file_path())),
-    );
-    let may_apply = |delete: &Entry| {
-        let is_global = delete.partition().1.iter().all(|it| it.is_none());
-        let oldest = if is_global {
-            oldest_of_all
-        } else {
-            oldest.get(&delete.partition())
-        };
-        oldest.is_some_and(|&it| it <= delete.1.sequence_number)
-            && (delete.1.data_file.referenced_data_file())
-                .is_none_or(|it| paths.contains(it.as_str()))
+    let oldest_of_all = oldest.values().min();
+    let paths = BTreeSet::from_iter(files.iter().map(|it| it.path.as_bytes()));
+    let may_apply = |delete: &&Entry| match &delete.deletes_within {
+        // Some readers go by these paths alone.
+        Some([least, greatest]) if least == greatest => paths.contains(&least[..]),
+        _ => {
+            let oldest = match delete.values.iter().all(|it| it.is_none()) {
+                true => oldest_of_all,
+                false => oldest.get(&delete.partition()),
+            };
+            // Deletes by equality spare the rows of their own snapshot.
+            let newest = delete.sequence_number - i64::from(delete.is_by_equality);
+            oldest.is_some_and(|&it| it <= newest)
+        }
     };
-    match Entry::all(contents).filter(|it| !it.is_data()).find(may_apply) {
-        Some(Entry(_, delete)) => Err(ErrorKind::Input.error(format!(
+    match snapshot::entries(contents).filter(|it| !it.is_data).find(may_apply) {
+        Some(delete) => Err(ErrorKind::Input.error(format!(
             "the table has the delete file {}, and delete files are not supported. Have another engine \
-             apply them, as Spark's rewrite_data_files does",
-            delete.file_path()
+             apply and remove them, as Spark does by rewrite_data_files and then \
+             rewrite_position_delete_files, each with the option rewrite-all",
+            delete.path
         ))),
         None => Ok(()),
     }
 }
 
-async fn check_readable(
-    objects: &Objects,
-    table: &TableMetadata,
-    Entry(spec_id, entry): Entry<'_>,
-) -> Result<()> {
-    let (file, url) = (&entry.data_file, entry.file_path());
+async fn check_readable(objects: &Objects, table: &TableMetadata, file: &Entry) -> Result<()> {
+    let url = &file.path;
     let refuse = |what| Err(ErrorKind::Input.error(format!("the table's file {url} {what}")));
-    if file.file_format() != DataFileFormat::Parquet {
-        return refuse(format!(
-            "is {}, and only Parquet is supported",
-            file.file_format()
-        ));
+    if file.format != "parquet" {
+        return refuse(format!("is {}, and only Parquet is supported", file.format));
     }
     let fields = table
-        .partition_spec_by_id(spec_id)
+        .partition_spec_by_id(file.spec_id)
         .into_iter()
         .flat_map(|it| it.fields());
-    for (field, value) in fields.zip(file.partition().iter()) {
+    for (field, value) in fields.zip(file.values.iter()) {
         let id = field.source_id;
         if field.transform != Transform::Identity
             || value.is_none()
-            || file.column_sizes().contains_key(&id)
+            || file.columns.contains(&id.into())
         {
             continue;
         }
-        let statistics = objects.statistics(url, file.file_size_in_bytes()).await?;
+        let statistics = objects.statistics(url, file.bytes).await?;
         if statistics.leaves.iter().all(|it| it.id != id) {
             return refuse(format!(
                 "has `{}` only as its partition or without a field id, which is not supported",
