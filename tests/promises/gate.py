@@ -36,10 +36,13 @@ Rewrite = Callable[[Exchange], None]
 
 
 class Trap:
-    """Stops all of a gate's traffic at the nth matching request: `before` it is sent on, or `after` its reply is in."""
+    """Stops all of a gate's traffic at the nth matching request: `before` it is sent on, or `after` its reply is in.
 
-    def __init__(self, when: str, matches: Matcher, nth: int = 1) -> None:
-        self.when, self.matches, self.left = when, matches, nth
+    If a request that matches `at_latest` comes first, it stops before that one.
+    """
+
+    def __init__(self, when: str, matches: Matcher, nth: int = 1, at_latest: Matcher | None = None) -> None:
+        self.when, self.matches, self.left, self.at_latest = when, matches, nth, at_latest
         self.sprung = threading.Event()
         self._opened = threading.Event()
         self._lock = threading.Lock()
@@ -59,6 +62,8 @@ class Trap:
                 self.left -= 1
                 if self.left == 0:
                     self.sprung.set()
+            if when == "before" and self.at_latest and self.at_latest(exchange):
+                self.sprung.set()
         if self.sprung.is_set():
             self._opened.wait()
         return not self._dropping

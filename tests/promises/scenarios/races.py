@@ -8,7 +8,7 @@ from ..gate import Trap
 from ..job import Job
 from ..processes import wait_until
 from ..record import Command
-from ..steps import STEPS, before_commit, changing, lose_a_part, reaches
+from ..steps import STEPS, before_commit, changing, invoking, lose_a_part, reaches
 from ..subject import Run, ending
 from ..trial import Trial, scenario
 
@@ -176,11 +176,12 @@ def free_for_all(trial: Trial) -> None:
 def rival_killed_halfway(trial: Trial) -> None:
     """`cancel` or `--restart` dies at one of its first steps, and the next command must finish what it began."""
     job = trial.staged_job()
-    old = job.start("sort", trap=STEPS[trial.rng.choice(("eighth-reply", "before-outcome"))]())
-    old.trapped()
+    # A small job can be finished before its eighth reply.
+    eighth_reply = Trap("after", invoking, 8, at_latest=before_commit().matches)
+    old = job.start("sort", trap=trial.rng.choice((eighth_reply, before_commit())))
+    job.expect(old.trapped(), "the first driver should be stopped before its commit")
     old.kill()
-    # A small job can be finished and cleaned up before its eighth reply. Nothing could then make the part again.
-    if job.keys("part-") and not job.keys("sweep-"):
+    if job.keys("part-"):
         trial.cloud.wait_for_workers()
         lose_a_part(trial, job)
     verb, extra = (("cancel", ""), ("sort", "--restart"))[trial.seed % 2]
