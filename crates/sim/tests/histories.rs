@@ -164,6 +164,11 @@ fn a_watcher_that_slept_bills_the_drivers_that_woke_after_the_end() {
 }
 
 #[test]
+fn a_history_whose_bill_was_once_too_high_passes() {
+    assert_pass(Family::RelayedBilled, [9200000034]);
+}
+
+#[test]
 fn the_reported_bill_is_the_true_one() {
     assert_all_pass(Family::Billed);
 }

@@ -251,8 +251,8 @@ fn the_command_that_status_gives_resumes_a_table_and_status_then_counts_its_rows
     assert!(text(world.run("report @ids")).contains("</b>500 records"));
 }
 
-#[test]
-fn a_table_with_a_bad_row_is_sorted_once_that_is_put_right() {
+/// A job that has stopped at a bad row, which has since been taken out.
+fn with_a_mended_table() -> World {
     let world = World::local();
     let sound = csv(200_000);
     world.put("in/a.csv", format!("{sound}1,2,3\n").as_bytes());
@@ -261,9 +261,26 @@ fn a_table_with_a_bad_row_is_sorted_once_that_is_put_right() {
     world.run(line).fails(1, &advice);
     world.put("in/a.csv", sound.as_bytes());
     world.run(line).fails(1, &["--restart"]);
-    // The job is only stopped, and `status` does not look at its input.
-    follow_command(&world, &text(world.run("status out"))).fails(1, &["a.csv", "--restart"]);
-    world.run(&format!("{line} --restart")).ok();
+    world
+}
+
+#[test]
+fn a_table_with_a_bad_row_is_sorted_once_that_is_put_right() {
+    let world = with_a_mended_table();
+    world.run("sort in out --by id --restart").ok();
+    assert_eq!(world.manifest("out").records, 200_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_command_that_status_gives_sorts_a_table_that_was_put_right() {
+    let world = with_a_mended_table();
+    let ran = follow_command(&world, &text(world.run("status out")));
+    if world.names("_manifest.json").is_empty() {
+        ran.fails(1, &["a.csv", "--restart"]);
+        panic!("known issue: `status` does not look at the input");
+    }
+    ran.ok();
     assert_eq!(world.manifest("out").records, 200_000);
 }
 

@@ -66,9 +66,15 @@ fn every_command_takes_a_committed_result() {
         world.run("clean @out/").ok();
         // A result that had no mark gets one, and its clean-up a session.
         let mut after = world.snapshot();
-        if VERSIONS[..4].contains(&version) {
-            let is_new = |name: &String| name.contains(".sweep-") || name.contains(".session-");
-            after.retain(|name, _| before.contains_key(name) || !is_new(name));
+        let added: &[&str] = match version {
+            "0.1.0" | "0.2.0" => &["sweep", "session"],
+            "0.3.0" => &["sweep"],
+            _ => &[],
+        };
+        for kind in added {
+            let prefix = format!("out/_job/000001.{kind}-");
+            let is_new = |name: &String| name.starts_with(&prefix) && !before.contains_key(name);
+            assert_eq!(after.extract_if(.., |name, _| is_new(name)).count(), 1);
         }
         assert_eq!(after, before);
 

@@ -532,8 +532,10 @@ impl Cloud {
 fn give_way_unless_timed() {
     use rustix::process::{getpriority_process, setpriority_process};
 
-    const TIMED_MODULES: [&str; 6] = [
+    const TIMED_MODULES: [&str; 8] = [
         "bill",
+        "cloud_driver",
+        "doctor",
         "local_workers",
         "patience",
         "queue",

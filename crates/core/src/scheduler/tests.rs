@@ -11,6 +11,7 @@ use super::*;
 use crate::attempts::tests::launch;
 use crate::cost::{Architecture, Prices};
 use crate::formats::session::Launch;
+use crate::queue::Turn;
 use crate::report::{Phase, Report};
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -452,13 +453,22 @@ fn a_worker_whose_last_upload_is_overdue_races_a_copy() {
 
 #[test]
 fn a_slow_worker_does_not_race_its_copy_while_slots_are_scarce() {
-    let may_race = |cells| {
-        let mut rig = Rig::new(cells, 4);
+    let revoked = |slots| {
+        let mut rig = Rig::new(150, 100);
         rig.run(0.1);
-        rig.scheduler.may_race(1)
+        let turn = Turn {
+            slots,
+            taken: 0,
+            ahead: Vec::new(),
+        };
+        rig.scheduler.concurrency.set_turn(rig.now, &turn);
+        rig.flagged.push(Ticket::from(3));
+        rig.run(0.9);
+        assert_eq!(rig.invoked[3].span.cells, 6..8);
+        rig.revoked
     };
-    assert!(may_race(1));
-    assert!(!may_race(40));
+    assert_eq!(revoked(100), []);
+    assert_eq!(revoked(10), [Ticket::from(3)]);
 }
 
 #[test]

@@ -233,14 +233,15 @@ fn a_relay_that_gets_nowhere_ends_with_nobody_watching() {
     }
 }
 
-#[test]
-fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
+/// Detaches a job that is too slow for its limit on cost, under some faults of its drivers. Gives the share
+/// of the limit that it spends, and the number of its commands.
+fn detach_with_a_limit() -> impl Fn(&str) -> (f64, usize) {
     let calm = run(async {
         let job = job("--timeout 30s");
         Command::new(&job).sort(false).await.unwrap();
         dollars(&job).await
     });
-    for drivers in ["", "--kill-driver 30%", "--double-event 100%"] {
+    move |drivers| {
         run(async {
             let job = job(&format!("--timeout 30s --slow 100% {drivers}"));
             let mut command = Command::new(&job);
@@ -248,10 +249,31 @@ fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
             command.max_dollars = Some(limit);
             command.detach().await.unwrap();
             let spent = dollars(&job).await;
-            assert!(job.commands() > 3 && job.committed_at().is_none());
-            assert!(spent <= limit, "${spent} of ${limit} with {drivers}");
-        });
+            assert!(job.committed_at().is_none());
+            (spent / limit, job.commands())
+        })
     }
+}
+
+#[test]
+fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
+    let detach = detach_with_a_limit();
+    for drivers in ["", "--kill-driver 30%", "--double-event 100%"] {
+        let (share, commands) = detach(drivers);
+        assert!(commands > 3);
+        assert!(share <= 1.0, "{share} of the limit with {drivers}");
+    }
+}
+
+/// A frozen driver counts against the limit only until the job stops, and is billed until its time is up.
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_it_does_if_some_of_those_drivers_are_frozen() {
+    let detach = detach_with_a_limit();
+    let share = |seed| detach(&format!("--pause-driver 30% --pause-for 1h --seed {seed}")).0;
+    let most = (0..60).map(share).fold(0.0, f64::max);
+    assert!(most <= 1.1, "{most} of the limit");
+    assert!(most <= 1.0, "known issue: {most} of the limit");
 }
 
 #[test]
