@@ -37,6 +37,8 @@ pub struct Wanted {
     pub key: String,
     pub version: Option<String>,
     pub range: Option<dto::Range>,
+    /// Whether a range that passes the object's end is refused, and not cut.
+    pub is_exact: bool,
     pub part_number: Option<i32>,
     pub if_match: Option<ETagCondition>,
     pub if_none_match: Option<ETagCondition>,
@@ -116,6 +118,15 @@ impl Wanted {
         match (self.range, self.part_number) {
             (None, None) => Ok(Found::new(entry, None)),
             (None, Some(number)) => self.find_part(exchange, entry, number).await,
+            (
+                Some(dto::Range::Int {
+                    last: Some(last), ..
+                }),
+                None,
+            ) if self.is_exact && last >= bytes => Err(Refusal::new(
+                S3ErrorCode::InvalidArgument,
+                format_args!("The range passes the end of the source's {bytes} bytes."),
+            )),
             (Some(range), None) => match range.check(bytes) {
                 Ok(range) if !range.is_empty() => Ok(Found::new(entry, Some(range))),
                 _ => Err(Refusal::new(

@@ -128,7 +128,7 @@ fn key_of_token(token: &str) -> Option<String> {
 
 pub fn page_limit(max_keys: Option<i32>) -> Result<usize> {
     let max_keys = max_keys.unwrap_or(MAX_PAGE_KEYS).min(MAX_PAGE_KEYS);
-    usize::try_from(max_keys).map_err(|_| invalid("max-keys is negative."))
+    usize::try_from(max_keys).map_err(|_| invalid("The page's size is negative."))
 }
 
 pub fn storage_class(summary: &Summary) -> String {

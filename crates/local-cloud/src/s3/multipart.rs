@@ -13,6 +13,7 @@ use super::{
     checksums::{self, claimed_checksum, with_checksum},
     download::{Wanted, copy_source},
     exchange::Exchange,
+    listing::page_limit,
     parts,
     upload::{Upload, may_lose},
     write::{self, new_object},
@@ -121,19 +122,17 @@ pub async fn copy_part(
 ) -> Result<UploadPartCopyOutput> {
     exchange.begin("copy-part", Access::Write).await?;
     let upload = Multipart::find(exchange, &input.bucket, &input.key, &input.upload_id).await?;
-    let range = input
-        .copy_source_range
-        .as_deref()
-        .map(Range::parse)
-        .transpose();
-    let range = range.map_err(|_| {
-        Refusal::new(
-            S3ErrorCode::InvalidArgument,
-            "The source range is malformed.",
-        )
-    })?;
+    let range = match input.copy_source_range.as_deref().map(Range::parse) {
+        None => None,
+        Some(Ok(range @ Range::Int { last: Some(_), .. })) => Some(range),
+        Some(_) => {
+            let cause = "The source range must have the form bytes=FIRST-LAST.";
+            return Err(Refusal::new(S3ErrorCode::InvalidArgument, cause));
+        }
+    };
     let source = Wanted {
         range,
+        is_exact: true,
         ..copy_source!(input)
     };
     let part = upload.part(input.part_number)?;
@@ -241,24 +240,30 @@ pub async fn list_parts(exchange: &Exchange, input: ListPartsInput) -> Result<Li
     exchange.begin("list-parts", Access::Read).await?;
     let upload = Multipart::find(exchange, &input.bucket, &input.key, &input.upload_id).await?;
     let stored = exchange.shared.store.list_all(upload.part_prefix()).await?;
-    let parts = stored.into_iter().map(|(name, summary)| {
+    let numbered = (stored.into_iter()).map(|(name, summary)| {
+        (
+            name.rsplit('/').next().and_then(|it| it.parse().ok()),
+            summary,
+        )
+    });
+    let mut later = numbered.filter(|(number, _)| *number > input.part_number_marker);
+    let page = later.by_ref().take(page_limit(input.max_parts)?);
+    let parts = Vec::from_iter(page.map(|(part_number, summary)| {
         with_checksum!(
             upload.shown(&summary),
             Part {
-                part_number: name
-                    .rsplit('/')
-                    .next()
-                    .and_then(|number| number.parse().ok()),
+                part_number,
                 size: Some(summary.bytes as i64),
                 e_tag: Some(ETag::Strong(summary.etag)),
                 last_modified: Some(summary.modified.into()),
                 ..Part::default()
             }
         )
-    });
+    }));
     Ok(ListPartsOutput {
-        parts: Some(parts.collect()),
-        is_truncated: Some(false),
+        next_part_number_marker: parts.last().and_then(|part| part.part_number),
+        is_truncated: Some(!parts.is_empty() && later.next().is_some()),
+        parts: Some(parts),
         ..Default::default()
     })
 }

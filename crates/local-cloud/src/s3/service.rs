@@ -28,6 +28,7 @@ macro_rules! wanted {
             key: $input.key,
             version: $input.version_id,
             range: $input.range,
+            is_exact: false,
             part_number: $input.part_number,
             if_match: $input.if_match,
             if_none_match: $input.if_none_match,

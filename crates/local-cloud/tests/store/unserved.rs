@@ -111,3 +111,56 @@ async fn a_copy_with_a_malformed_condition_replaces_nothing() {
     }
     assert_eq!(bucket.read("key").await.unwrap(), b"kept");
 }
+
+#[tokio::test]
+async fn a_copied_part_is_never_cut_to_fit_its_source() {
+    let Machine { bucket, .. } = &Machine::start("").await;
+    bucket.put("source", "0123").send().await.unwrap();
+    let opening = bucket.s3.create_multipart_upload().bucket("data").key("k");
+    let copy = (bucket.s3.upload_part_copy().bucket("data").key("k"))
+        .set_upload_id(opening.send().await.unwrap().upload_id)
+        .part_number(1)
+        .copy_source("data/source");
+    let copy = async |range| code(copy.clone().copy_source_range(range).send().await);
+    for range in ["bytes=1-4", "bytes=4-5", "bytes=1-", "bytes=-2"] {
+        assert_eq!(copy(range).await, "InvalidArgument", "{range}");
+    }
+    assert_eq!(copy("bytes=1-3").await, "ok");
+}
+
+#[tokio::test]
+async fn a_list_of_parts_keeps_to_its_marker_and_its_size() {
+    let Machine { bucket, .. } = &Machine::start("").await;
+    let opening = bucket.s3.create_multipart_upload().bucket("data").key("k");
+    let id = opening.send().await.unwrap().upload_id.unwrap();
+    for number in [1, 2, 10, 11] {
+        let part = bucket.s3.upload_part().bucket("data").key("k");
+        part.upload_id(&id)
+            .part_number(number)
+            .send()
+            .await
+            .unwrap();
+    }
+    let page = async |after| {
+        let list = bucket
+            .s3
+            .list_parts()
+            .bucket("data")
+            .key("k")
+            .upload_id(&id);
+        let page = list
+            .part_number_marker(after)
+            .max_parts(2)
+            .send()
+            .await
+            .unwrap();
+        let numbers = Vec::from_iter(page.parts().iter().flat_map(|it| it.part_number));
+        (
+            numbers,
+            page.is_truncated.unwrap(),
+            page.next_part_number_marker.unwrap_or_default(),
+        )
+    };
+    assert_eq!(page("1").await, (vec![2, 10], true, "10".to_owned()));
+    assert_eq!(page("10").await, (vec![11], false, "11".to_owned()));
+}
