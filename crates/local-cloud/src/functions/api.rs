@@ -14,6 +14,8 @@ use super::function::{self, Deployment, Version};
 pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 const MAX_EVENT_BYTES: usize = 1 << 20;
 const MAX_VARIABLES_BYTES: usize = 4 << 10;
+/// These variables put a proxy between the workers and the stand-in.
+const ENDPOINTS: [&str; 2] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL_LAMBDA"];
 
 pub type Answer = Response<Bytes>;
 
@@ -88,7 +90,8 @@ pub fn parse(request: Request<Bytes>, deployment: &Deployment) -> Operation {
                 None => error(
                     StatusCode::BAD_REQUEST,
                     "InvalidParameterValueException",
-                    "The stand-in cloud can change only variables named SKYSORT_*, of which it takes 4 KB",
+                    "The stand-in cloud can change only the variables SKYSORT_*, AWS_ENDPOINT_URL_S3 and \
+                     AWS_ENDPOINT_URL_LAMBDA, of which it takes 4 KB",
                 ),
             }
         }
@@ -112,7 +115,7 @@ pub fn parse(request: Request<Bytes>, deployment: &Deployment) -> Operation {
 }
 
 /// The variables in an UpdateFunctionConfiguration, if it sets nothing else and they fit. Any but
-/// skysort's own could choose code for a worker to run, as `LD_PRELOAD` does.
+/// skysort's own and the endpoints could choose code for a worker to run, as `LD_PRELOAD` does.
 fn new_variables(payload: &[u8]) -> Option<BTreeMap<String, String>> {
     let mut settings: BTreeMap<String, Value> = serde_json::from_slice(payload).ok()?;
     let variables = settings.remove("Environment")?.get("Variables")?.clone();
@@ -124,7 +127,8 @@ fn new_variables(payload: &[u8]) -> Option<BTreeMap<String, String>> {
                 .bytes()
                 .all(|it| it.is_ascii_alphanumeric() || it == b'_')
     };
-    (fits && settings.is_empty() && variables.keys().all(is_own)).then_some(variables)
+    let is_harmless = |name: &String| is_own(name) || ENDPOINTS.contains(&name.as_str());
+    (fits && settings.is_empty() && variables.keys().all(is_harmless)).then_some(variables)
 }
 
 fn parse_invoke(kind: &[u8], version: Version, payload: Bytes) -> Operation {

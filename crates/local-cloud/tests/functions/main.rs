@@ -54,7 +54,7 @@ fn main() {
         launchers::one_that_is_frozen_is_offered_nothing,
         launchers::nor_is_one_whose_store_does_not_serve,
         launchers::a_driver_starts_another_on_another_machine,
-        variables::a_request_sets_only_skysorts_own,
+        variables::a_request_sets_none_that_could_choose_code,
         drivers::a_driver_has_its_own_memory_and_only_drivers_may_invoke,
         drivers::drivers_and_workers_are_struck_apart,
         drivers::an_event_can_run_twice_or_never,
