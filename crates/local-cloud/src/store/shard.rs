@@ -26,6 +26,7 @@ use super::{
     disk::on_disk,
     journal::{Journal, Place},
     layout::Layout,
+    stalls::LONGEST_CALL,
     table::Table,
 };
 use crate::{
@@ -36,7 +37,10 @@ use crate::{
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(1);
+/// A change waits this long for a disk or an index that fails. If they are only slow, it waits on.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The shard, its witness and its index sync one after another.
+const SLOWEST_SETTLING: Duration = LONGEST_CALL.saturating_mul(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const DISK_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A lost disk may hold changes that were never acknowledged. Its successor counts on from beyond any.
@@ -54,6 +58,8 @@ pub struct Shard {
     changed: Notify,
     /// The latest settled version; `None` until the index has vouched for this disk.
     settled: watch::Sender<Option<u64>>,
+    /// Whether the last try at settling succeeded.
+    is_sound: watch::Sender<bool>,
     lock: File,
 }
 
@@ -93,6 +99,7 @@ impl Shard {
             journal,
             changed: Notify::new(),
             settled: watch::Sender::new(None),
+            is_sound: watch::Sender::new(false),
             lock,
         })
     }
@@ -141,9 +148,15 @@ impl Shard {
 
     async fn await_settled(&self, version: u64, limit: Duration) -> Result<()> {
         let mut settled = self.settled.subscribe();
-        match timeout(limit, settled.wait_for(|settled| *settled >= Some(version))).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(Refusal::unavailable(format_args!(
+        let giving_up = async {
+            sleep(limit).await;
+            let mut is_sound = self.is_sound.subscribe();
+            _ = timeout(SLOWEST_SETTLING, is_sound.wait_for(|is_sound| !is_sound)).await;
+        };
+        tokio::select! {
+            biased;
+            _ = settled.wait_for(|settled| *settled >= Some(version)) => Ok(()),
+            () = giving_up => Err(Refusal::unavailable(format_args!(
                 "Shard {} cannot vouch for its data.",
                 self.place.shard + 1
             ))),
@@ -160,7 +173,10 @@ impl Shard {
             let report = self.write_journal(reported).await;
             let version = report.version;
             reported = None;
-            match self.send(report).await {
+            let verdict = self.send(report).await;
+            self.is_sound
+                .send_replace(matches!(verdict, Ok(Verdict::Accepted)));
+            match verdict {
                 Ok(Verdict::Accepted) => {
                     reported = Some(version);
                     self.settled.send_replace(reported);
@@ -244,6 +260,7 @@ impl Shard {
                     self.dir.display()
                 ),
             }
+            self.is_sound.send_replace(false);
             sleep(DISK_RETRY_PAUSE).await;
         }
         self.blobs.discard(replaced.iter().map(|entry| entry.blob));

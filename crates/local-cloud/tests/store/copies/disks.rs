@@ -332,7 +332,7 @@ pub fn spoil_file(file: &Path) {
 /// Waits for the other stores to hold everything, once `spoil` has had the first one's blobs.
 async fn is_copied_after(spoil: impl FnOnce(&Path)) {
     let mut rig = Rig::start(3, "").await;
-    rig.front().fill(30).await;
+    let keys = rig.front().fill(30).await;
     // A start brings on the audit that would otherwise take a minute to come.
     rig.kill(0).await;
     rig.cut_off(&[0]);
@@ -340,5 +340,5 @@ async fn is_copied_after(spoil: impl FnOnce(&Path)) {
     spoil(&rig.dir(0).join("blobs"));
     rig.cut_off(&[]);
     let has_all = |store| fs::read_dir(rig.dir(store).join("blobs")).unwrap().count() >= 31;
-    eventually(async || has_all(1) && has_all(2)).await;
+    eventually(async || has_all(1) && has_all(2) && rig.has_two_copies_of(&keys)).await;
 }

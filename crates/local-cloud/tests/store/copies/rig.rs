@@ -197,7 +197,8 @@ impl Rig {
         let mut blobs = BTreeMap::<_, Vec<_>>::new();
         for (&store, _) in self.running.range(..self.stores) {
             for file in fs::read_dir(self.dir(store).join("blobs"))
-                .unwrap()
+                .into_iter()
+                .flatten()
                 .flatten()
             {
                 if let Ok(contents) = fs::read(file.path()) {

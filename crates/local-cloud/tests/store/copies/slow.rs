@@ -31,7 +31,16 @@ async fn a_leader_is_chosen_though_a_vote_takes_longer_than_a_lease_lasts() {
 
 #[tokio::test]
 async fn a_write_waits_for_disks_that_are_slow_and_do_not_hang() {
-    let rig = Rig::start(3, "").await;
+    waits_for_slow_disks("").await;
+}
+
+#[tokio::test]
+async fn so_it_does_with_one_copy() {
+    waits_for_slow_disks("--copies 1").await;
+}
+
+async fn waits_for_slow_disks(arguments: &str) {
+    let rig = Rig::start(3, arguments).await;
     let keys = rig.front().fill(1).await;
     rig.delay_syncs(11_000..=11_000);
     assert_eq!(code(rig.front().delete(&keys).send().await), "ok");
