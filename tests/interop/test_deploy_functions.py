@@ -1,6 +1,7 @@
 """The extra worker functions, the driver function and its role, against moto."""
 
 import json
+from pathlib import Path
 
 import pytest
 import test_deploy
@@ -112,3 +113,13 @@ def test_a_role_that_cannot_be_updated_keeps_no_right_that_is_withdrawn(deploy, 
     weeks = [f"--output=s3://data/results/2026-week-{week:02}/" for week in range(24)]
     assert "with one function" in deploy(*weeks, *withdrawal).stderr
     assert not {"skysort-driver", DRIVER_ROLE} & set(contents(moto))
+
+
+def test_the_same_command_with_one_more_location_keeps_the_worker(deploy, moto, worker, tmp_path):
+    roles = ["--role", foreign_role(moto, "for-workers"), "--driver-role", foreign_role(moto, "for-drivers")]
+    command = [*LOCATIONS, *SMALL, *roles, "--functions", 2]
+    deploy(*command)
+    before = sizes(moto, "skysort")
+    (tmp_path / "theirs").write_bytes(Path(worker).read_bytes() + b"\0")
+    deploy(*command, "--input", "s3://data/more/", "--worker-binary", tmp_path / "theirs")
+    assert before and sizes(moto, "skysort") == before

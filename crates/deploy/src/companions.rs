@@ -72,6 +72,25 @@ impl Deployer {
         })
     }
 
+    /// Whether the companions that the first function `had` are all that `request` says of them.
+    pub(crate) async fn has_as_asked(
+        &self,
+        plan: &Plan,
+        request: &Request,
+        had: Company,
+    ) -> Result<bool, Error> {
+        let mut role = None;
+        if request.driver_role_arn.is_some() && had.has_driver {
+            let driver = self.function.companion(self.driver_name());
+            role = plan
+                .existing(driver.describe())
+                .await?
+                .map(|it| it.role_arn);
+        }
+        Ok(role == request.driver_role_arn
+            && request.functions.is_none_or(|it| it == had.extras + 1))
+    }
+
     /// Plans the drivers' role, which reaches all of `access`. Returns whether they have a role.
     pub(crate) async fn plan_driver_role(
         &self,

@@ -123,10 +123,12 @@ impl Deployer {
             .map(|it| Company::offered(&it.settings.offer))
             .unwrap_or_default();
         let loses_company = is_alone && had_company.size() > 0;
+        let keeps_company = self.has_as_asked(&plan, request, had_company).await?;
         let kept = deployed.as_ref().filter(|function| {
             function.settings.offer.scratch == scratch
                 && plan.role_arn.as_ref() == Some(&function.role_arn)
                 && only_adds_access(request, function)
+                && keeps_company
                 && !loses_company
         });
         let mut has_driver = kept.map_or(!is_alone, |_| had_company.has_driver);
@@ -608,7 +610,6 @@ impl Deployer {
 /// other would change the function under running jobs.
 fn only_adds_access(request: &Request, function: &Existing) -> bool {
     !request.access.is_empty()
-        && !request.names_companions()
         && function.is_current
         && (request.memory_mib).is_none_or(|mib| mib == function.settings.memory_mib)
         && (request.architecture).is_none_or(|it| it == function.architecture)
