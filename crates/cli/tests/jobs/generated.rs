@@ -99,3 +99,20 @@ fn a_label_does_not_vouch_for_a_file_in_the_cloud() {
     runtime.block_on(put).unwrap();
     world.run(line).fails(1, &[name, "not as it was written"]);
 }
+
+#[test]
+fn damage_outside_the_rows_of_parquet_is_found() {
+    for world in World::both() {
+        let line = "gen @data/ --format parquet --size 100kB --workers 1";
+        world.run(line).ok();
+        world.run(line).ok();
+        let name = world.names(".parquet").remove(0);
+        world.edit(&name, |bytes| {
+            let writer = bytes.windows(7).rposition(|it| it == b"skysort");
+            bytes[writer.unwrap()] ^= 2;
+        });
+        world
+            .run(line)
+            .fails(1, &[&name, "is not as it was written"]);
+    }
+}

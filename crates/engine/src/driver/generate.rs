@@ -210,7 +210,7 @@ impl Client {
         // Only a reading shows that the files of an earlier run still hold their records.
         let summary_of = |file: &InputFile| known.get(&Series::Generated.cell(job, &file.path)?);
         let (kept, expected): (Vec<_>, Vec<_>) = (stored.iter())
-            .filter_map(|file| Some((file.clone(), summary_of(file)?.totals)))
+            .filter_map(|file| Some((file.clone(), summary_of(file)?)))
             .unzip();
         if !kept.is_empty() {
             let written = Written {
@@ -222,7 +222,15 @@ impl Client {
             };
             ledger.reset_progress();
             let found = self.read_back(&fleet, written, &mut ledger).await?;
-            if let Some(at) = (0..kept.len()).find(|&at| found[at].totals != expected[at]) {
+            let differs = |&at: &usize| {
+                let crc32 = |summary: &Summary| Some(summary.encoded.as_ref()?.crc32);
+                // Parquet that a worker of another size has made has other bytes.
+                let is_comparable = kept[at].bytes == expected[at].file_bytes(&layout);
+                let crcs = crc32(&found[at]).zip(crc32(expected[at]));
+                found[at].totals != expected[at].totals
+                    || is_comparable && crcs.is_some_and(|(a, b)| a != b)
+            };
+            if let Some(at) = (0..kept.len()).find(differs) {
                 return Err(damaged(&kept[at].path));
             }
         }
