@@ -2,6 +2,7 @@
 //! that version wrote them on its stand-in cloud. Those of 0.2.0 had a driver that was interrupted,
 //! and workers that outlived it. The tables were sorted by `id` from two folders, `dt=1` and `dt=2`.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::Value;
@@ -13,8 +14,16 @@ use skysort_core::table::{Format, Quote};
 use crate::evidence::delete_all;
 use crate::world::{DATA, World, fixture};
 
-/// They had the protocols 1 to 6.
-const VERSIONS: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
+/// They had the protocols 1 to 6, and 8.
+const VERSIONS: [&str; 7] = [
+    "0.1.0",
+    "0.2.0",
+    "0.3.0",
+    "0.4.0",
+    "0.5.0",
+    "0.6.0",
+    "0.7.0-dev",
+];
 
 /// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
 fn world_with(version: &str, job: &str) -> (World, Vec<u8>) {
@@ -160,7 +169,7 @@ fn an_unfinished_job_is_resumed_only_by_its_own_version() {
 
 #[test]
 fn each_release_is_told_by_its_protocol() {
-    for (version, protocol) in VERSIONS.into_iter().zip(1..) {
+    for (version, protocol) in VERSIONS.into_iter().zip((1..=6).chain([8])) {
         let record = fixture(&format!("{version}/committed/_job/000001.job.json"));
         let job: Job = unseal(&fs::read(record).unwrap()).unwrap();
         assert_eq!(job.protocol, Protocol(protocol));
@@ -277,6 +286,9 @@ fn a_table_opens_and_merges() {
         ("0.6.0/csv", csv),
         ("0.6.0/parquet", json),
         ("0.6.0/folders", folders),
+        ("0.7.0-dev/csv", csv),
+        ("0.7.0-dev/parquet", json),
+        ("0.7.0-dev/folders", folders),
     ] {
         let world = World::cloud("");
         let cat = |name| String::from_utf8(world.run(&format!("cat @{name}/")).ok().out).unwrap();
@@ -289,6 +301,38 @@ fn a_table_opens_and_merges() {
         assert_eq!(cat("again"), rows, "{result}");
         world.run("sort @out/ @copy/ @both/ --by id").ok();
         assert_eq!(world.manifest("both").records, 8, "{result}");
+    }
+}
+
+/// They were sorted from `feed` with `--by u.id --where n>0 --null=- --max-bad-rows 1`.
+#[test]
+fn results_with_bad_rows_and_partitions_open_merge_and_regain_their_manifests() {
+    for result in ["0.7.0-dev/transformed", "0.7.0-dev/partitioned"] {
+        let world = World::cloud("");
+        world.put_fixture("0.7.0-dev/feed", "feed");
+        world.put_fixture(result, "out");
+        world.run("verify @out/ --input @feed/").ok();
+        world.run("sort @out/ @again/ --by u.id").ok();
+        let row = world.run("cat @again/ --key 2").ok().json();
+        assert_eq!(
+            row,
+            serde_json::json!({"u": {"id": 2}, "area": "EU", "n": 1.5})
+        );
+        assert_eq!(world.manifest("again").records, 3);
+
+        let metadata = fs::read(fixture(&format!("{result}.metadata.json"))).unwrap();
+        let (s3, runtime) = world.s3();
+        for (part, metadata) in serde_json::from_slice::<BTreeMap<String, _>>(&metadata).unwrap() {
+            let put = s3
+                .put_object()
+                .bucket("bucket")
+                .body(world.get(&part).into());
+            (runtime.block_on(put.key(part).set_metadata(metadata).send())).unwrap();
+        }
+        let manifest = world.get("out/_manifest.json");
+        world.delete("out/_manifest.json");
+        world.run("clean @out/").ok();
+        assert!(world.get("out/_manifest.json") == manifest, "{result}");
     }
 }
 
