@@ -73,12 +73,12 @@ class Exchange(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(body)
 
-    def forward(self, url, path=None):
+    def forward(self, url, path=None, change=lambda body: body):
         """Passes the request on with its headers untouched, so that its signature still holds."""
         with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc)) as upstream:
             upstream.request(self.command, path or self.path, self.body, dict(self.headers))
             response = upstream.getresponse()
-            self.reply(response.status, response.read(), response.getheaders())
+            self.reply(response.status, change(response.read()), response.getheaders())
 
 
 @contextlib.contextmanager

@@ -277,6 +277,10 @@ pub(crate) fn is_protected(config: &SdkConfig) -> bool {
         .is_none_or(|url| url.parse().is_ok_and(|uri| is_tls_or_loopback(&uri)))
 }
 
+pub(crate) fn is_plain_http(config: &SdkConfig) -> bool {
+    endpoint_url(config, "S3").is_some_and(|url| !url.starts_with("https:"))
+}
+
 fn is_tls_or_loopback(endpoint: &http::Uri) -> bool {
     let host = endpoint.host().unwrap_or_default();
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();

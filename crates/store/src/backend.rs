@@ -133,6 +133,11 @@ pub trait Backend: Send + Sync {
     /// Has the store refuse each later request for this bucket, unless `account` owns it.
     fn expect_owner(&self, _account: &str) {}
 
+    /// Whether its answers come without TLS, so that nothing notices if they change on the way.
+    fn is_plain_http(&self) -> bool {
+        false
+    }
+
     /// See [`Store::is_protected`](super::Store::is_protected).
     fn is_protected(&self) -> bool {
         true

@@ -152,6 +152,21 @@ impl Store {
         Err(StoreError::Damaged(self.url(name), cause))
     }
 
+    /// Describes an object whose size nothing else will check. Without TLS, two readings must agree on that.
+    pub async fn head_surely(&self, name: &str) -> Result<Option<Head>> {
+        let mut sizes = Vec::new();
+        for _ in 0..READS_OF_DAMAGE {
+            match self.head(name).await? {
+                Some(head) if self.backend().is_plain_http() && !sizes.contains(&head.bytes) => {
+                    sizes.push(head.bytes)
+                }
+                head => return Ok(head),
+            }
+        }
+        let cause = "no two readings of its size agree".to_owned();
+        Err(StoreError::Damaged(self.url(name), cause))
+    }
+
     /// Describes an object, if it exists.
     pub async fn head(&self, name: &str) -> Result<Option<Head>> {
         let head = self.look_up(name, true, |home| home.stripe.backend.head(&home.name));

@@ -39,6 +39,7 @@ pub(super) struct Service {
     client: Client,
     sender: Arc<Sender>,
     is_protected: bool,
+    is_plain_http: bool,
     buckets: Mutex<BTreeMap<String, Arc<Bucket>>>,
 }
 
@@ -59,6 +60,7 @@ pub(super) struct S3 {
     client: Client,
     sender: Arc<Sender>,
     is_protected: bool,
+    is_plain_http: bool,
     bucket: Arc<Bucket>,
     prefix: String,
 }
@@ -70,6 +72,7 @@ impl Service {
             client: aws::s3_client_over(config, pool.clone()),
             sender: Arc::new(Sender::new(config, pool)),
             is_protected: aws::is_protected(config),
+            is_plain_http: aws::is_plain_http(config),
             buckets: Mutex::default(),
         }
     }
@@ -86,6 +89,7 @@ impl Service {
             client: self.client.clone(),
             sender: self.sender.clone(),
             is_protected: self.is_protected,
+            is_plain_http: self.is_plain_http,
             bucket: bucket.clone(),
             prefix,
         }
@@ -221,6 +225,10 @@ impl Backend for S3 {
 
     fn expect_owner(&self, account: &str) {
         self.bucket.owner.get_or_init(|| account.to_owned());
+    }
+
+    fn is_plain_http(&self) -> bool {
+        self.is_plain_http
     }
 
     fn is_protected(&self) -> bool {

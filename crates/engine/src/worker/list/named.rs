@@ -43,7 +43,7 @@ async fn find(stores: &Stores, location: &Location) -> Result<Option<Roster>, Su
         return Ok(None);
     };
     let store = stores.open(&folder);
-    let Some(head) = store.head(name).await? else {
+    let Some(head) = store.head_surely(name).await? else {
         return Ok(None);
     };
     if location.is_s3() {

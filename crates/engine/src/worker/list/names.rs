@@ -241,7 +241,7 @@ impl Request {
             ..Query::default()
         };
         folders[self.folder]
-            .list_page(&query, self.token.as_deref())
+            .list_page_surely(&query, self.token.as_deref())
             .await
     }
 }

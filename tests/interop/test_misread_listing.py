@@ -1,0 +1,41 @@
+"""Without TLS, a listing can change on its way."""
+
+import pytest
+from support import assert_result, client, serving, upload_records
+
+
+@pytest.mark.parametrize(("sent", "received"), [(b"<Size>1", b"<Size>0"), (b"Ob<", b"_b<")])
+def test_one_flipped_bit_loses_no_file(skysort, stand_in, sent, received):
+    s3 = client("s3", stand_in)
+    s3.create_bucket(Bucket="job")
+    expected = upload_records(s3, "job", ["in/Oa", "in/Ob"], 100)
+    flips = []
+
+    def flip(body):
+        if flips or sent not in body or b"ListBucketResult" not in body or b"Ob<" not in body:
+            return body
+        flips.append(body)
+        return body.replace(sent, received, 1)
+
+    with serving(lambda exchange: exchange.forward(stand_in["AWS_ENDPOINT_URL"], change=flip)) as url:
+        skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", "s3://job/in/", "s3://job/out/", "--local", "--workers=2")
+    assert flips
+    assert_result(s3, "job", "out/", expected)
+
+
+def test_a_named_file_is_not_cut_to_a_misread_size(skysort, stand_in):
+    s3 = client("s3", stand_in)
+    s3.create_bucket(Bucket="job")
+    expected = upload_records(s3, "job", ["a.dat", "b.dat"], 100)
+    misread = [[("content-length", 0), ("etag", s3.head_object(Bucket="job", Key="b.dat")["ETag"])]]
+
+    def answer(exchange):
+        if misread and (exchange.command, exchange.path) == ("HEAD", "/job/b.dat"):
+            return exchange.reply(200, headers=misread.pop())
+        return exchange.forward(stand_in["AWS_ENDPOINT_URL"])
+
+    with serving(answer) as url:
+        paths = [f"s3://job/{it}" for it in ["a.dat", "b.dat", "out/"]]
+        skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", *paths, "--local", "--workers=2")
+    assert not misread
+    assert_result(s3, "job", "out/", expected)
