@@ -2,6 +2,7 @@
 
 CI refused a release that had passed the same run, for two tests. Running the suites again and again, at a load of 150 to 290 on 32 cores, showed two more.
 One of the four had found a bug. All counts are measured, and the load changed between them.
+The second and the fourth change hid bugs, and [were undone](making-fault-tests-strict-again.md).
 
 | test | failed | cause | change | then |
 | --- | --- | --- | --- | --- |

@@ -53,10 +53,10 @@ def test_a_random_feed_sorts_as_duckdb_says(skysort, isolated, tmp_path, seed):
 
 @pytest.mark.parametrize(
     ("stand_in", "driver"),
-    # Kills at any upload would strike a driver in a function every second or two.
-    [(KILLS, "laptop"), (KILLS, "cloud"), (KILLS[:-2], "laptop")],
+    # Kills at any upload strike a driver in a function every second or two, so the last case takes minutes.
+    [(KILLS, "laptop"), (KILLS, "cloud"), (KILLS[:-2], "laptop"), (KILLS[:-2], "cloud")],
     indirect=["stand_in"],
-    ids=["bad-rows", "bad-rows-cloud", "any-upload"],
+    ids=["bad-rows", "bad-rows-cloud", "any-upload", "any-upload-cloud"],
 )
 @pytest.mark.parametrize("seed", [0, 1, 4])
 def test_it_does_so_while_workers_are_killed(skysort, stand_in, driver, tmp_path, seed):

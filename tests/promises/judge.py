@@ -171,6 +171,8 @@ def bad_rows_are_set_aside_once(record: Record, history: History) -> Iterator[st
             (file, None if offset > record.counted_bytes and found[file, None, offset, text] else line, offset, text)
             for file, line, offset, text in bad.elements()
         )
+        if uncounted := [offset for _, line, offset, _ in bad if line is None and offset <= Record.counted_bytes]:
+            yield f"lines are not counted in time: at {snapshot.moment}, from byte {min(uncounted)} of a file"
         for rows, word in ((bad - found, "few"), (found - bad, "many")):
             if rows:
                 yield f"at {snapshot.moment}, _rejected/ has {rows.total()} rows too {word}, such as {next(iter(rows))}"

@@ -73,7 +73,7 @@ def bad_rows_get_their_limit_late(trial: Trial) -> None:
     job.finish()
 
 
-@scenario(repeats=4, quick_turns=())
+@scenario(repeats=4, quick_turns=(), known_issues=("bad-rows-are-set-aside-once: lines are not counted in time",))
 def bad_rows_outlast_their_drivers(trial: Trial) -> None:
     """Drivers hand over during the first pass, and get every event twice."""
     trial.form = DIRTY
@@ -82,7 +82,7 @@ def bad_rows_outlast_their_drivers(trial: Trial) -> None:
     audit(job)
 
 
-@scenario(repeats=4, needs="corrupt-object", quick_turns=())
+@scenario(repeats=4, needs="corrupt-object", quick_turns=(0, 1))
 def bad_rows_are_lost_or_corrupted(trial: Trial) -> None:
     """Each of their files is damaged as it is stored, until one has been."""
     job = trial.job(trial.draw_table(DIRTY), trial.options(trial.rng.choice("23")))

@@ -32,12 +32,12 @@ def cloud_driver_is_killed(trial: Trial) -> None:
     job = relayed_job(trial, "--kill 10%" if trial.seed % 2 else "", seconds=15)
     job.succeeds(job.run("sort", "--detach"))
     time.sleep(trial.rng.uniform(0, 10))
-    strike(trial, job, ON_DUTY, signal.SIGKILL)
+    job.expect(strike(trial, job, ON_DUTY, signal.SIGKILL), "a driver should be struck")
     commits_unwatched(job)
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", quick_turns=(), known_issues=("bill-is-true", "cloud-drivers-end"))
+@scenario(repeats=6, needs="driver-struck", known_issues=("bill-is-true", "cloud-drivers-end"))
 def cloud_driver_is_killed_in_the_commit(trial: Trial) -> None:
     """A slow store gives each step some length. Nobody watches until all is over."""
     job = relayed_job(trial, "--latency 80ms", seconds=15)
@@ -49,13 +49,14 @@ def cloud_driver_is_killed_in_the_commit(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", quick_turns=())
+@scenario(repeats=6, needs="driver-struck")
 def cloud_driver_is_frozen(trial: Trial) -> None:
     """It wakes about when its standby takes over, well after that, or after the commit."""
     job = relayed_job(trial, FAILING_WORKERS)
     job.succeeds(job.run("sort", "--detach"))
     time.sleep(trial.rng.uniform(0, 12))
     frozen = strike(trial, job, ON_DUTY, signal.SIGSTOP)
+    job.expect(frozen, "a driver should be struck")
     wait_until(lambda: writes(job, "/_manifest.json"), (trial.rng.uniform(6, 9), 14, 150)[trial.seed % 3], every=0.1)
     wake(trial, frozen)
     commits_unwatched(job)
@@ -63,7 +64,7 @@ def cloud_driver_is_frozen(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", quick_turns=())
+@scenario(repeats=6, needs="driver-struck")
 def cloud_drivers_are_all_lost(trial: Trial) -> None:
     """Then two laptops come at once."""
     job = relayed_job(trial, FAILING_WORKERS)
@@ -79,7 +80,7 @@ def cloud_drivers_are_all_lost(trial: Trial) -> None:
     audit(job)
 
 
-@scenario(repeats=4, quick_turns=())
+@scenario(repeats=4)
 def cloud_drivers_hand_over(trial: Trial) -> None:
     """The laptop is killed once the workers have begun."""
     job = relayed_job(trial, f"{SHORT_LIVES} --kill 5% --double-event {trial.seed % 2 * 100}%", seconds=40)
@@ -118,7 +119,7 @@ FAULTS = (
 
 
 def _watched_under(name: str, options: str) -> None:
-    @scenario(repeats=4, name=f"cloud-drivers-under-{name}", quick_turns=())
+    @scenario(repeats=4, name=f"cloud-drivers-under-{name}", quick_turns=(0,) if name == "bad-events" else ())
     def script(trial: Trial) -> None:
         job = relayed_job(trial, options)
         job.finish()
@@ -129,7 +130,7 @@ for _fault in FAULTS:
     _watched_under(*_fault)
 
 
-@scenario(repeats=4, quick_turns=(), known_issues=("bill-is-true",))
+@scenario(repeats=4, known_issues=("bill-is-true",))
 def cloud_drivers_in_an_outage(trial: Trial) -> None:
     """In half of the trials it outlasts their lives, and the `sort` that watches must start another."""
     job = relayed_job(trial, SHORT_LIVES if trial.seed % 2 else "")
@@ -183,7 +184,7 @@ def cloud_drivers_share_a_full_quota(trial: Trial) -> None:
         finish_by(job, "wait")
 
 
-@scenario(repeats=4, quick_turns=())
+@scenario(repeats=4)
 def cloud_drivers_keep_to_their_input(trial: Trial) -> None:
     """Before any handover, a file is added to the input, or all its files are replaced."""
     job = relayed_job(trial, "--timeout 24s")

@@ -49,8 +49,18 @@ def _job_and_control(trial: Trial) -> tuple[Job, Job]:
 
 @scenario(repeats=6)
 def second_driver_joins(trial: Trial) -> None:
-    """It starts with the first, or in the first pass."""
+    _join(trial, *_job_and_control(trial))
+
+
+@scenario(repeats=6, known_issues=("scenario: it cost 1.2",))
+def second_cloud_driver_joins(trial: Trial) -> None:
     job, control = _job_and_control(trial)
+    job.env["SKYSORT_DRIVER"] = control.env["SKYSORT_DRIVER"] = "cloud"
+    _join(trial, job, control)
+
+
+def _join(trial: Trial, job: Job, control: Job) -> None:
+    """A second driver starts with the first, or in the first pass."""
     calm, first = control.start("sort"), job.start("sort")
     if trial.seed % 2 == 0:
         reaches(job, first, "/attempts/")

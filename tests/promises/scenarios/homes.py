@@ -174,7 +174,7 @@ def cancel_without_a_bucket(trial: Trial) -> None:
     _cleans_up(trial, job, lambda: None)
 
 
-@scenario(repeats=1, quick_turns=(), known_issues=("scenario: a job that lacks a part",))
+@scenario(repeats=1, known_issues=("scenario: a job that lacks a part",))
 def cancel_without_a_bucket_and_a_part(trial: Trial) -> None:
     """Once the bucket is back, it must succeed; under `--unique`, at least when no part is left."""
     trial.start_cloud("--scratch-buckets 1")

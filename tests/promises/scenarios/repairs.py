@@ -54,9 +54,18 @@ def drivers_choose_different_editions(trial: Trial) -> None:
 
 @scenario(repeats=8, needs="late-edition", quick_turns=())
 def editions_are_written_after_the_commit(trial: Trial) -> None:
+    _write_late_editions(trial, 8, "300KB")
+
+
+@scenario(repeats=8, needs="corrupt-object", quick_turns=())
+def large_editions_are_written_after_the_commit(trial: Trial) -> None:
+    _write_late_editions(trial, 40, "4MB")
+
+
+def _write_late_editions(trial: Trial, megabytes: int, file_size: str) -> None:
     """Workers sleep in the last pass. They wake to names that the clean-up has left free, and a store that damages."""
     trial.start_cloud("--link 4MiB")
-    job = trial.job(trial.dataset(8, STANDARD), "--workers 4 --passes 2 --file-size 300KB")
+    job = trial.job(trial.dataset(megabytes, STANDARD), f"--workers 4 --passes 2 --file-size {file_size}")
     job.record.damaged = True
     trial.cloud.set_faults("--corrupt-object 50% --damage-keys part-")
     frozen = freeze_workers(trial, job, "part-")

@@ -25,7 +25,7 @@ def resume_after_a_kill(trial: Trial) -> None:
         job.finish()
 
 
-@scenario(repeats=4, quick_turns=())
+@scenario(repeats=4)
 def resume_is_billed_with_its_job(trial: Trial) -> None:
     """The dead driver's workers fill every slot, and the worker that compares the input needs one too."""
     job = audited_job(trial)

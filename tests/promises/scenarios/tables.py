@@ -37,6 +37,7 @@ from .store import MILD_MIX
 #: The scenarios that make or forge fixed-width bytes themselves, or that rely on the plan of such a job.
 FIXED_WIDTH_ONLY = (
     "tiny",
+    "large-editions-*",
     "probe-lands-*",
     "extreme-layouts",
     "input-is-one-object",
@@ -134,7 +135,7 @@ def blanks_damaged_around_the_commit(trial: Trial) -> None:
     job.finish(run if survives else None)
 
 
-@scenario(repeats=6, needs="altered", quick_turns=())
+@scenario(repeats=6, needs="altered")
 def result_loses_every_record_of_its_empty_cells(trial: Trial) -> None:
     """It has no outcome, and its session is set back to the first. No command may take its gaps for missing parts."""
     form = "partitioned" if trial.seed % 2 else trial.rng.choice(table.FORMS)

@@ -20,7 +20,7 @@ from ..trial import Trial, scenario
 from .cloud_drivers import BAD_EVENTS, FAILING_WORKERS, SHORT_LIVES
 
 
-@scenario(repeats=2, quick_turns=())
+@scenario(repeats=2)
 def watcher_sleeps(trial: Trial) -> None:
     """It wakes after the commit, and long after its patience."""
     job = relayed_job(trial, f"{SHORT_LIVES} --kill 5%")
@@ -70,7 +70,7 @@ def watchers_share_a_job(trial: Trial) -> None:
     audit(job)
 
 
-@scenario(repeats=6, quick_turns=())
+@scenario(repeats=6)
 def watchers_see_a_cancel(trial: Trial) -> None:
     """Two other laptops cancel at once: among handovers and late events, or with the driver dead or frozen."""
     number = (None, signal.SIGKILL, signal.SIGSTOP)[trial.seed % 3]
@@ -90,7 +90,7 @@ def watchers_see_a_cancel(trial: Trial) -> None:
     job.expect(job.settle().manifest is None, "a cancelled job should have no result")
 
 
-@scenario(repeats=4, quick_turns=())
+@scenario(repeats=4)
 def watcher_is_overtaken_by_a_restart(trial: Trial) -> None:
     """The old driver may be frozen meanwhile. The new relay must restart once, however many drivers it has."""
     job = relayed_job(trial, "--timeout 30s --double-event 50%")
