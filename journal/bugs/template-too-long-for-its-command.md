@@ -5,4 +5,5 @@
 - **Cause:** The command had no `--s3-bucket`.
 - **Fix:** It names the bucket that the worker goes to.
 - **Test:** The test of templates in `tests/interop/test_deploy_options.py`.
+- **Not shown:** The finder's script cannot judge the fix. The AWS CLI uploads the template, but moto takes `127` in its URL for the bucket.
 - **Cost:** None.

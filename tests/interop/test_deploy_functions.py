@@ -123,3 +123,10 @@ def test_the_same_command_with_one_more_location_keeps_the_worker(deploy, moto, 
     (tmp_path / "theirs").write_bytes(Path(worker).read_bytes() + b"\0")
     deploy(*command, "--input", "s3://data/more/", "--worker-binary", tmp_path / "theirs")
     assert before and sizes(moto, "skysort") == before
+
+
+def test_the_same_command_makes_a_deleted_function_again(deploy, moto):
+    deploy(*LOCATIONS, *SMALL)
+    client("lambda", moto).delete_function(FunctionName="skysort-driver")
+    deploy(*LOCATIONS, *SMALL)
+    assert "skysort-driver" in contents(moto)

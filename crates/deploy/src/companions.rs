@@ -72,22 +72,22 @@ impl Deployer {
         })
     }
 
-    /// Whether the companions that the first function `had` are all that `request` says of them.
+    /// Whether the companions that the first function `had` all exist, and are all that `request` says of them.
     pub(crate) async fn has_as_asked(
         &self,
         plan: &Plan,
         request: &Request,
         had: Company,
     ) -> Result<bool, Error> {
-        let mut role = None;
-        if request.driver_role_arn.is_some() && had.has_driver {
-            let driver = self.function.companion(self.driver_name());
-            role = plan
-                .existing(driver.describe())
-                .await?
-                .map(|it| it.role_arn);
-        }
-        Ok(role == request.driver_role_arn
+        let found = self.find(plan, had).await?;
+        let driver = found
+            .iter()
+            .find(|it| it.is_wanted && it.function.name() == self.driver_name());
+        let role = driver
+            .and_then(|it| it.existing.as_ref())
+            .map(|it| &it.role_arn);
+        Ok(found.iter().all(|it| it.existing.is_some())
+            && (request.driver_role_arn.as_ref()).is_none_or(|it| Some(it) == role)
             && request.functions.is_none_or(|it| it == had.extras + 1))
     }
 

@@ -123,14 +123,18 @@ impl Deployer {
             .map(|it| Company::offered(&it.settings.offer))
             .unwrap_or_default();
         let loses_company = is_alone && had_company.size() > 0;
-        let keeps_company = self.has_as_asked(&plan, request, had_company).await?;
-        let kept = deployed.as_ref().filter(|function| {
+        let mut kept = deployed.as_ref().filter(|function| {
             function.settings.offer.scratch == scratch
                 && plan.role_arn.as_ref() == Some(&function.role_arn)
                 && only_adds_access(request, function)
-                && keeps_company
                 && !loses_company
         });
+        if kept.is_some() {
+            let is_whole = self.has_as_asked(&plan, request, had_company).await;
+            if !is_whole.map_err(|error| plan.companion_error(error))? {
+                kept = None;
+            }
+        }
         let mut has_driver = kept.map_or(!is_alone, |_| had_company.has_driver);
         if has_driver {
             let planned = self
