@@ -3,6 +3,7 @@
 //! This needs only the store. The driver runs it for a small result. A large one is divided into
 //! ranges, and a worker runs it for each.
 
+pub(crate) mod bad_rows;
 mod examining;
 mod index;
 mod inspector;

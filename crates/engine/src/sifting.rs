@@ -10,11 +10,7 @@ use skysort_core::task::Stop;
 use skysort_core::word;
 
 use crate::columns::Unread;
-use crate::error::{Error, ErrorKind};
-use crate::store::{END, Store};
-
-/// `verify` reads the files of bad rows if they take no more, and otherwise compares only their sizes.
-const MAX_READ_BYTES: u64 = 64 << 20;
+use crate::store::Store;
 
 /// Makes sure that `output` has the file of bad rows of each split of `stage`, and none of an attempt that
 /// misread one, if attempts `may_reject` rows.
@@ -93,32 +89,4 @@ pub(crate) fn judge(
         ))),
         None => Ok(()),
     }
-}
-
-/// Fails unless `output` has the files of the rows that its manifest says were `rejected`.
-pub(crate) async fn verify_files(output: &Store, rejected: Rejected) -> Result<(), Error> {
-    let mut files = output.list(REJECTED).await?;
-    files.retain(|file| Rejected::is_name(&file.path));
-    let mut found = Rejected {
-        files: files.len() as u64,
-        bytes: files.iter().map(|it| it.bytes).sum(),
-        ..rejected
-    };
-    if found == rejected && found.bytes <= MAX_READ_BYTES {
-        found.crc32_sum = 0;
-        for file in &files {
-            let crc32 = output.fetch(&file.path, 0..END, |bytes: &[u8]| {
-                Ok(crc32fast::hash(bytes))
-            });
-            found.crc32_sum += u64::from(crc32.await?);
-        }
-    }
-    if found == rejected {
-        return Ok(());
-    }
-    Err(ErrorKind::Damaged.error(format!(
-        "the result is sound, but {} does not hold the {} rows that were set aside as they were written",
-        output.url(REJECTED),
-        rejected.records
-    )))
 }

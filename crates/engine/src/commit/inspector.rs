@@ -168,6 +168,19 @@ impl<'a> Inspector<'a> {
             .await
     }
 
+    /// Whether the object `name`, which is no part, has so many `bytes` and `crc32`.
+    pub(super) async fn check_file(&self, name: &str, bytes: u64, crc32: u32) -> Verdict {
+        let head = match self.store.head(name).await? {
+            None => return Ok(damaged(MISSING)),
+            Some(head) => head,
+        };
+        if head.bytes != bytes || stored_crc32(&head).is_some_and(|it| it != crc32) {
+            return Ok(damaged(CHANGED));
+        }
+        let reading = self.read_until(name, &head, false, |it| it.crc32 == crc32);
+        Ok(reading.await?.map(drop))
+    }
+
     /// Whether the object `name`, which has `head`, has `crc32`. If none is known, it must be plain
     /// records that have `summary`.
     pub(super) async fn check(
@@ -178,9 +191,8 @@ impl<'a> Inspector<'a> {
         crc32: Option<u32>,
         proof: Proof,
     ) -> Verdict {
-        let stored = (head.crc).filter(|crc| crc.kind == CrcKind::Crc32 && !head.may_be_composite);
-        match stored.zip(crc32) {
-            Some((stored, crc32)) if stored.value != u64::from(crc32) => {
+        match stored_crc32(head).zip(crc32) {
+            Some((stored, crc32)) if stored != crc32 => {
                 return Ok(damaged(CHANGED));
             }
             Some(_) if proof == Proof::Crc || summary.totals.records == 0 => return Ok(Ok(())),
@@ -272,6 +284,12 @@ pub(super) const MISSING: &str = "does not exist";
 
 pub(super) fn damaged<T>(error: &str) -> std::result::Result<T, Objection> {
     Err(Damage::new(error).into())
+}
+
+/// The CRC-32 of what the store has received, if it keeps one.
+fn stored_crc32(head: &Head) -> Option<u32> {
+    let crc = (head.crc).filter(|crc| crc.kind == CrcKind::Crc32 && !head.may_be_composite);
+    crc.map(|it| it.value as u32)
 }
 
 pub(super) fn label_of(head: &Head) -> Option<Label> {

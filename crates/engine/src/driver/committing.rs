@@ -14,6 +14,7 @@
 
 mod dividing;
 mod inspecting;
+mod setting_aside;
 mod tallying;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,11 +40,12 @@ use super::run::Run;
 use super::stages::Stages;
 use super::workflow::Workflow;
 use super::{Client, Fleet};
+use crate::commit::bad_rows::Counted;
 use crate::commit::{Draft, Parts};
 use crate::error::{ErrorKind, Result};
 use crate::fate;
 
-/// How many times lost parts are made again, before the store is taken to be losing them all.
+/// How many times one file is made again, before the store is taken never to keep it.
 const MAX_REPAIRS: u32 = 5;
 
 /// How a job has ended.
@@ -101,8 +103,10 @@ pub(super) struct Committer<'a> {
     part_bytes: u64,
     /// The cells whose parts were read by others than their makers, whose records lack those receipts.
     inspected: BTreeSet<u32>,
-    /// How many times parts have been made again.
-    repairs: u32,
+    /// Its files of bad rows, once the stages are known.
+    bad_rows: Counted,
+    /// How many times each cell has been made again for a file of the result.
+    repairs: BTreeMap<(Series, u32), u32>,
 }
 
 /// What a driver does next for its job.
@@ -173,7 +177,8 @@ impl<'a> Committer<'a> {
             lacks_earlier_receipts: !open.is_new,
             part_bytes: 0,
             inspected: BTreeSet::new(),
-            repairs: 0,
+            bad_rows: Counted::default(),
+            repairs: BTreeMap::new(),
         })
     }
 
@@ -196,17 +201,46 @@ impl<'a> Committer<'a> {
                     if self.output.is_swept(self.stored).await? {
                         self.output.store.delete(&[mark]).await?;
                     }
-                    match self.run_stages(Start::Stored(lost), true).await? {
-                        Err(stop @ (Stop::Abort(_) | Stop::Absent(_))) => {
-                            return Err(self.output.past_mending(&stop));
-                        }
-                        ran => ran?,
-                    }
+                    let ran = self.run_stages(Start::Stored(lost), true).await?;
+                    self.after_mending(ran)?;
                     Phase::Publish { crc32, fresh: None }
                 }
-                Phase::Ended(ending) => return Ok(ending),
+                Phase::Ended(ending) => {
+                    if let Some(manifest) = &ending.manifest {
+                        Box::pin(self.round_off(manifest)).await?;
+                    }
+                    return Ok(ending);
+                }
             };
         }
+    }
+
+    /// Fails unless the work that `ran` after the commit was done.
+    fn after_mending(&self, ran: Result<(), Stop>) -> Result<()> {
+        match ran {
+            Err(stop @ (Stop::Abort(_) | Stop::Absent(_))) => Err(self.output.past_mending(&stop)),
+            ran => Ok(ran?),
+        }
+    }
+
+    /// Sees to what lies beside the parts of `manifest`, which have passed their last check.
+    async fn round_off(&mut self, manifest: &Overview) -> Result<()> {
+        let (output, stored) = (self.output, self.stored);
+        while manifest.rejected.is_some_and(|it| it.files > 0) && !output.is_swept(stored).await? {
+            if self.bad_rows.files.is_empty() {
+                let mut stages = self.stages();
+                load(&mut stages, true).await?;
+                self.expect_result_of(&stages)?;
+            }
+            let wanting = self.wanting_bad_rows().await?;
+            if wanting.is_empty() {
+                break;
+            }
+            output.confirm(stored).await?;
+            let ran = self.set_aside_again(wanting, true).await?;
+            self.after_mending(ran)?;
+        }
+        output.remove_late_files(stored, manifest).await.map(drop)
     }
 
     async fn work(&mut self, start: Start) -> Result<Phase> {
@@ -214,6 +248,11 @@ impl<'a> Committer<'a> {
             Ok(()) => self.run_stages(start, false).await?,
             stopped => stopped,
         };
+        self.after_work(ran).await
+    }
+
+    /// What follows the work that `ran` before the commit.
+    async fn after_work(&self, ran: Result<(), Stop>) -> Result<Phase> {
         match ran {
             Ok(()) => Ok(Phase::Decide),
             Err(Stop::Abort(error)) => match self.output.is_complete(self.stored).await? {
@@ -280,6 +319,14 @@ impl<'a> Committer<'a> {
             }
         };
         let tallied = Instant::now();
+        let wanting = self.wanting_bad_rows().await?;
+        if !wanting.is_empty() {
+            if let Some(outcome) = self.standing().await? {
+                return Ok(Phase::after(outcome));
+            }
+            let ran = Box::pin(self.set_aside_again(wanting, false)).await?;
+            return self.after_work(ran).await;
+        }
         output.store.flush().await?;
         let offer = Outcome::Committed {
             manifest_crc32: crc32,
@@ -400,15 +447,29 @@ impl<'a> Committer<'a> {
 
     /// Allows the `lost` parts to be made again, unless that has been done too often.
     fn repair(&mut self, lost: Lost, error: &str) -> Result<Lost> {
-        if self.repairs == MAX_REPAIRS {
-            return Err(ErrorKind::Damaged.error(format!(
-                "a file of the result was made again {MAX_REPAIRS} times and is still damaged: {error}"
-            )));
-        }
+        let cells = BTreeSet::from_iter(lost.iter().map(|(cell, _)| *cell));
+        self.count_repairs(cells.iter().map(|&cell| (Series::Parts, cell)), error)?;
         tracing::warn!(parts = lost.len(), error, "making parts again");
-        self.repairs += 1;
-        self.parts.doubt(lost.iter().map(|(cell, _)| *cell));
+        self.parts.doubt(cells);
         Ok(lost)
+    }
+
+    /// Notes that `cells` are made again because of `error`, unless one has been too often.
+    fn count_repairs(
+        &mut self,
+        cells: impl IntoIterator<Item = (Series, u32)>,
+        error: &str,
+    ) -> Result<()> {
+        for cell in cells {
+            let repairs = self.repairs.entry(cell).or_default();
+            if *repairs == MAX_REPAIRS {
+                return Err(ErrorKind::Damaged.error(format!(
+                    "a file of the result was made again {MAX_REPAIRS} times and is still damaged: {error}"
+                )));
+            }
+            *repairs += 1;
+        }
+        Ok(())
     }
 
     /// Runs the stages until every part has been stored, or the job has an outcome. If it
@@ -419,6 +480,9 @@ impl<'a> Committer<'a> {
             Start::Empty => (Vec::new(), Lost::new()),
             Start::Stored(lost) => {
                 load(&mut stages, is_committed).await?;
+                if !is_committed && let Err(stop) = stages.judge_loaded() {
+                    return Ok(Err(stop));
+                }
                 let steps = stages.shape().steps().to_vec();
                 (self.output.stored(self.job, &steps).await?, lost)
             }
@@ -469,6 +533,7 @@ impl<'a> Committer<'a> {
 
     fn expect_result_of(&mut self, stages: &Stages<'_>) -> Result<()> {
         self.parts.expected = stages.expected()?;
+        self.bad_rows = Counted::by(self.job.id, stages.shape());
         self.passes = stages.shape().passes();
         let steps = stages.shape().steps().iter();
         let makers = steps.filter(|step| step.series == Some(Series::Parts));

@@ -200,7 +200,7 @@ impl JobHandle<'_> {
             }
             deleted.push(output.delete_scraps().await);
             if latest.is_committed() {
-                deleted.push(Ok(output.remove_strays().await?));
+                deleted.push(Ok(output.remove_strays(latest).await?));
             }
             Ok(Cleaned {
                 deleted: deleted.into_iter().sum::<Result<_>>()?,

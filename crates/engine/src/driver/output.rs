@@ -5,6 +5,7 @@ mod parts;
 mod probe;
 mod result;
 mod shortfall;
+mod strays;
 
 use std::sync::OnceLock;
 

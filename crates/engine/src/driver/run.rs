@@ -13,6 +13,7 @@ use doubting::Doubting;
 use event_loop::EventLoop;
 pub(super) use outbound::Outbound;
 use skysort_core::commit::{Destinations, Inspection, Receipt, Tallied};
+use skysort_core::facts::Sifted;
 use skysort_core::form::Form;
 use skysort_core::input::Waivers;
 use skysort_core::names::{Generation, JobId, Scratch, Series};
@@ -56,6 +57,8 @@ pub(super) struct Run<'a> {
 #[derive(Debug, Default)]
 pub(super) struct RunResults {
     pub summaries: BTreeMap<u32, Summary>,
+    /// The rows that those leave out, where there are any.
+    pub sifted: BTreeMap<u32, Sifted>,
     pub receipts: BTreeMap<u32, Receipt>,
     /// The cells whose receipts are only in the workers' records.
     pub recorded: Vec<Range<u32>>,
@@ -66,9 +69,12 @@ pub(super) struct RunResults {
 
 impl RunResults {
     fn add(&mut self, report: &Report) {
-        let cells = report.done.iter().copied();
-        self.summaries
-            .extend(cells.zip(report.summaries.iter().cloned()));
+        for (&cell, summary) in report.done.iter().zip(&report.summaries) {
+            self.summaries.insert(cell, summary.clone());
+            self.sifted.remove(&cell);
+            let facts = report.splits.iter().find(|it| it.0 == cell);
+            self.sifted.extend(facts.map(|(_, it)| (cell, it.sifted)));
+        }
         self.receipts.extend(crate::commit::receipts(report));
         self.recorded.extend(report.recorded.iter().cloned());
         self.inspected.extend(report.inspected.iter().cloned());

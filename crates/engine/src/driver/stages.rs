@@ -125,6 +125,19 @@ impl<'a> Stages<'a> {
         Ok(())
     }
 
+    /// Holds the bad rows of stages that earlier drivers have stored to this command's limit.
+    pub fn judge_loaded(&self) -> Result<(), Stop> {
+        match self
+            .job
+            .form
+            .table()
+            .filter(|_| self.shape.last_merge().is_some())
+        {
+            Some(table) => sifting::judge(&self.store, table, self.account(), self.bad_row_limit),
+            None => Ok(()),
+        }
+    }
+
     pub fn shape(&self) -> &Shape {
         &self.shape
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
+use skysort_core::facts::Sifted;
 use skysort_core::form::Form;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
@@ -22,10 +23,10 @@ use tokio::time::Instant;
 use super::input::{Listing, result_files};
 use super::ledger::Ledger;
 use super::output::Output;
-use super::run::Run;
+use super::run::{Run, RunResults};
 use super::{Check, Client, Fleet};
+use crate::commit::bad_rows;
 use crate::error::{Error, ErrorKind, Result};
-use crate::sifting;
 use crate::store::{Location, Store};
 use crate::worker::list::Inputs;
 
@@ -163,7 +164,7 @@ impl Client {
                     .await?;
             }
             if let Some(rejected) = manifest.rejected {
-                sifting::verify_files(&output.store, rejected).await?;
+                bad_rows::verify(&output.store, rejected).await?;
             }
             Ok(Verified {
                 manifest,
@@ -195,6 +196,7 @@ impl Client {
             },
         };
         let found = self.scan(fleet, store, scan, ledger).await;
+        let found = found.map(|all| all.into_iter().map(|(it, _)| it).collect());
         found.map_err(|error| match error.kind() {
             // To the workers, a file that they cannot decode is bad input.
             ErrorKind::Input => ErrorKind::Damaged.error(error),
@@ -213,16 +215,13 @@ impl Client {
         scan: Scan<'_>,
         ledger: &mut Ledger,
     ) -> Result<()> {
-        let mut answers = vec![Vec::<(Totals, u64)>::new(); scan.cells as usize];
+        let mut answers = vec![Vec::<(Totals, Sifted)>::new(); scan.cells as usize];
         let mut repeated = vec![None; answers.len()];
         for _ in 0..MOST_SCANS {
             let found = self.scan(fleet, store, scan.clone(), ledger);
             let mut read = Vec::new();
-            for (cell, summary) in found.await?.into_iter().enumerate() {
-                let totals = (
-                    summary.totals,
-                    summary.encoded.map_or(0, |it| it.dropped.records),
-                );
+            for (cell, (summary, sifted)) in found.await?.into_iter().enumerate() {
+                let totals = (summary.totals, sifted);
                 if answers[cell].contains(&totals) {
                     repeated[cell].get_or_insert(totals);
                 }
@@ -242,14 +241,14 @@ impl Client {
         )))
     }
 
-    /// The summary of each cell of `scan`.
+    /// The summary of each cell of `scan`, and the rows that it leaves out.
     async fn scan(
         &self,
         fleet: &Fleet,
         store: &Store,
         scan: Scan<'_>,
         ledger: &mut Ledger,
-    ) -> Result<Vec<Summary>> {
+    ) -> Result<Vec<(Summary, Sifted)>> {
         let memory_bytes = fleet.platform.memory_bytes;
         if memory_bytes < Budget::MIN_MEMORY_BYTES {
             return Err(PlanError::Memory {
@@ -284,13 +283,16 @@ impl Client {
             memory_bytes,
             ..self.new_run(fleet, store, form, &steps, &mut workflow)
         };
-        let summaries = self.run_once(fleet, run, ledger).await?.summaries;
+        let RunResults {
+            summaries, sifted, ..
+        } = self.run_once(fleet, run, ledger).await?;
         if summaries.len() != cells as usize {
             return Err(
                 ErrorKind::Worker.error("the workers did not report on all that they were given")
             );
         }
-        Ok(summaries.into_values().collect())
+        let with_sifted = |(cell, it)| (it, sifted.get(&cell).copied().unwrap_or_default());
+        Ok(summaries.into_iter().map(with_sifted).collect())
     }
 }
 
@@ -375,15 +377,28 @@ fn compare_input(manifest: &Manifest, read: Totals) -> Result<()> {
 }
 
 /// Fails unless the job filtered and set aside as many rows as a reading of the input has `sifted`.
-fn compare_sifted(manifest: &Manifest, sifted: u64) -> Result<()> {
-    let listed = manifest
-        .filtered
-        .unwrap_or(0)
-        .saturating_add(manifest.rejected.map_or(0, |it| it.records));
-    match listed == sifted {
-        true => Ok(()),
-        false => Err(ErrorKind::Damaged.error(format!(
-            "the job filtered or set aside {listed} rows, but the input has {sifted} such rows"
+fn compare_sifted(manifest: &Manifest, sifted: Sifted) -> Result<()> {
+    let rejected = manifest.rejected.unwrap_or_default();
+    let counts = [
+        (
+            "filtered rows",
+            manifest.filtered.unwrap_or(0),
+            sifted.filtered,
+        ),
+        ("bad rows", rejected.records, sifted.rejected.records),
+        (
+            "files that are cut short",
+            rejected.cut_files,
+            sifted.rejected.cut_files,
+        ),
+    ];
+    match counts
+        .into_iter()
+        .find(|(_, listed, found)| listed != found)
+    {
+        None => Ok(()),
+        Some((what, listed, found)) => Err(ErrorKind::Damaged.error(format!(
+            "the job counted {listed} {what}, but the input has {found}"
         ))),
     }
 }

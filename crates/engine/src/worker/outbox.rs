@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use skysort_core::commit::FileList;
-use skysort_core::facts::SplitFacts;
+use skysort_core::facts::{Sifted, SplitFacts};
 use skysort_core::records::Summary;
 use skysort_core::report::MAX_NOTICES;
 use skysort_core::task::Stop;
@@ -89,6 +89,27 @@ impl Outbox {
             summary: None,
         };
         self.queue(Upload::Cell(cell, Some(Box::new(facts))))
+    }
+
+    /// Queues the `summary` of the split `cell`, which stores nothing, and what that leaves out.
+    pub(super) fn send_summary(
+        &self,
+        cell: u32,
+        summary: Summary,
+        sifted: Sifted,
+    ) -> Result<(), Stop> {
+        let cell = Cell {
+            number: cell,
+            object: None,
+            summary: Some(summary),
+        };
+        let facts = || {
+            Box::new(SplitFacts {
+                sifted,
+                ..SplitFacts::default()
+            })
+        };
+        self.queue(Upload::Cell(cell, (!sifted.is_empty()).then(facts)))
     }
 
     /// Queues some `files` of `cell`.

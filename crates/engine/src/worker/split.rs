@@ -119,8 +119,9 @@ impl SplitWriter {
         (sifted, lines): (Sifted, Vec<u8>),
     ) -> Result<(), Stop> {
         self.facts.sifted = sifted;
-        // Once a stage is stored, its files have been checked, and nothing would remove a misreading's.
-        let is_needed = !lines.is_empty() && self.target.settled(cell).is_none();
+        // Once a stage is stored, no other file may be than the one that it counts.
+        let is_needed = !lines.is_empty()
+            && (self.target.settled(cell)).is_none_or(|it| it.sifted.rejected == sifted.rejected);
         match self.target.series {
             Series::Runs(batch) if is_needed => {
                 let name = sifted.rejected.name(self.target.job, batch, cell);

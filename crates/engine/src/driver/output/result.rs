@@ -15,7 +15,7 @@ use skysort_core::word;
 
 use super::{Output, StoredJob, load};
 use crate::commit::{
-    Checked, Draft, Indexed, Inspector, Keep, MOST_DOWNLOAD_BYTES, Parts, Proof, store_index,
+    Checked, Draft, Indexed, Inspector, Keep, MOST_DOWNLOAD_BYTES, Parts, Proof, bad_rows,
 };
 use crate::driver::input::result_files;
 use crate::driver::sessions::{Purpose, Sessions};
@@ -44,6 +44,13 @@ impl Output {
             },
         };
         self.store.delete(&whole.checked.superseded).await?;
+        Box::pin(self.remove_late_files(stored, &whole.manifest)).await?;
+        // Once the job has ended, the files of bad rows are the user's to take away.
+        if let Some(rejected) = whole.manifest.rejected
+            && !self.is_swept(stored).await?
+        {
+            bad_rows::verify(&self.store, rejected).await?;
+        }
         Ok(whole)
     }
 
@@ -112,36 +119,6 @@ impl Output {
         ErrorKind::Limit.error(self.committed_but(format!(
             "{parts} of its files are yet to be checked, and are too much to download; run the \
              same sort again with skysort {engine}, which finishes it"
-        )))
-    }
-
-    /// Deletes the editions that the manifest has superseded, and stores its index if it lacks one. Fails
-    /// if other files beside the result are named as parts.
-    /// Whoever reads `part-*` would take them for a part of it.
-    pub async fn remove_strays(&self) -> Result<u64> {
-        let Some(manifest) = self.manifest().await? else {
-            return Ok(0);
-        };
-        let found = self.store.list(&manifest.form.prefix(None)).await?;
-        let superseded = manifest.superseded(found.iter().map(|it| &it.path));
-        self.store.delete(&superseded).await?;
-        if let Some(index) = self.lacking_index(&manifest).await? {
-            store_index(&self.store, &index).await?;
-        }
-        let is_stray = |name: &String| {
-            JobId::of_part(name).is_some()
-                && manifest.file(name).is_none()
-                && superseded.binary_search(name).is_err()
-        };
-        let strays = Vec::from_iter(found.iter().filter(|it| is_stray(&it.path)));
-        let Some(first) = strays.first() else {
-            return Ok(superseded.len() as u64);
-        };
-        Err(ErrorKind::Output.error(format!(
-            "{} is named as a part, but is not in the manifest ({} such in all); no job here made \
-             them, so they are left for you to delete",
-            self.store.url(&first.path),
-            strays.len()
         )))
     }
 

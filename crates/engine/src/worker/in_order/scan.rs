@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use skysort_core::facts::{Rejected, Sifted};
 use skysort_core::records::{Encoded, Layout, Row, Summary, Totals};
 use skysort_core::table::Table;
 use skysort_core::task::{ScanTask, Stop};
 use skysort_tables::Converter;
 
 use crate::worker::invocation::{Invocation, compute};
-use crate::worker::outbox::{Cell, Outbox};
+use crate::worker::outbox::Outbox;
 use crate::worker::pieces::{self, Chunks};
 use crate::worker::stop::table_stop;
 use crate::worker::table::read::TableReader;
@@ -33,7 +34,7 @@ async fn scan_fixed(invocation: &Invocation, task: &ScanTask, outbox: Outbox) ->
     let layout = invocation.layout;
     let unique = task.is_unique();
     send_each(invocation, outbox.clone(), move || {
-        summarize_records(&layout, unique, &mut chunks, &outbox)
+        summarize_records(&layout, unique, &mut chunks, &outbox).map(|it| (it, Sifted::default()))
     })
     .await
 }
@@ -50,27 +51,24 @@ async fn scan_table(
     let table = table.clone();
     let key_bytes = task.result.map_or(0, |_| ScanTask::KEY_BYTES);
     send_each(invocation, outbox, move || {
-        let mut summary = summarize_rows(&table, unique, &mut reader, &mut converter)?;
+        let (mut summary, sifted) = summarize_rows(&table, unique, &mut reader, &mut converter)?;
         summary.clip(key_bytes);
-        Ok(summary)
+        Ok((summary, sifted))
     })
     .await
 }
 
-/// Sends for each cell of the task the summary of the `next` split.
+/// Sends for each cell of the task the summary of the `next` split, and what that leaves out.
 async fn send_each(
     invocation: &Invocation,
     outbox: Outbox,
-    mut next: impl FnMut() -> Result<Summary, Stop> + Send + 'static,
+    mut next: impl FnMut() -> Result<(Summary, Sifted), Stop> + Send + 'static,
 ) -> Result<(), Stop> {
     let mut cells = invocation.task.cells.clone();
     compute(move || {
         cells.try_for_each(|number| {
-            outbox.send(Cell {
-                number,
-                object: None,
-                summary: Some(next()?),
-            })
+            let (summary, sifted) = next()?;
+            outbox.send_summary(number, summary, sifted)
         })
     })
     .await
@@ -115,7 +113,7 @@ fn summarize_rows(
     unique: bool,
     reader: &mut TableReader,
     converter: &mut Converter,
-) -> Result<Summary, Stop> {
+) -> Result<(Summary, Sifted), Stop> {
     let mut summary = Summary::default();
     reader.begin_crc();
     let reading = reader.split(|chunk| {
@@ -130,13 +128,24 @@ fn summarize_rows(
     })?;
     summary.encoded = Some(Box::new(Encoded {
         crc32: reader.end_crc(),
-        dropped: Totals {
-            records: reading.sifted.0.records(),
-            ..Totals::default()
-        },
         ..Encoded::default()
     }));
-    Ok(summary)
+    let Sifted {
+        filtered, rejected, ..
+    } = reading.sifted.0;
+    let rejected = Rejected {
+        records: rejected.records,
+        cut_files: rejected.cut_files,
+        ..Rejected::default()
+    };
+    Ok((
+        summary,
+        Sifted {
+            filtered,
+            rejected,
+            ..Sifted::default()
+        },
+    ))
 }
 
 /// Marks the record after those of `summary` as out of order, if the last one's key starts with its `identity`.

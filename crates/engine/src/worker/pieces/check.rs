@@ -272,7 +272,7 @@ async fn second_crc(
 }
 
 /// The CRC of `range` of the file of `piece`, as another read gives it. `see` is shown its bytes.
-async fn read_again(
+pub(super) async fn read_again(
     origin: &Origin,
     piece: &Piece,
     kind: CrcKind,

@@ -5,6 +5,7 @@
 //! no stream stands unread for the store to close.
 
 mod check;
+pub(super) mod confirm;
 mod judge;
 mod origin;
 mod progress;

@@ -21,7 +21,7 @@ pub(super) struct Download {
     buffer: Option<BytesMut>,
     /// What is left to read in `buffer`.
     unread: Range<usize>,
-    /// Of what has arrived, if anyone wants it.
+    /// Of what has been read, if anyone wants it.
     pub crc: Option<crc32fast::Hasher>,
 }
 
@@ -57,9 +57,6 @@ impl Download {
         match self.chunks.wait()? {
             Arrival::Chunk { buffer, bytes, .. } => {
                 self.outbox.advance(bytes as u64);
-                if let Some(crc) = &mut self.crc {
-                    crc.update(&buffer[..bytes]);
-                }
                 self.buffer = Some(buffer);
                 self.unread = 0..bytes;
                 Ok(None)
@@ -77,6 +74,9 @@ impl BufRead for Download {
     }
 
     fn consume(&mut self, bytes: usize) {
+        if let Some((crc, buffer)) = self.crc.as_mut().zip(self.buffer.as_ref()) {
+            crc.update(&buffer[self.unread.start..][..bytes]);
+        }
         self.unread.start += bytes;
     }
 }

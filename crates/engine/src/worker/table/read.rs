@@ -26,6 +26,7 @@ use super::excerpts::Excerpts;
 use crate::columns::Columns;
 use crate::worker::invocation::Invocation;
 use crate::worker::outbox::Outbox;
+use crate::worker::pieces::confirm::confirm;
 use crate::worker::pieces::{self, Origin};
 use crate::worker::stop::{store_stop, table_stop};
 
@@ -110,7 +111,8 @@ impl TableReader {
         };
         let mut rows = Rows::new(self.chunk_bytes, &mut deliver);
         let mut profiles: Vec<FileProfile> = Vec::new();
-        let mut notes = Vec::new();
+        let (mut notes, mut unconfirmed) = (Vec::new(), Vec::new());
+        let confirms = self.table.edits.may_reject() && !self.is_scan && !self.source.0.is_local();
         let stretches = self.splits.blocking_recv().unwrap_or(Err(Stop::Yield))?;
         let stretches = stretches
             .into_iter()
@@ -124,6 +126,9 @@ impl TableReader {
             let range = piece.range.clone();
             let is_undivided = range == (0..file.bytes()) || self.table.format == Format::Parquet;
             (self.download.outbox).decode_undivided(is_undivided.then(|| file.name()));
+            let shared =
+                (confirms && excerpts.is_none() && !piece.is_whole()).then(|| piece.clone());
+            shared.iter().for_each(|_| self.begin_crc());
             let body: &mut dyn BufRead = match excerpts {
                 Some(ranges) => &mut Excerpts::new(
                     &self.source,
@@ -142,6 +147,7 @@ impl TableReader {
                 Err(Error::Input(_) | Error::Memory { .. }) => return Err(self.blame(&file, range)),
                 other => other.map_err(table_stop)?,
             }
+            unconfirmed.extend(shared.map(|piece| (piece, self.end_crc())));
             for note in self.decoder.notes() {
                 let note = format!("{}: {note}", file.name());
                 self.download.outbox.notify(note.clone());
@@ -156,12 +162,19 @@ impl TableReader {
         }
         rows.flush().map_err(|error| table_stop(error.into()))?;
         let evidence = self.download.end_split()?;
+        let sifted = self.decoder.take_sifted();
+        if !sifted.1.is_empty() {
+            let ((origin, runtime), halted) = (&self.source, self.download.outbox.halted.clone());
+            let confirm = halted.run_until_cancelled_owned(confirm(origin.clone(), unconfirmed));
+            let confirmed = futures::executor::block_on(runtime.spawn(confirm));
+            confirmed.ok().flatten().ok_or(Stop::Yield)??;
+        }
         let columns = Columns::of(&self.table, profiles).map_err(Stop::Abort)?;
         Ok(Reading {
             evidence,
             notes,
             census: self.decoder.take_census(),
-            sifted: self.decoder.take_sifted(),
+            sifted,
             profile: columns.as_ref().map(|it| it.profile.clone()),
             profiles: columns.map_or(Vec::new(), |columns| columns.profiles),
         })

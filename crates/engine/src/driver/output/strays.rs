@@ -1,0 +1,103 @@
+//! Files that lie beside a result without being of it. Whoever reads `part-*` or `_rejected/` would
+//! take them for its own.
+
+use skysort_core::facts::Rejected;
+use skysort_core::formats::manifest::Manifest;
+use skysort_core::lifecycle::Command;
+use skysort_core::names::{Generation, JobId, Series};
+
+use super::{Output, StoredJob};
+use crate::commit::bad_rows::{self, Counted};
+use crate::commit::store_index;
+use crate::driver::stages::Stages;
+use crate::error::{ErrorKind, Result};
+use crate::store::StoreError;
+
+impl Output {
+    /// Deletes what slow workers have stored beside the result of `stored`, whose `manifest` need not have
+    /// its list of files. Gives how many objects that was.
+    pub async fn remove_late_files(&self, stored: &StoredJob, manifest: &Manifest) -> Result<u64> {
+        let mut deleted = 0;
+        for generation in (1..stored.generation.0).map(Generation) {
+            let replaced = self.generation(generation).await?;
+            deleted += self.of(&replaced).sweep_again(&replaced).await?;
+        }
+        if let Some(rejected) = manifest.rejected {
+            deleted += self.remove_uncounted(stored, rejected).await?;
+        }
+        Ok(deleted)
+    }
+
+    /// Cleans up once more after a job that was `replaced`, if it has files of a result.
+    async fn sweep_again(&self, replaced: &StoredJob) -> Result<u64> {
+        let Some((job, outcome)) = replaced.id().zip(replaced.outcome.clone()) else {
+            return Ok(0);
+        };
+        let (parts, bad_rows) = (
+            replaced.prefix(&self.store, job).await?,
+            Rejected::prefix(job),
+        );
+        let (parts, bad_rows) =
+            tokio::try_join!(self.store.objects(&parts), self.store.objects(&bad_rows))?;
+        let has_parts = parts
+            .iter()
+            .any(|it| Series::Parts.cell(job, &it.path).is_some());
+        if !has_parts && bad_rows.is_empty() {
+            return Ok(0);
+        }
+        let mut errand = self.errand(replaced, 0);
+        Box::pin(errand.run(Command::Sweep(outcome))).await?;
+        // Intermediates that stay in a dead bucket are in nobody's way.
+        Ok(errand.sweep.and_then(|it| it.all().ok()).unwrap_or(0))
+    }
+
+    /// Deletes the job's files of bad rows that are not among those that were `rejected`. Only its stages
+    /// name those, so nothing is deleted unless they bear the manifest out.
+    async fn remove_uncounted(&self, stored: &StoredJob, rejected: Rejected) -> Result<u64> {
+        let is_exact = bad_rows::add_up(&bad_rows::list(&self.store).await?, rejected);
+        let Some(job) = stored.job().ok().filter(|_| !is_exact) else {
+            return Ok(0);
+        };
+        let mut stages = Stages::new(&self.store, stored.generation, job, 0);
+        match stages.load().await {
+            Err(StoreError::Damaged(..)) => return Ok(0),
+            loaded => loaded?,
+        }
+        let counted = Counted::by(job.id, stages.shape());
+        Ok(match bad_rows::add_up(&counted.files, rejected) {
+            true => counted.remove_others(&self.store, job.id).await?,
+            false => 0,
+        })
+    }
+
+    /// Deletes the editions that the manifest has superseded, and stores its index if it lacks one. Fails
+    /// if other files beside the result are named as parts.
+    /// Whoever reads `part-*` would take them for a part of it.
+    pub async fn remove_strays(&self, stored: &StoredJob) -> Result<u64> {
+        let Some(manifest) = self.manifest().await? else {
+            return Ok(0);
+        };
+        let late = self.remove_late_files(stored, &manifest).await?;
+        let found = self.store.list(&manifest.form.prefix(None)).await?;
+        let superseded = manifest.superseded(found.iter().map(|it| &it.path));
+        self.store.delete(&superseded).await?;
+        if let Some(index) = self.lacking_index(&manifest).await? {
+            store_index(&self.store, &index).await?;
+        }
+        let is_stray = |name: &String| {
+            JobId::of_part(name).is_some()
+                && manifest.file(name).is_none()
+                && superseded.binary_search(name).is_err()
+        };
+        let strays = Vec::from_iter(found.iter().filter(|it| is_stray(&it.path)));
+        let Some(first) = strays.first() else {
+            return Ok(late + superseded.len() as u64);
+        };
+        Err(ErrorKind::Output.error(format!(
+            "{} is named as a part, but is not in the manifest ({} such in all); no job here made \
+             them, so they are left for you to delete",
+            self.store.url(&first.path),
+            strays.len()
+        )))
+    }
+}
