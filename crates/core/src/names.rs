@@ -207,9 +207,13 @@ impl Generation {
 
     /// Whether `name` is that of a session of any generation, of one of its pages, or of a lease.
     pub fn is_session(name: &str) -> bool {
-        let number = name.strip_prefix(RECORDS).and_then(|it| it.split_once('.'));
-        let generation = number.and_then(|(it, _)| it.parse().ok()).map(Self);
-        generation.is_some_and(|it| name.starts_with(&it.sessions()))
+        Self::of_record(name).is_some_and(|it| name.starts_with(&it.sessions()))
+    }
+
+    /// The generation that has a record of any kind called `name`.
+    pub fn of_record(name: &str) -> Option<Self> {
+        let (number, _) = name.strip_prefix(RECORDS)?.split_once('.')?;
+        number.parse().ok().map(Self)
     }
 
     /// The generation whose job record is called `name`.

@@ -77,7 +77,7 @@ pub struct Inventory<'a> {
 pub struct Traces {
     /// It has a file named as a manifest, which may be another tool's.
     pub manifest: bool,
-    /// It has the record of a job.
+    /// It has the record of a job, or parts and anything else that a job keeps beside them.
     pub job: bool,
     /// It has a file named as a part.
     pub part: bool,
@@ -106,7 +106,7 @@ impl<'a> Inventory<'a> {
     /// depth below it unless the patterns leave out all their parts.
     pub fn possible_results(&self) -> BTreeMap<String, Traces> {
         let mut found = BTreeMap::<&str, Traces>::new();
-        let mut wanted = BTreeSet::new();
+        let (mut wanted, mut remains) = (BTreeSet::new(), BTreeSet::new());
         let mut extensions = BTreeMap::new();
         for file in &self.all {
             let (folder, name) = split_name(&file.path);
@@ -121,7 +121,12 @@ impl<'a> Inventory<'a> {
                 }
             } else if let Some(output) = job_folder(&file.path) {
                 found.entry(output).or_default().job = true;
+            } else {
+                remains.extend(folder_of_remnant(&file.path));
             }
+        }
+        for (folder, traces) in &mut found {
+            traces.job |= traces.part && remains.contains(folder);
         }
         found
             .into_iter()
@@ -351,6 +356,12 @@ fn job_folder(path: &str) -> Option<&str> {
     Generation::of_job(name)
         .filter(|_| folder.is_empty() || folder.ends_with('/'))
         .map(|_| folder)
+}
+
+/// The OUTPUT that `path` lies in, if it is any record of a job, or the index of a manifest.
+fn folder_of_remnant(path: &str) -> Option<&str> {
+    let is_remnant = |name: &str| name == MANIFEST_INDEX || Generation::of_record(name).is_some();
+    folders(path).find(|folder| is_remnant(&path[folder.len()..]))
 }
 
 /// Whether `path` is something that a job keeps beside its parts, in one of the `results`.

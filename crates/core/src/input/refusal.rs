@@ -65,7 +65,9 @@ pub enum Refusal {
     UnloadManifest(String),
     #[error("{file} cannot be read: {cause}")]
     Unreadable { file: String, cause: String },
-    #[error("{0} is the OUTPUT of a job that has not finished, so it cannot be input")]
+    #[error(
+        "{0} is the OUTPUT of a job that has not finished, or has lost its manifest, so it cannot be input"
+    )]
     Unfinished(String),
     #[error("{manifest} says that its records have {found} bytes, not {wanted}")]
     RecordSize {

@@ -1,12 +1,13 @@
 //! INPUTs that are single files, and other files that lie apart from their manifests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
-    InputFile, Refusal, Results, Roster, is_bookkeeping, is_named_as_file, is_part,
+    InputFile, KeyRange, Matcher, Refusal, Results, Roster, is_bookkeeping, is_named_as_file,
+    is_part,
 };
 use skysort_core::names::{Generation, MANIFEST, RECORDS, split_partition};
 use skysort_core::records::Layout;
@@ -87,82 +88,132 @@ async fn has_files(folder: &Store) -> Result<bool, StoreError> {
     }
 }
 
-/// Holds the parts that are named in `rosters`, and the links to parts, against the manifests beside
-/// those parts. Each roster comes with its INPUT, and whether that is a file.
+/// Holds the parts that are named in `rosters`, the folders of partitions, and the links to either, against
+/// the manifests of their results. Each roster comes with its INPUT, and whether that is a file. Those of
+/// folders have the files with these `names` that the `matcher` selects.
 pub(super) async fn check_parts<'a>(
     stores: &Stores,
     rosters: Vec<(&'a Location, bool, &'a mut Roster)>,
+    (names, matcher): (&KeyRange, &Matcher),
     layout: &Layout,
 ) -> Result<Results, SurveyError> {
-    let mut folders = BTreeMap::<_, (Store, Vec<_>)>::new();
-    let mut holds_result = BTreeMap::new();
+    let mut homes = Homes::new(stores);
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
     for (location, is_file, Roster { folder, files, .. }) in rosters {
-        let is_loose =
-            |file: &InputFile| file.proof.is_none() && is_part(split_partition(&file.path).1);
-        let above = match files.iter().any(is_loose) {
-            true => result_above(stores, location, &mut holds_result).await?,
-            false => None,
-        };
+        // The names in the manifests of what lies below each way into a result.
+        let mut ways = BTreeMap::<_, BTreeSet<_>>::new();
         for file in files.iter_mut().filter(|file| file.proof.is_none()) {
-            if let Some(store) = above.as_ref().filter(|_| is_loose(file))
-                && let Some(name) = format!("{folder}{}", file.path).strip_prefix(&store.url(""))
-            {
-                let (_, parts) =
-                    (folders.entry(store.url(""))).or_insert_with(|| (store.clone(), Vec::new()));
-                parts.push((name.to_owned(), folder.as_str(), file));
-                continue;
-            }
-            let path = location.path().map(|_| Path::new(folder).join(&file.path));
-            let target = path.and_then(part_behind);
-            let part = target.as_ref().or(is_file.then_some(location));
-            let Some((home, name)) = part.and_then(Location::as_file).filter(|it| is_part(it.1))
-            else {
+            let url = format!("{folder}{}", file.path);
+            let target = location
+                .path()
+                .and_then(|_| part_behind(url.clone().into()));
+            let is_alone = is_file || target.is_some();
+            let is_named = is_part(url.rsplit('/').next().unwrap_or_default());
+            let Some(part) = target.or_else(|| is_named.then(|| url.parse().ok())?) else {
                 continue;
             };
-            let entry = folders.entry(home.to_string());
-            let (_, parts) = entry.or_insert_with(|| (stores.open(&home), Vec::new()));
-            parts.push((name.to_owned(), folder.as_str(), file));
+            let Some((home, name)) = homes.of(&part, is_alone).await? else {
+                continue;
+            };
+            if !is_alone && let Some(way) = way_in(location, &file.path, &name) {
+                ways.entry((home.clone(), way))
+                    .or_default()
+                    .insert(name.clone());
+            }
+            parts
+                .entry(home)
+                .or_default()
+                .push((name, folder.as_str(), file));
+        }
+        for ((home, (here, there)), found) in ways {
+            let listed = homes.manifests[&home].iter().flat_map(|it| &it.files);
+            let missing = listed.filter(|it| !found.contains(&it.path));
+            let mut missing =
+                missing.filter_map(|it| Some(here.clone() + it.path.strip_prefix(&there)?));
+            if let Some(path) = missing.find(|it| names.covers(it) && matcher.selects(it)) {
+                return Err(Refusal::MissingPart(format!("{folder}{path}")).into());
+            }
         }
     }
     let mut results = Results::default();
-    for (store, parts) in folders.into_values() {
-        if let Some(manifest) = readable_manifest_in(&store).await? {
+    for (home, parts) in parts {
+        if let Some(manifest) = homes.manifests.remove(&home).flatten() {
             results.name_parts(parts, manifest, layout)?;
         }
     }
     Ok(results)
 }
 
-/// The partitioned result of which `location` is a folder or a file. `known` says of some folders whether they hold one.
-async fn result_above(
-    stores: &Stores,
-    location: &Location,
-    known: &mut BTreeMap<String, bool>,
-) -> Result<Option<Store>, SurveyError> {
-    let own = stores.open(location).url("");
-    for store in
-        Vec::from_iter(successors(location.parent(), Location::parent).map(|it| stores.open(&it)))
-    {
-        let url = store.url("");
-        let below = own.strip_prefix(&url).unwrap_or_default();
-        if split_partition(below).0.is_empty() {
-            match is_part(below.trim_end_matches('/')) {
-                true => continue,
-                false => break,
-            }
-        }
-        if !known.contains_key(&url) {
-            let manifest = readable_manifest_in(&store).await?;
-            known.insert(
-                url.clone(),
-                manifest.is_some_and(|it| it.form.partitioned().is_some()),
-            );
-        }
-        if known[&url] {
-            return Ok(Some(store));
+/// The folder under `input` and the folder of a result which are one, given the `path` of a part under the
+/// former and its `name` in the latter. That is the last link on the way, or else `input` itself.
+fn way_in(input: &Location, path: &str, name: &str) -> Option<(String, String)> {
+    let is_link = |end: &usize| {
+        input
+            .path()
+            .is_some_and(|it| it.join(&path[..*end]).is_symlink())
+    };
+    let link = path.rmatch_indices('/').map(|it| it.0).find(is_link);
+    let (here, rest) = path.split_at(link.map_or(0, |end| end + 1));
+    Some((here.to_owned(), name.strip_suffix(rest)?.to_owned()))
+}
+
+/// The folders that have been looked into for the manifests of parts.
+struct Homes<'a> {
+    stores: &'a Stores,
+    /// By their URLs.
+    manifests: BTreeMap<String, Option<Manifest>>,
+}
+
+impl<'a> Homes<'a> {
+    fn new(stores: &'a Stores) -> Self {
+        Self {
+            stores,
+            manifests: BTreeMap::new(),
         }
     }
-    Ok(None)
+
+    /// The URL of the result that `part` lies in, and its name there. The listing of a folder has shown
+    /// any manifest beside a part, unless that `is_alone`.
+    async fn of(
+        &mut self,
+        part: &Location,
+        is_alone: bool,
+    ) -> Result<Option<(String, String)>, SurveyError> {
+        for part in [Some(part.clone()), in_real_folder(part)]
+            .into_iter()
+            .flatten()
+        {
+            let url = part.to_string();
+            for folder in Vec::from_iter(successors(part.parent(), Location::parent)) {
+                let store = self.stores.open(&folder);
+                let home = store.url("");
+                let name = url.strip_prefix(&home).unwrap_or_default();
+                let (partition, file) = split_partition(name);
+                if !is_part(file) {
+                    break;
+                }
+                if partition.is_empty() && !is_alone {
+                    continue;
+                }
+                if !self.manifests.contains_key(&home) {
+                    self.manifests
+                        .insert(home.clone(), readable_manifest_in(&store).await?);
+                }
+                let fits = |it: &Manifest| partition.is_empty() || it.form.partitioned().is_some();
+                if self.manifests[&home].as_ref().is_some_and(fits) {
+                    return Ok(Some((home, name.to_owned())));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The local `file`, by a name with no link among its folders.
+fn in_real_folder(file: &Location) -> Option<Location> {
+    let path = file.path()?;
+    let real = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
+    real.to_str()?.parse().ok()
 }
 
 /// [`manifest_in`], if it may be read. Whoever may read only a part has a file like any other.
@@ -188,14 +239,14 @@ fn part_behind(path: PathBuf) -> Option<Location> {
     own.or(parts.last())?.to_str()?.parse().ok()
 }
 
-/// The manifest in `folder`. It is refused if it has a job and none.
+/// The manifest in `folder`. It is refused if it has the records of a job, and none.
 async fn manifest_in(folder: &Store) -> Result<Option<Manifest>, SurveyError> {
     let manifest = optional(earlier::manifest(folder, "").await)?;
     if manifest.is_none() {
         let records = folder.objects(RECORDS).await?;
         if records
             .iter()
-            .any(|it| Generation::of_job(&it.path).is_some())
+            .any(|it| Generation::of_record(&it.path).is_some())
         {
             return Err(Refusal::Unfinished(folder.url("")).into());
         }

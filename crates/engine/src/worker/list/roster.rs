@@ -182,7 +182,7 @@ impl Inputs {
         }
         let all = (rosters.iter_mut().enumerate())
             .map(|(at, roster)| (&locations[at], are_files[at], roster));
-        let results = named::check_parts(stores, all.collect(), layout).await?;
+        let results = named::check_parts(stores, all.collect(), (names, &matcher), layout).await?;
         let (mut non_results, mut targets, mut apart) = (Vec::new(), Vec::new(), Vec::new());
         for (at, (location, roster)) in locations.iter().zip(&rosters).enumerate() {
             // A result's own manifest says which files are current, wherever it lies.
