@@ -18,6 +18,9 @@ pub struct Stretch {
 /// What the surveyor of a stretch is told, besides what any surveyor is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StretchTask {
+    /// Whether it keeps a file although the condition rules out all, since no other stretch has any.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_a_file: bool,
     /// What to survey.
     pub stretch: Stretch,
     /// The URL that the paths of all the job's files are relative to.

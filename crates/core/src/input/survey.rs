@@ -33,7 +33,7 @@ pub struct SurveyTask {
     pub keep: bool,
     /// The stretch to survey, if it is not the whole input.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stretch: Option<StretchTask>,
+    pub stretch: Option<Box<StretchTask>>,
     /// Makes its findings testimonies of the files that are [new](Testimony::new_files).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sieve: Option<Box<Sieve>>,

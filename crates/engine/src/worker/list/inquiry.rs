@@ -21,6 +21,8 @@ pub(crate) struct Inquiry {
     folder: String,
     /// In order, each with its testimony once that has come.
     stretches: Vec<(Stretch, Option<Testimony>)>,
+    /// The one that keeps a file, if the condition has ruled out all the input.
+    keeper: Option<Stretch>,
     /// How they differ from the pinned files, once they have been compared.
     difference: Option<Option<String>>,
 }
@@ -32,6 +34,7 @@ impl Inquiry {
             settled: None,
             folder: String::new(),
             stretches: Vec::new(),
+            keeper: None,
             difference: None,
         }
     }
@@ -48,12 +51,13 @@ impl Inquiry {
         let names = |files: &Files| files.lists().iter().map(|it| it.name.clone()).collect();
         let task = |stretch: &Stretch, compared| SurveyTask {
             pinned: None,
-            stretch: Some(StretchTask {
+            stretch: Some(Box::new(StretchTask {
                 stretch: stretch.clone(),
                 folder: self.folder.clone(),
                 pinned_lists: pinned.map(names),
                 compared,
-            }),
+                keeps_a_file: self.keeper.as_ref() == Some(stretch),
+            })),
             ..self.task.clone()
         };
         if !self.has_heard_all() {
@@ -100,6 +104,18 @@ impl Inquiry {
                 Some(Finding::Refused(_)) | None => self.stretches.push((stretch, known)),
             }
         }
+        self.choose_keeper();
+    }
+
+    /// Has the first stretch with any bytes surveyed again, if all the files have been ruled out.
+    fn choose_keeper(&mut self) {
+        let is_emptied = self.has_heard_all() && self.testimonies().all(|it| it.list.bytes() == 0);
+        if !is_emptied || self.keeper.is_some() || self.task.sieve.is_some() {
+            return;
+        }
+        let has_bytes = |it: &mut Testimony| it.portions.iter().any(|it| it.share.bytes > 0);
+        self.keeper = (self.stretches.iter_mut())
+            .find_map(|(stretch, heard)| heard.take_if(has_bytes).map(|_| stretch.clone()));
     }
 
     /// Does all the tasks in this process, one after another.

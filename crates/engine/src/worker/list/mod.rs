@@ -168,7 +168,7 @@ impl Examined {
             ..sample
         };
         if let Some(table) = &sample.table {
-            table::prune(&mut roster.files, skysort_tables::Pruner::new(table));
+            table::prune(&mut roster.files, skysort_tables::Pruner::new(table), true);
         }
         info!(
             files = roster.files.len(),

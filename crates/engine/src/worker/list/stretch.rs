@@ -61,6 +61,7 @@ impl Surveyor<'_> {
             folder,
             pinned_lists: None,
             compared: None,
+            keeps_a_file: false,
         };
         match self.testify(&whole, self.capacity.files).await? {
             Some(testimony) => Ok(Finding::Testimony(testimony.into())),
@@ -179,7 +180,11 @@ impl Surveyor<'_> {
             let files = Vec::from_iter(roster.files.iter().filter(|file| file.bytes > 0));
             let listing = Listing::new(&roster.folder, &files, &roster.results, request)
                 .map_err(|error| Refusal::Table(error.to_string()))?;
-            table::prune(&mut roster.files, Pruner::before_sampling(&listing));
+            table::prune(
+                &mut roster.files,
+                Pruner::before_sampling(&listing),
+                task.keeps_a_file,
+            );
         }
         let origin = Origin::new(self.stores, &roster.folder)?;
         check_unloads(&origin, &roster).await?;

@@ -117,15 +117,16 @@ fn spread(count: usize, files: usize) -> BTreeSet<usize> {
     places.filter(|&at| at < files).collect()
 }
 
-/// Removes those of `files` that `pruner` skips. One stays, since a job has input.
-pub(super) fn prune(files: &mut Vec<InputFile>, mut pruner: Pruner) {
+/// Removes those of `files` that `pruner` skips. A job has input, so one stays if it `keeps_one`.
+pub(super) fn prune(files: &mut Vec<InputFile>, mut pruner: Pruner, keeps_one: bool) {
     let smallest = files
         .iter()
         .filter(|it| it.bytes > 0)
         .min_by_key(|it| it.bytes)
         .cloned();
     files.retain(|file| !pruner.skips(&file.path));
-    if files.iter().all(|it| it.bytes == 0)
+    if keeps_one
+        && files.iter().all(|it| it.bytes == 0)
         && let Some(file) = smallest
     {
         *files = vec![file];

@@ -5,6 +5,8 @@ use std::sync::Mutex;
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::Filter;
 use skysort_core::input::taken::{List, Mark, Marks, Sieve, Volume, encode};
+use skysort_core::records::RowEstimate;
+use skysort_core::spec::JobSpec;
 
 use super::*;
 use crate::taken::name_of;
@@ -158,16 +160,24 @@ impl Cloud {
         };
         let names = words.split(' ').filter(|it| it.starts_with("in"));
         let urls = Vec::from_iter(names.map(|it| format!("s3://bucket/{it}")));
+        let table = words.split_once(" where ").map(|(_, condition)| {
+            let mut spec = JobSpec::default();
+            spec.order.by = vec!["id".parse().unwrap()];
+            spec.transform.condition = Some(condition.parse().unwrap());
+            spec.table_request().unwrap()
+        });
         let inputs = &Inputs {
             locations: urls.iter().map(|it| it.parse().unwrap()).collect(),
             filter: filter.clone(),
-            table: None,
+            table: table.clone(),
         };
         let mut inquiry = Inquiry::new(SurveyTask {
             inputs: urls,
             filter,
-            layout: Layout::default(),
-            table: None,
+            layout: table
+                .as_ref()
+                .map_or(Layout::default(), |_| RowEstimate::default().into()),
+            table,
             pinned: pinned.cloned(),
             keep: true,
             stretch: None,
@@ -424,5 +434,22 @@ async fn a_sieve_passes_the_late_files_and_refuses_a_changed_one() {
             .retain(|url, _| !url.starts_with(&volume));
         let unknown = cloud.new_files("in/a/", capacity).await;
         assert!(matches!(unknown, Err(Refusal::TakenUnknown(_))));
+    }
+}
+
+#[tokio::test]
+async fn no_stretch_keeps_a_file_that_is_ruled_out_unless_all_are() {
+    let cloud = Cloud::default();
+    for number in 0..60 {
+        let name = format!("day={}/{number}.jsonl", ["a", "b", "c"][number % 3]);
+        cloud.put(&name, b"{\"id\":1}\n");
+    }
+    for (day, count) in [("b", 20), ("x", 1)] {
+        let words = format!("in/ where day='{day}'");
+        let (survey, files) = cloud.survey(&words, None, FEW_FILES).await.unwrap();
+        assert_eq!(files.len(), count);
+        cloud.put(&format!("day=c/{day}.jsonl"), b"{}\n");
+        let again = cloud.survey(&words, Some(&survey.files), FEW_FILES).await;
+        assert_eq!(again.unwrap().0.difference, None);
     }
 }
