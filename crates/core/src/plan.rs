@@ -61,7 +61,10 @@ pub struct MergePass {
     /// How many cells the workers share evenly, if the size of the records is only an estimate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub even_cells: Option<u64>,
-    /// How far a cell has the time to go on, to keep a group together, if no size of file was asked for.
+    /// The size of file that was asked for, if no group that fits one may be divided.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub together_bytes: Option<u64>,
+    /// How far a cell should go on to keep a group together, if it has the memory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reach_bytes: Option<u64>,
     /// How much it has the time to read and drop for that, if duplicates are dropped.

@@ -164,7 +164,9 @@ impl Shape {
 
     /// Up to how many bytes of records it keeps a group in one part, likewise.
     pub fn together_bytes(&self) -> u64 {
-        self.last_merge().map_or(0, |it| it.reach.bytes)
+        let asked = self.plan.merges.last().and_then(|it| it.together_bytes);
+        let dropping = self.last_merge().filter(|it| it.ties.unique);
+        asked.or(dropping.map(|it| it.reach.bytes)).unwrap_or(0)
     }
 
     /// What each pass is expected to be.

@@ -30,6 +30,8 @@ use crate::table::{FileProfile, Profile};
 /// How many cuts a cell may pass for the sake of a group whose records are mostly dropped. Each worker
 /// that starts within such a group reads that far too.
 const MOST_CUTS_OF_DUPLICATES: u64 = 1024;
+/// Cuts go by the size of rows with their keys, which can be this many times what a file holds of them.
+const ROW_SPREAD: u64 = 16;
 
 /// Blocks are enlarged to so many of the longest rows, if keys turn out to be long.
 const ROWS_PER_BLOCK: u64 = 16;
@@ -304,13 +306,30 @@ impl StagePlanner<'_> {
         if ties.keep_together {
             let share = (bytes / u64::from(cells)).max(1);
             // Cells that are small only to keep the workers busy are no measure of a file.
-            reach.bytes = expected.reach_bytes.unwrap_or(0).min(room).max(cell_bytes);
+            let (wanted, most) = match expected.together_bytes {
+                Some(_) => {
+                    let lone = budget.lone_cell_bytes(sources.count(), block_bytes);
+                    (
+                        expected.reach_bytes.max(Some(expected.cell_bytes)),
+                        lone.saturating_sub(cell_bytes),
+                    )
+                }
+                None => (expected.reach_bytes, room),
+            };
+            reach.bytes = wanted.unwrap_or(0).min(most).max(cell_bytes);
             let cuts = (reach.bytes + excess_bytes(sources.count(), block_bytes)).div_ceil(share);
+            let of_short_rows = if self.layout.is_fixed() {
+                0
+            } else {
+                cuts * ROW_SPREAD
+            };
             // Records that are dropped take no room, only time. The cuts among them are held.
             let held_cuts = budget.index_bytes() / 16 / CutTable::new(sources.count()).row_bytes();
             let dropping = (expected.dropping_bytes).map_or(0, |bytes| bytes.max(2 * room) / share);
-            let dropping = dropping.min(held_cuts).min(MOST_CUTS_OF_DUPLICATES);
-            reach.cuts = cuts.max(dropping).min(cells.into()) as u32;
+            let further = (dropping.max(of_short_rows))
+                .min(held_cuts)
+                .min(MOST_CUTS_OF_DUPLICATES);
+            reach.cuts = cuts.max(further).min(cells.into()) as u32;
         }
 
         let shards = self.shards(id.pass, &sources, bytes, cells, long_index_bytes);
@@ -467,6 +486,7 @@ mod tests {
                 codec: Codec::Zstd,
             },
             cell_bytes: 20_000_000,
+            together_bytes: None,
             reach_bytes: None,
             dropping_bytes: None,
             even_cells: None,

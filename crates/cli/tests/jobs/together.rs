@@ -124,3 +124,32 @@ fn as_many_duplicates_of_one_row_or_of_a_large_value_are_not() {
         assert_eq!(rows.iter().sum::<usize>(), events as usize);
     }
 }
+
+/// The `--file-size` is over half the largest that these workers are allowed.
+#[test]
+fn a_key_that_nearly_fills_a_large_file_stays_whole() {
+    let record = |number| format!("{:010}{number:090}", scatter(number) % 13);
+    let mut records = Vec::from_iter((0..320_000).map(record));
+    let world = World::local();
+    world.put("in/a", records.concat().as_bytes());
+    let line = "sort in out --format fixed --workers 2 --memory 32MiB --keep-together";
+    world.run(&format!("{line} --file-size 2500kB")).ok();
+    records.sort();
+    let files = world.assert_result("out", records.concat().as_bytes()).files;
+    assert!(files.windows(2).all(|it| it[0].last_key != it[1].first_key));
+}
+
+/// Its rows take far less of a file than the others do, for the room that they take in a run.
+#[test]
+fn so_does_a_value_with_short_rows() {
+    let mut text = "user,note\n".to_owned();
+    for number in 0..12_000 {
+        writeln!(text, "{},{:300}", scatter(number) % 5000 * 2, "x").unwrap();
+        text += &"777,x\n".repeat(if number == 9000 { 16_000 } else { 0 });
+    }
+    let world = World::local();
+    world.put("in/a.csv", text.as_bytes());
+    let line = "sort in out --by user --keep-together --file-size 100KB --compress none";
+    world.run(line).ok();
+    assert_eq!(rows_of_the_user(&world), [16_000]);
+}

@@ -261,12 +261,22 @@ impl Budget {
     /// The largest size that a merge's cells may be cut to, so that two usual ones fit, and the
     /// largest possible.
     pub fn merge_cell_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
+        (self.merge_record_bytes(fan_in, block_bytes) * 4 / 9)
+            .min(self.lone_cell_bytes(fan_in, block_bytes))
+    }
+
+    /// The most that a cell's share and its reach may come to, so that one such cell fits.
+    pub fn lone_cell_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
+        (self
+            .merge_record_bytes(fan_in, block_bytes)
+            .min(Self::MAX_CELL_BYTES))
+        .saturating_sub(excess_bytes(fan_in, block_bytes))
+    }
+
+    /// How many bytes of records the pool of a merge holds.
+    fn merge_record_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
         let pool_bytes = self.merge_pool_bytes(fan_in, block_bytes);
-        let record_bytes = pool_bytes.saturating_sub(ODD_PAGES * self.page_bytes()) / 16 * 15;
-        let excess = excess_bytes(fan_in, block_bytes);
-        (record_bytes * 4 / 9)
-            .min(record_bytes.saturating_sub(excess))
-            .min(Self::MAX_CELL_BYTES.saturating_sub(excess))
+        pool_bytes.saturating_sub(ODD_PAGES * self.page_bytes()) / 16 * 15
     }
 
     /// How the merge of `group` uses its pool.

@@ -31,7 +31,7 @@ use crate::plan::{MAX_COUNTED_BYTES, Plan};
 use crate::platform::Platform;
 use crate::records::RowEstimate;
 use crate::records::{Layout, Ties};
-use crate::table::{Format, Table};
+use crate::table::{Compression, Format, Table};
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
@@ -69,6 +69,8 @@ pub struct Problem {
     pub aligning_reads: (u32, u32),
     /// How the result's files hold the records.
     pub result: Encoding,
+    /// Whether some records take less room in those than others of their size.
+    pub shrinks_result: bool,
     /// The records that each of those should have, if that leaves one for each worker.
     pub least_part_bytes: u64,
     /// How well a sample of it compresses.
@@ -161,6 +163,7 @@ impl Problem {
             reread_share: 0.0,
             aligning_reads: (0, 0),
             result: Encoding::PLAIN,
+            shrinks_result: false,
             least_part_bytes: 0,
             ratios: Ratios::NONE,
             prefer: Prefer::default(),
@@ -180,6 +183,7 @@ impl Problem {
             Form::Fixed { .. } if form.is_plain() => self,
             Form::Fixed { .. } => Self {
                 result: self.ratios.of_zstd_result(),
+                shrinks_result: true,
                 ..self
             },
         }
@@ -199,6 +203,8 @@ impl Problem {
                 _ => (BOUNDARY_READS, FILE_END_READS),
             },
             result,
+            shrinks_result: table.output == Format::Parquet
+                || table.compression != Compression::None,
             least_part_bytes: (least_file_bytes * result.ratio) as u64,
             ..self
         }

@@ -352,10 +352,14 @@ fn merges(
         let budget = Budget::new(layout, memory_bytes);
         // A table's ratio is only an estimate, so files whose rows do not fit are made smaller.
         let asked_bytes = file_bytes.min(problem.file_bytes.map(|bytes| layout.fit(bytes)));
+        let keeps_together = is_last && problem.ties.keep_together;
         let with_room = |block_bytes: u64| {
             let room = budget.merge_cell_bytes(fan_in, block_bytes);
-            let needed = (2 * block_bytes).max(asked_bytes.unwrap_or(0).min(problem.bytes));
-            (room >= needed).then_some((block_bytes, room))
+            let asked = asked_bytes.unwrap_or(0).min(problem.bytes);
+            // A cell with half the room may end with a group that fills a file.
+            let has_reach =
+                !keeps_together || budget.lone_cell_bytes(fan_in, block_bytes) >= room / 2 + asked;
+            (room >= asked.max(2 * block_bytes) && has_reach).then_some((block_bytes, room))
         };
         // Larger blocks only save time, so they give way where no worker is large enough for them.
         let is_largest = memory_bytes >= platform.memory_bytes;
@@ -370,7 +374,15 @@ fn merges(
         if cramps_parts && memory_bytes < platform.memory_bytes {
             return None;
         }
-        let keeps_together = is_last && problem.ties.keep_together;
+        // It is a tenth of a worker's time, since no slow worker can divide such a file.
+        let timely_reach = timely_bytes / 4;
+        let reach_bytes = match file_bytes {
+            None => timely_reach,
+            Some(bytes) if problem.shrinks_result => {
+                timely_reach.clamp(bytes, bytes.saturating_mul(SHRINKING_SPREAD))
+            }
+            Some(_) => asked_bytes.unwrap_or(0),
+        };
         merges.push(MergePass {
             fan_in,
             blocks: Blocks {
@@ -380,10 +392,10 @@ fn merges(
             cell_bytes: cell_bytes.min(room).max(block_bytes),
             even_cells: (is_last && file_bytes.is_none() && !layout.is_fixed())
                 .then(|| problem.bytes.div_ceil(cell_bytes.max(1))),
-            // Each is a tenth of a worker's time, since no slow worker can divide such a file.
-            reach_bytes: (keeps_together && file_bytes.is_none()).then_some(timely_bytes / 4),
+            together_bytes: asked_bytes.filter(|_| keeps_together),
+            reach_bytes: keeps_together.then_some(reach_bytes),
             // Even the longest file leaves it that much.
-            dropping_bytes: (keeps_together && problem.ties.unique).then_some(timely_bytes / 4),
+            dropping_bytes: (keeps_together && problem.ties.unique).then_some(timely_reach),
             memory_bytes: Some(memory_bytes),
             shards: 1,
         });
@@ -392,6 +404,10 @@ fn merges(
     }
     Some(merges)
 }
+
+/// How many times better than the other rows those of one group may be compressed, and still be kept in
+/// one file if they fit.
+const SHRINKING_SPREAD: u64 = 8;
 
 /// The size of cell of which two leave a merge the memory to keep its waiting streams open.
 fn room_beside_sips(budget: Budget, fan_in: u32, block_bytes: u64) -> u64 {

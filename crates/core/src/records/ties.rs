@@ -68,6 +68,11 @@ impl Ties {
 }
 
 impl Reach {
+    /// What `record` counts for. No file that is not compressed holds it in less.
+    pub fn bytes_of(layout: &Layout, record: &[u8]) -> u64 {
+        layout.payload(record).len().max(1) as u64
+    }
+
     /// Whether no cell goes on.
     pub fn is_none(&self) -> bool {
         *self == Self::default()
@@ -85,7 +90,7 @@ impl Edges {
     }
 
     /// The number of the first of `files` to end with a group that has at most `most_bytes`, and yet
-    /// goes on in a later one. Its dropped records have then outlasted the cuts of a [`Reach`].
+    /// goes on in a later one. It has then outlasted a [`Reach`] that had to be cut short.
     pub fn needless_division(
         files: impl IntoIterator<Item = Self>,
         most_bytes: u64,
@@ -165,7 +170,8 @@ impl<'a> Divider<'a> {
     fn admit(&mut self, cut: usize, record: &[u8], prefixes: impl Fn(&[u8]) -> [&[u8]; 2]) -> bool {
         let [first_column, key] = prefixes(self.layout.key(record));
         let is_dropped = self.ties.unique && key == self.key;
-        let kept_bytes = self.kept_bytes + if is_dropped { 0 } else { record.len() as u64 };
+        let bytes = Reach::bytes_of(&self.layout, record);
+        let kept_bytes = self.kept_bytes + if is_dropped { 0 } else { bytes };
         match self.passed.get(cut) {
             None => first_column.clone_into(&mut self.group),
             Some(at_cut) => {

@@ -55,6 +55,7 @@ pub fn job() -> Job {
             codec: Codec::None,
         },
         cell_bytes: 400,
+        together_bytes: None,
         reach_bytes: None,
         dropping_bytes: None,
         even_cells: None,

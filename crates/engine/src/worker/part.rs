@@ -130,12 +130,17 @@ impl PartWriter {
                     open = Some(self.begin(folders.add(summary, pages, false)?)?);
                 }
                 let part = open.as_mut().expect("a file is open");
-                if ties.unique && !is_dropped {
-                    if ties.keep_together && table.is_some() {
-                        let begins_group = !last_key.starts_with(self.form.first_column(key));
-                        part.encoded.edges.push(record.len() as u64, begins_group);
+                if !is_dropped {
+                    let begins_group =
+                        ties.keep_together && !last_key.starts_with(self.form.first_column(key));
+                    if ties.keep_together {
+                        part.encoded
+                            .edges
+                            .push(Reach::bytes_of(layout, record), begins_group);
                     }
-                    key.clone_into(&mut last_key);
+                    if ties.unique || begins_group {
+                        key.clone_into(&mut last_key);
+                    }
                 }
                 if is_dropped
                     && table.is_some_and(|table| key::has_null(table.identifying_keys(), key))

@@ -264,11 +264,21 @@ impl Expected {
         let edges = seams.clone().map(|it| it.edges);
         let at = Edges::needless_division(edges, self.together_bytes)?;
         let value = seams.nth(at)?.value.as_ref();
-        Some(format!(
-            "the rows of the value {} have too many duplicates to be kept in one file as those are \
-             dropped; sort with only --unique, and then sort that result with --keep-together",
-            value.map_or("null".to_owned(), |value| format!("{value:?}"))
-        ))
+        let value = match (self.form.table(), value) {
+            (None, _) => "one key".to_owned(),
+            (_, None) => "the value null".to_owned(),
+            (_, Some(value)) => format!("the value {value:?}"),
+        };
+        Some(match self.ties.unique {
+            true => format!(
+                "the rows of {value} have too many duplicates to be kept in one file as those are \
+                 dropped; sort with only --unique, and then sort that result with --keep-together"
+            ),
+            false => format!(
+                "the records of {value} fit --file-size, but a worker lacks the memory to keep them \
+                 in one file; give the workers more memory, or pass a smaller --file-size"
+            ),
+        })
     }
 
     /// A few seams that stand for `files`, whatever files lie around them. Of the groups that both
