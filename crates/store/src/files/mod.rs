@@ -17,6 +17,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use list::list;
 use rustix::fs::{Access, access};
 use rustix::io::Errno;
+use skysort_core::names::WORK;
+use walkdir::{DirEntry, WalkDir};
 use write::{put, sync_folder};
 
 use super::{Backend, Body, Condition, Download, Fault, Head, Object, Page, Payload, Query};
@@ -108,7 +110,7 @@ impl Backend for Files {
         let root = self.root.clone();
         // A folder that this user may pass through but not read was not made by this job.
         blocking(move || {
-            root.ancestors()
+            lasting_folders(&root)
                 .filter_map(|folder| File::open(folder).ok())
                 .try_for_each(|folder| sync_folder(&folder))
         })
@@ -201,6 +203,17 @@ fn describe(path: String, metadata: &Metadata) -> io::Result<Object> {
             .map(|time| time.elapsed().unwrap_or_default()),
         ..Object::default()
     })
+}
+
+/// The folders in which the objects under `root` have their names, but for intermediates.
+fn lasting_folders(root: &Path) -> impl Iterator<Item = PathBuf> {
+    let work = root.join(WORK);
+    let is_lasting = move |it: &DirEntry| it.file_type().is_dir() && it.path() != work;
+    let below = WalkDir::new(root)
+        .min_depth(1)
+        .into_iter()
+        .filter_entry(is_lasting);
+    (below.flatten().map(DirEntry::into_path)).chain(root.ancestors().map(Path::to_owned))
 }
 
 fn is_unreadable(path: &Path) -> bool {
@@ -330,5 +343,21 @@ mod tests {
         let page = store.list_page(&query, None).await.unwrap();
         assert_eq!(page.folders, ["x/b/", "x/d/"]);
         assert!(page.objects.iter().map(|object| &object.path).eq(["x/c"]));
+    }
+
+    #[test]
+    fn a_flush_covers_every_folder_that_outlasts_a_job() {
+        let root = tempfile::tempdir().unwrap();
+        let is_covered = |name| {
+            let folder = root.path().join(name);
+            fs::create_dir_all(&folder).unwrap();
+            lasting_folders(root.path()).any(|it| it == folder)
+        };
+        assert!(
+            ["", "_job", "_rejected", "a=1/b=2"]
+                .into_iter()
+                .all(is_covered)
+        );
+        assert!(!is_covered("_work"));
     }
 }
