@@ -22,7 +22,7 @@ pub struct Receipt {
     pub files: Vec<CheckedFile>,
 }
 
-/// A file that has been read back. An object of this name that still has this ETag still has these bytes.
+/// A file that has been read back. An object of this name has these bytes until it is written again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckedFile {
     /// Its name under OUTPUT.
@@ -31,6 +31,19 @@ pub struct CheckedFile {
     pub summary: Summary,
     /// That of the object that was read. Empty if the file is in doubt.
     pub etag: String,
+    /// When that was, in seconds by the store's clock, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_s: Option<u64>,
+}
+
+impl CheckedFile {
+    /// Whether the object that has `etag`, and was written at `written_s`, is the one that was read. An ETag
+    /// says only what the store has received, and so fits any later write of the same bytes.
+    pub fn is_of(&self, etag: &str, written_s: Option<u64>) -> bool {
+        // S3 rounds an object's time up to a second, and that of an answer down.
+        let is_later = (written_s.zip(self.at_s)).is_some_and(|(written, at)| written > at + 1);
+        self.etag == etag && !(is_later && self.summary.totals.records > 0)
+    }
 }
 
 impl From<CheckedFile> for Receipt {

@@ -151,6 +151,7 @@ mod tests {
     fn a_slim_report_vouches_for_the_same_cells_and_names_later_editions() {
         let receipt = |(cell, edition): (u32, &str)| {
             let file = CheckedFile {
+                at_s: None,
                 name: format!("part-0123456789ab-{cell:08}{edition}.dat"),
                 summary: Summary::default(),
                 etag: "etag".to_owned(),

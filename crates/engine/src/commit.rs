@@ -29,7 +29,7 @@ use skysort_core::report::Report;
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::examining::last_edition;
-pub(crate) use self::index::{Indexed, store_index};
+pub(crate) use self::index::{Indexed, manifest_of_cells, store_index};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
 pub(crate) use self::mending::mend;
 pub(crate) use self::publishing::{NOT_AS_COMMITTED, check_manifest};
@@ -413,14 +413,44 @@ impl Parts {
         records: &[String],
         at_once: usize,
     ) -> BoxStream<'static, (usize, (u32, Receipt))> {
+        let of_report =
+            |(at, report)| stream::iter(Vec::from_iter(receipts(&report).map(|it| (at, it))));
+        self.read_reports(records, at_once)
+            .flat_map(of_report)
+            .boxed()
+    }
+
+    /// The damage that the workers with these `records` have found, by cell.
+    pub async fn read_damage(
+        &self,
+        records: &[String],
+        at_once: usize,
+    ) -> BTreeMap<u32, Inspection> {
+        let damage = |(_, mut report): (_, Report)| {
+            report
+                .inspected
+                .retain(|it| matches!(it.1, Inspection::Damaged { .. }));
+            stream::iter(report.inspected)
+        };
+        self.read_reports(records, at_once)
+            .flat_map(damage)
+            .collect()
+            .await
+    }
+
+    /// Those of `records` that can be read, each with its place among them.
+    fn read_reports(
+        &self,
+        records: &[String],
+        at_once: usize,
+    ) -> BoxStream<'static, (usize, Report)> {
         let folder = self.expected.job.attempts_folder();
         let read = |(at, name): (usize, &String)| {
             // A worker that was killed early has left no record.
             let (store, name) = (self.store.at_a_glance(), format!("{folder}{name}"));
             async move {
                 let report = Box::pin(read_briefly::<Report>(&store, &name)).await;
-                let found = report.iter().flat_map(receipts).map(|it| (at, it));
-                stream::iter(Vec::from_iter(found))
+                stream::iter(report.map(|it| (at, it)))
             }
         };
         let reads = stream::iter(Vec::from_iter(records.iter().enumerate().map(read)));

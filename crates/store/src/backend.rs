@@ -138,6 +138,11 @@ pub trait Backend: Send + Sync {
         false
     }
 
+    /// See [`Store::clock_s`](super::Store::clock_s).
+    fn clock_s(&self) -> Option<u64> {
+        None
+    }
+
     /// See [`Store::is_protected`](super::Store::is_protected).
     fn is_protected(&self) -> bool {
         true

@@ -102,6 +102,11 @@ impl Store {
         self.stripes.own.backend.is_protected()
     }
 
+    /// The latest time that the store has told in an answer about an object, in seconds since 1970.
+    pub fn clock_s(&self) -> Option<u64> {
+        self.stripes.own.backend.clock_s()
+    }
+
     /// Starts to read `range`, which may reach past the end, of an object that must have `etag`
     /// throughout.
     pub async fn open(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Reader> {

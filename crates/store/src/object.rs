@@ -23,6 +23,8 @@ pub struct Object {
     pub crc: Option<CrcKind>,
     /// The time since it was written, by the store's own clock. S3 gives whole seconds.
     pub age: Option<Duration>,
+    /// When it was written, by the [store's clock](super::Store::clock_s), unless its ETag tells each write apart.
+    pub written_s: Option<u64>,
     /// Why it cannot be read, if it is such an entry of a local folder. To mend that changes its
     /// ETag, so no job may pin it.
     pub unreadable: Option<Obstacle>,

@@ -1,11 +1,15 @@
 //! Before the commit nothing writes over a part. Its repair is a new edition, the commit chooses one,
 //! and the others are deleted.
 
+use std::time::{Duration, Instant};
+
+use aws_sdk_s3::types::ChecksumAlgorithm;
 use serde_json::Value;
 use skysort_core::names::next_edition;
 
-use crate::evidence::delete_all;
-use crate::world::{SMALL_CELLS, World};
+use crate::evidence::{delete_all, run_until_mark};
+use crate::read_back::store_again;
+use crate::world::{SMALL_CELLS, World, until};
 
 fn sort() -> String {
     format!("sort @in/ @out/ {SMALL_CELLS} --passes 2 --file-size 250kB")
@@ -125,4 +129,73 @@ fn an_edition_that_comes_after_the_clean_up_is_deleted_by_the_next_command() {
             assert_result_alone(&world, &expected);
         }
     }
+}
+
+/// The driver reads only a few of them in a round.
+#[test]
+fn the_repairs_of_some_parts_do_not_count_against_others() {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    let line = sort().replace("250kB", "30kB");
+    world.run_until_upload(&line, "outcome");
+    for part in world.names("out/part-") {
+        let damage = "--corrupt-object 100% --damage-keys part-";
+        store_again(&world, &part, damage, ChecksumAlgorithm::Crc32);
+    }
+    delete_all(&world, &["/attempts/"]);
+    world.run(&line).ok();
+    assert_result_alone(&world, &expected);
+}
+
+/// It has the ETag in its receipt, and the store's CRC of it is right.
+#[test]
+fn a_part_that_is_written_again_after_its_check_is_checked_again() {
+    for record in ["outcome", "_manifest"] {
+        let mut world = World::cloud("");
+        let expected = world.input(10_000);
+        world.run_until_upload(&sort(), record);
+        let checked = Instant::now();
+        until(|| checked.elapsed() > Duration::from_secs(2));
+        let (part, damage) = (&world.names("out/part-")[0], "--corrupt-object 100% --damage-keys part-");
+        store_again(&world, part, damage, ChecksumAlgorithm::Crc32);
+        world.run(&sort()).ok();
+        assert_result_alone(&world, &expected);
+    }
+}
+
+#[test]
+fn a_worker_that_mends_a_long_result_does_not_read_its_manifest_at_once() {
+    let mut world = World::cloud("");
+    let expected = world.input(15_000);
+    let line = sort().replace("250kB", "1300");
+    run_until_mark(&mut world, &line);
+    world.delete(&world.names("out/part-")[1001]);
+    world.delete("out/_manifest.json.index");
+    let before = world.requests().len();
+    world.run(&line).ok();
+    let is_workers = |it: &&Value| {
+        it["op"] == "get" && it["key"] == "out/_manifest.json" && !it["worker"].is_null()
+    };
+    let requests = world.requests();
+    let reads = requests[before..].iter().filter(is_workers);
+    let most = reads.map(|it| it["bytes"].as_u64().unwrap()).max().unwrap();
+    assert!(most < world.get("out/_manifest.json").len() as u64);
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn a_driver_acts_on_the_damage_that_was_found_for_the_one_before() {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    world.run_until_upload(&sort(), "outcome");
+    let part = world.names("out/part-").remove(0);
+    let damage = "--corrupt-object 100% --damage-keys part-";
+    store_again(&world, &part, damage, ChecksumAlgorithm::Crc32);
+    delete_all(&world, &["/attempts/"]);
+    world.run_until_upload(&sort(), &next_edition(&part));
+    world.run(&format!("{} --log log", sort())).ok();
+    let log = std::fs::read_to_string(world.path("log")).unwrap();
+    let (before, _) = log.split_once("making parts again").unwrap();
+    assert!(!before.contains("workers read the parts"), "{before}");
+    assert_result_alone(&world, &expected);
 }

@@ -67,7 +67,9 @@ impl Parts {
     ) -> Result<Option<Inspection>> {
         let known = self.receipts.get(&cell);
         let is_unchanged = |file: &CheckedFile| {
-            let object = listed.get(&file.name).filter(|it| it.etag == file.etag);
+            let object = listed
+                .get(&file.name)
+                .filter(|it| file.is_of(&it.etag, it.written_s));
             object.is_some_and(|it| self.fits(cell, &file.name, &file.summary, it.bytes))
                 || self.presumed.contains(&cell)
                 || Safeguard::LastLook.is_removed()
@@ -196,6 +198,7 @@ impl Parts {
                     ..Summary::default()
                 },
                 etag: String::new(),
+                at_s: None,
             };
             self.receipts.insert(cell, blank.into());
             self.presumed.insert(cell);
@@ -270,6 +273,7 @@ impl Parts {
                     name,
                     summary,
                     etag,
+                    at_s: self.store.clock_s(),
                 })))
             }
             Err(Objection::Damaged(damage)) => Some(self.damage_at(name, Some(etag), &damage)),

@@ -2,10 +2,11 @@
 //! index: whatever it leads to is read from the manifest, and checked.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use skysort_core::formats::manifest::{Excerpt, File, ManifestIndex, Overview};
-use skysort_core::names::{MANIFEST, MANIFEST_INDEX};
+use skysort_core::formats::manifest::{Excerpt, File, Manifest, ManifestIndex, Overview};
+use skysort_core::names::{JobId, MANIFEST, MANIFEST_INDEX};
 
 use super::Result;
+use crate::fate;
 use crate::store::{Condition, END, Store, StoreError};
 
 /// How many sections of a manifest are read side by side. They may share a laptop's link.
@@ -56,6 +57,29 @@ impl Indexed {
             .try_concat()
             .await
     }
+}
+
+/// The manifest in `store` with only the files of the `wanted` cells. A long one is read a section at a time,
+/// since a worker may lack the memory for more.
+pub(crate) async fn manifest_of_cells(
+    store: &Store,
+    wanted: impl Fn(u32) -> bool,
+) -> Result<Option<Manifest>> {
+    let is_wanted = |it: &File| JobId::of_part(&it.path).is_some_and(|(_, cell)| wanted(cell));
+    let Some(Indexed { index, overview }) = Indexed::open(store).await? else {
+        let mut manifest = fate::manifest(store).await?;
+        manifest
+            .iter_mut()
+            .for_each(|it| it.files.retain(is_wanted));
+        return Ok(manifest);
+    };
+    let mut manifest = Manifest::clone(&overview);
+    for section in index.sections(|_, _| true) {
+        let parse = |bytes: &[u8]| section.files(&overview, bytes);
+        let files = store.fetch(MANIFEST, section.range(), parse).await?;
+        manifest.files.extend(files.into_iter().filter(is_wanted));
+    }
+    Ok(Some(manifest))
 }
 
 /// Stores `index`, which is that of the stored manifest, unless that is short or has one already.

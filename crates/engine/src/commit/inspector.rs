@@ -297,5 +297,7 @@ pub(super) fn label_of(head: &Head) -> Option<Label> {
 }
 
 fn vouches(read: &CheckedFile, object: &Object, file: &File) -> bool {
-    read.etag == object.etag && object.bytes == file.bytes && file.describes(&read.summary)
+    read.is_of(&object.etag, object.written_s)
+        && object.bytes == file.bytes
+        && file.describes(&read.summary)
 }

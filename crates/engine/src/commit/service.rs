@@ -10,7 +10,9 @@ use skysort_core::names::Generation;
 use skysort_core::task::Stop;
 
 use super::inspector::READ_BYTES;
-use super::{Joined, Keep, Parts, READS_OF_A_TALLY, Result, list, read_receipts, sheets};
+use super::{
+    Joined, Keep, Parts, READS_OF_A_TALLY, Result, list, manifest_of_cells, read_receipts, sheets,
+};
 use crate::fate;
 use crate::store::Condition;
 use crate::worker::{Cell, Invocation, Outbox, store_stop};
@@ -53,7 +55,8 @@ pub(crate) async fn inspect(
     parts.most_download_bytes = u64::MAX;
     parts.editions = task.editions.clone();
     if task.is_listed {
-        parts.listed = fate::manifest(store).await.map_err(store_stop)?;
+        let listed = manifest_of_cells(store, |cell| task.cells.contains(&cell));
+        parts.listed = listed.await.map_err(store_stop)?;
     }
     let time = invocation.task.context.timeout.unwrap_or(Duration::MAX) / LIMIT_FACTOR;
     let inspected = parts.read(&task.cells, DOWNLOADS_AT_ONCE, time).await;

@@ -41,7 +41,7 @@ use super::stages::Stages;
 use super::workflow::Workflow;
 use super::{Client, Fleet};
 use crate::commit::bad_rows::Counted;
-use crate::commit::{Draft, Parts};
+use crate::commit::{Draft, Parts, store_index};
 use crate::error::{ErrorKind, Result};
 use crate::fate;
 
@@ -91,6 +91,8 @@ pub(super) struct Committer<'a> {
     is_new: bool,
     /// Whether the store may hold receipts that this driver has not looked for.
     lacks_earlier_receipts: bool,
+    /// Whether it may hold findings of damage that an earlier driver had no time to act on.
+    inherits_findings: bool,
     job: &'a Job,
     waivers: Waivers,
     /// The input, until a worker has compared it, if this command has not.
@@ -175,6 +177,7 @@ impl<'a> Committer<'a> {
             passes: job.plan.passes(),
             is_new: open.is_new,
             lacks_earlier_receipts: !open.is_new,
+            inherits_findings: !open.is_new,
             part_bytes: 0,
             inspected: BTreeSet::new(),
             bad_rows: Counted::default(),
@@ -385,6 +388,10 @@ impl<'a> Committer<'a> {
         if let Some(checked) = self.parts.are_as_listed(&manifest, earlier.await?).await? {
             self.output.store.delete(&checked.superseded).await?;
             return Ok(Some(Whole { manifest, checked }));
+        }
+        // Workers have the memory for only some of a long manifest.
+        if let Some(index) = self.output.lacking_index(&manifest).await? {
+            store_index(&self.output.store, &index).await?;
         }
         self.parts.listed = Some(manifest);
         Ok(None)

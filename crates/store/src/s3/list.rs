@@ -171,6 +171,9 @@ fn object(path: String, listed: &types::Object, now: Option<&DateTime>) -> Optio
         class: StorageClass::from_s3(class, restored),
         crc: listed.checksum_algorithm().iter().find_map(checksum::kind),
         unreadable: None,
+        written_s: listed
+            .last_modified()
+            .and_then(|it| it.secs().try_into().ok()),
         age: age_s.map(|seconds| Duration::from_secs(seconds.max(0) as u64)),
     })
 }

@@ -16,11 +16,12 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use async_trait::async_trait;
 use aws_sdk_s3::Client;
+use aws_sdk_s3::primitives::DateTime;
 use encryption::Encryption;
 use signed::{Address, Sender};
 use tokio::sync::OnceCell;
@@ -54,6 +55,8 @@ struct Bucket {
     is_versioned: AtomicBool,
     /// Whether MinIO has answered a listing.
     is_minio: AtomicBool,
+    /// The latest time in an answer about an object, or 0.
+    clock_s: AtomicU64,
 }
 
 pub(super) struct S3 {
@@ -107,6 +110,11 @@ impl S3 {
 
     fn owner(&self) -> Option<String> {
         self.bucket.owner.get().cloned()
+    }
+
+    fn note_time(&self, time: Option<DateTime>) {
+        let seconds = time.and_then(|it| it.secs().try_into().ok());
+        self.bucket.clock_s.fetch_max(seconds.unwrap_or(0), Relaxed);
     }
 
     fn note_version(&self, id: Option<&str>) {
@@ -229,6 +237,10 @@ impl Backend for S3 {
 
     fn is_plain_http(&self) -> bool {
         self.is_plain_http
+    }
+
+    fn clock_s(&self) -> Option<u64> {
+        Some(self.bucket.clock_s.load(Relaxed)).filter(|&it| it > 0)
     }
 
     fn is_protected(&self) -> bool {

@@ -86,6 +86,7 @@ impl S3 {
             .await
             .map_err(fault("s3:GetObject"))?;
         self.note_version(reply.version_id());
+        self.note_time(reply.last_modified);
 
         let fields = [
             reply.checksum_crc64_nvme(),

@@ -211,6 +211,8 @@ impl S3 {
         let response = response.map_err(|error| in_transit(&error))?;
         if response.status().is_success() {
             self.note_version(text(response.headers(), "x-amz-version-id"));
+            let date = text(response.headers(), "date");
+            self.note_time(date.and_then(|it| DateTime::from_str(it, Format::HttpDate).ok()));
             return Ok(Ok(response));
         }
         let (head, body) = response.into_parts();

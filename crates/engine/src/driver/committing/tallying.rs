@@ -168,20 +168,24 @@ impl Committer<'_> {
             return Ok(None);
         }
         self.load_earlier_receipts().await?;
-        let unread = self.parts.unread();
-        let may_suit_driver = self.part_bytes < LARGE_PART_BYTES && unread.len() <= MOST_INSPECTED;
-        if may_suit_driver {
-            let inspected = self
+        let mut unread = self.parts.unread();
+        let earlier = self.earlier_damage(&unread).await;
+        if let Some(damaged) = self.take_in(earlier) {
+            return Ok(Some(damaged));
+        }
+        let mut inspected = BTreeMap::new();
+        if self.part_bytes < LARGE_PART_BYTES && unread.len() <= MOST_INSPECTED {
+            inspected = self
                 .parts
                 .read(&unread, RECORDS_AT_ONCE, Duration::MAX)
                 .await?;
-            if let Some(damaged) = self.take_in(inspected) {
-                return Ok(Some(damaged));
-            }
+            unread.retain(|cell| !inspected.contains_key(cell));
+            // Damage waits for all the rest, so that one round of repairs will do.
+            let sound = inspected.extract_if(.., |_, it| matches!(it, Inspection::Sound(_)));
+            self.take_in(sound.collect());
         }
-        let (mut unread, mut inspected) = (self.parts.unread(), BTreeMap::new());
         let is_few = (1..=MOST_READ_ASIDE).contains(&unread.len());
-        if may_tally && is_few && self.is_worth_delegating() {
+        if may_tally && is_few && inspected.is_empty() && self.is_worth_delegating() {
             tracing::info!(
                 parts = unread.len(),
                 "workers read the parts that have no receipt, beside the tally"
@@ -217,6 +221,18 @@ impl Committer<'_> {
             }
         }
         Ok(self.take_in(inspected))
+    }
+
+    /// What the workers of earlier drivers have found wrong with the `unread` parts, the first time
+    /// that it is called. A shift may be too short both to have a part read and to repair it.
+    async fn earlier_damage(&mut self, unread: &[u32]) -> BTreeMap<u32, Inspection> {
+        if !std::mem::take(&mut self.inherits_findings) || unread.is_empty() {
+            return BTreeMap::new();
+        }
+        let records = self.ledger.record_names(|it| it.kind == Kind::Tally);
+        let mut found = self.parts.read_damage(&records, RECORDS_AT_ONCE).await;
+        found.retain(|cell, _| unread.binary_search(cell).is_ok());
+        found
     }
 
     /// Keeps the receipts of the parts that were `inspected`, and gives the damage among them.

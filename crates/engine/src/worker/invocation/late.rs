@@ -20,6 +20,7 @@ use skysort_core::tuning::renewal_pause;
 use tokio::time::timeout;
 
 use super::{CLOSING_PATIENCE, Invocation, LEASE_TICK};
+use crate::commit::manifest_of_cells;
 use crate::fate;
 use crate::store::{Condition, StoreError};
 use crate::worker::heartbeat::LeaseHolder;
@@ -114,19 +115,20 @@ impl Invocation {
     /// no manifest yet, that is left to the check that follows the manifest.
     async fn remove_superseded(&self, renamed: &Renamed) -> Result<(), StoreError> {
         let store = &self.output;
-        let (mut names, mut chosen) = (Vec::new(), Vec::new());
+        let (mut names, mut chosen, mut cells) = (Vec::new(), Vec::new(), Vec::new());
         for name in self.written().iter() {
             if let Some((_, cell)) = JobId::of_part(name) {
                 let own = chosen_edition(renamed, cell, &first_edition(name)).to_owned();
                 if own != *name {
                     names.push(name.clone());
                     chosen.push(own);
+                    cells.push(cell);
                 }
             }
         }
         // A manifest can be large, so the outcome says whether it is worth reading.
         if !names.is_empty()
-            && let Some(manifest) = fate::manifest(store).await?
+            && let Some(manifest) = manifest_of_cells(store, |it| cells.contains(&it)).await?
         {
             store
                 .delete(&manifest.superseded(names.iter().chain(&chosen)))

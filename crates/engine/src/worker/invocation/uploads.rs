@@ -16,8 +16,7 @@ use tokio_util::sync::CancellationToken;
 use self::checks::{Checks, Unchecked};
 use self::folders::Held;
 use super::Invocation;
-use crate::commit::{Kept, holds, mend, read_back};
-use crate::fate;
+use crate::commit::{Kept, holds, manifest_of_cells, mend, read_back};
 use crate::store::{Condition, Payload, StoreError, Written};
 use crate::worker::outbox::{Cell, Upload};
 use crate::worker::store_stop;
@@ -178,6 +177,7 @@ impl Invocation {
                 name,
                 summary,
                 etag,
+                at_s: self.output.clock_s(),
             };
             report.receipts.push((cell, file.into()));
         }
@@ -341,7 +341,8 @@ impl Invocation {
     /// Fails if there is a manifest, and the part called `name` is not as that lists it.
     async fn check_listed(&self, name: &str, summary: &Summary) -> Result<(), Stop> {
         let read = || async {
-            match fate::manifest(&self.output).await {
+            let listed = manifest_of_cells(&self.output, |cell| self.task.cells.contains(&cell));
+            match Box::pin(listed).await {
                 // It is written again, if the parts are those that the job committed.
                 Err(StoreError::Damaged(..)) => Ok(None),
                 manifest => manifest.map_err(store_stop),

@@ -55,6 +55,7 @@ impl Invocation {
                     name,
                     summary,
                     etag,
+                    at_s: self.output.clock_s(),
                 };
                 held.files().insert(first, file);
             }
