@@ -11,8 +11,8 @@ use super::homes::Reach;
 use super::policy::{Op, Policy, Proof, Upload};
 use super::stripes::{Stripe, Stripes};
 use super::{
-    Backend, Condition, Download, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader, Rereads,
-    Result, StoreError, Stores, Written, optional,
+    Backend, Condition, Download, END, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader,
+    Rereads, Result, StoreError, Stores, Written, optional,
 };
 
 /// One folder. Names are relative to it.
@@ -209,6 +209,10 @@ impl Store {
     /// Writes an object in place of any that a reader would find first, unless that changes meanwhile.
     pub async fn replace(&self, name: &str, payload: &Payload) -> Result<Written> {
         let replace = |home: Self| async move {
+            // A home can take writes and describe its objects, and yet serve none.
+            if self.stripes.has_homes(name) {
+                optional(home.get(name, 0..END, None).await)?;
+            }
             let etag = home.head(name).await?.map(|head| head.etag);
             let condition = etag.map_or(Condition::Absent, Condition::Matches);
             home.write_here(name, payload, &condition).await

@@ -89,6 +89,7 @@ impl Stores {
     /// a deployment may just have changed. The user's own denied read needs a person at once.
     pub fn await_permissions(&self) {
         self.policy.awaits_permission.store(true, Relaxed);
+        self.side_policy.awaits_permission.store(true, Relaxed);
     }
 
     /// Starts reads no faster than `reads_per_s`, after a small burst. A rate of zero sets no
@@ -146,6 +147,6 @@ impl Stores {
 
     /// The object and the cause, if a request has been failing for some seconds and still is.
     pub fn trouble(&self) -> Option<String> {
-        self.policy.meter.trouble()
+        (self.policy.meter.trouble()).or_else(|| self.side_policy.meter.trouble())
     }
 }

@@ -23,6 +23,8 @@ struct Cloud {
     failure: Option<Failure>,
     /// A bucket that never answers.
     silent: String,
+    /// One that serves all but downloads.
+    unreadable: String,
     requests: usize,
 }
 
@@ -84,6 +86,9 @@ impl Folder {
 #[async_trait]
 impl Backend for Folder {
     async fn get(&self, name: &str, _: Range<u64>, _: Option<&str>) -> Result<Download, Fault> {
+        if self.cloud.lock().unwrap().unreadable == self.prefix {
+            return Err(broken());
+        }
         let bytes = self.serve(name, |objects, url| {
             objects.get(&url).cloned().ok_or(Fault::Missing)
         });
@@ -92,7 +97,13 @@ impl Backend for Folder {
     }
 
     async fn head(&self, name: &str) -> Result<Head, Fault> {
-        self.get(name, 0..END, None).await.map(|_| Head::default())
+        let head = self.serve(name, |objects, url| {
+            objects
+                .get(&url)
+                .map(|_| Head::default())
+                .ok_or(Fault::Missing)
+        });
+        head.await
     }
 
     async fn put(&self, name: &str, payload: &Payload, _: &Condition) -> Result<String, Fault> {
@@ -359,4 +370,15 @@ async fn a_user_who_may_not_list_uploads_still_cleans_up_at_once() {
         folder.client(buckets).abort_all_copies().await.unwrap();
         assert!(started.elapsed() < SECOND);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_passes_over_a_bucket_that_serves_no_downloads() {
+    let folder = Folder::default();
+    let store = folder.client(2);
+    write(&store, b"old").await;
+    folder.cloud.lock().unwrap().unreadable = store.url(NAME).replace(NAME, "");
+    assert_eq!(read(&store).await, None);
+    store.replace(NAME, &b"new".to_vec().into()).await.unwrap();
+    assert_eq!(read(&store).await.unwrap(), b"new");
 }

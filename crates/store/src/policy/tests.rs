@@ -458,3 +458,18 @@ async fn a_request_is_jammed_only_while_the_store_leaves_a_second_one_unanswered
         assert_eq!(jammed, [0, 1, 0], "{is_upload}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_aside_awaits_its_permission_and_shows_its_trouble() {
+    let denied = Fate::Fails(|| Fault::Denied("403".to_owned()));
+    let (stores, store) = Scripted::new([denied; 30], Fate::Served).client(0);
+    stores.await_permissions();
+    let trouble = async {
+        sleep(4 * SECOND).await;
+        stores.trouble()
+    };
+    let aside = store.aside();
+    let (result, trouble) = tokio::join!(read(&aside, 1), trouble);
+    result.unwrap();
+    assert_eq!(trouble.unwrap(), "s3://bucket/a: 403");
+}
