@@ -4,7 +4,7 @@ use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::Series;
 
-use crate::world::{SMALL_CELLS, World};
+use crate::world::{SMALL_CELLS, World, until};
 
 fn sort() -> String {
     format!("sort @in/ @out/ {SMALL_CELLS} --passes 2 --file-size 500kB")
@@ -25,4 +25,32 @@ fn a_late_part_of_a_cancelled_job_does_not_stay_beside_the_next_result() {
         assert_eq!(world.names(&late), [""; 0]);
         world.assert_result("out", &expected);
     }
+}
+
+#[test]
+fn a_part_of_an_unknown_job_is_found_behind_many_of_the_jobs_own() {
+    let mut world = World::cloud("");
+    world.input(10_000);
+    let line = sort().replace("500kB", "10kB");
+    world.run_until_upload(&line, "outcome");
+    let late = "out/part-ffffffffffff-00000003.dat";
+    world.put(late, &[0; 100]);
+    world.run(&line).fails(1, &[late]);
+    world.delete(late);
+    world.run(&line).ok();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_manifest_that_is_held_up_lists_no_part_that_is_lost_meanwhile() {
+    let world = World::cloud("");
+    world.input(10_000);
+    let driver = world.start_until_upload(&sort(), "_manifest");
+    let part = world.names("out/part-").remove(0);
+    world.settle();
+    world.delete(&part);
+    world.set_faults("--request-timeout 100% --fault-keys part-");
+    until(|| !world.names("_manifest").is_empty());
+    drop(driver);
+    assert!(!world.names(&part).is_empty(), "known issue");
 }

@@ -381,15 +381,19 @@ fn a_late_manifest_does_not_hold_up_the_next_job() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_late_part_does_not_stay_beside_the_result_of_the_next_job() {
     let mut world = World::local();
     world.input(10_000);
     world.run_until_parts(&sort("out"));
-    let late = "out/part-0123456789ab-00000003.dat";
-    world.put(late, &[0; 100]);
+    for job in ["000000000000", "ffffffffffff"] {
+        let late = format!("out/part-{job}-00000003.dat");
+        world.put(&late, &[0; 100]);
+        world.run(&sort("out")).fails(1, &[&late]);
+        assert_eq!(world.names("out/_manifest"), [""; 0]);
+        world.delete(&late);
+    }
     world.run(&sort("out")).ok();
-    assert!(world.names(late).is_empty(), "known issue");
+    world.assert_tidy();
 }
 
 /// A move takes the records and the manifest first, since their names come first.

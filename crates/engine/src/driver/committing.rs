@@ -293,17 +293,19 @@ impl<'a> Committer<'a> {
     async fn decide(&mut self) -> Result<Phase> {
         let (output, stored) = (self.output, self.stored);
         let started = Instant::now();
-        let (tally, (), manifest) = tokio::try_join!(
+        let (tally, (), manifest, part) = tokio::try_join!(
             self.tally(None),
             output.confirm(stored),
-            output.manifest_file()
+            output.manifest_file(),
+            output.foreign_part(stored)
         )?;
         // A job that commits beside another's manifest could neither publish nor be cancelled.
-        if let Some(manifest) = manifest {
+        // Another's part would be read with its own, as `part-*`.
+        if let Some(stranger) = manifest.or(part) {
             let outcome = self.standing().await?;
             return outcome
                 .map(Phase::after)
-                .ok_or_else(|| not_empty(output, &manifest));
+                .ok_or_else(|| not_empty(output, &stranger));
         }
         let crc32 = match tally.finding {
             Finding::Sound { manifest_crc32, .. } => manifest_crc32,

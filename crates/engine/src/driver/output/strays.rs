@@ -2,7 +2,9 @@
 //! take them for its own.
 
 use skysort_core::facts::Rejected;
+use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::Manifest;
+use skysort_core::input::InputFile;
 use skysort_core::lifecycle::Command;
 use skysort_core::names::{Generation, JobId, Series};
 
@@ -11,19 +13,63 @@ use crate::commit::bad_rows::{self, Counted};
 use crate::commit::store_index;
 use crate::driver::stages::Stages;
 use crate::error::{ErrorKind, Result};
-use crate::store::StoreError;
+use crate::store::{Object, Query, StoreError};
+
+/// So many names are listed at a time in the search for another job's parts.
+const FEW_NAMES: u32 = 50;
 
 impl Output {
     /// Deletes what slow workers have stored beside the result of `stored`, whose `manifest` need not have
     /// its list of files. Gives how many objects that was.
     pub async fn remove_late_files(&self, stored: &StoredJob, manifest: &Manifest) -> Result<u64> {
+        let mut deleted = self.sweep_replaced(stored).await?;
+        if let Some(rejected) = manifest.rejected {
+            deleted += self.remove_uncounted(stored, rejected).await?;
+        }
+        Ok(deleted)
+    }
+
+    /// A part of another job that would lie among those of `stored`, and is not this OUTPUT's to delete.
+    pub async fn foreign_part(&self, stored: &StoredJob) -> Result<Option<InputFile>> {
+        if self.part_of_another(stored.job()?).await?.is_none() {
+            return Ok(None);
+        }
+        Box::pin(self.sweep_replaced(stored)).await?;
+        self.part_of_another(stored.job()?).await
+    }
+
+    /// The first part that is not of `job`. Its own are not listed, unless they lie in folders.
+    async fn part_of_another(&self, job: &Job) -> Result<Option<InputFile>> {
+        let own = Series::Parts.prefix(job.id);
+        let is_foreign = |it: &Object| JobId::of_part(&it.path).is_some_and(|it| it.0 != job.id);
+        let mut query = Query {
+            prefix: job.form.prefix(None),
+            limit: job.form.partitioned().is_none().then_some(FEW_NAMES),
+            ..Query::default()
+        };
+        let mut token = None;
+        loop {
+            let page = self.store.list_page(&query, token.as_deref()).await?;
+            let is_among_own = page
+                .objects
+                .last()
+                .is_some_and(|it| it.path.starts_with(&own));
+            let found = page.objects.into_iter().find(is_foreign);
+            if found.is_some() || page.next.is_none() {
+                return Ok(found.map(InputFile::from));
+            }
+            token = page.next;
+            if is_among_own && query.after.is_none() {
+                (query.after, token) = (Some(format!("{own}~")), None);
+            }
+        }
+    }
+
+    async fn sweep_replaced(&self, stored: &StoredJob) -> Result<u64> {
         let mut deleted = 0;
         for generation in (1..stored.generation.0).map(Generation) {
             let replaced = self.generation(generation).await?;
             deleted += self.of(&replaced).sweep_again(&replaced).await?;
-        }
-        if let Some(rejected) = manifest.rejected {
-            deleted += self.remove_uncounted(stored, rejected).await?;
         }
         Ok(deleted)
     }

@@ -590,9 +590,10 @@ fn a_resume_that_is_killed_before_its_first_write_makes_the_bill_an_estimate() {
 #[should_panic(expected = "known issue")]
 fn the_bill_of_a_tiny_job_whose_driver_is_killed_is_true() {
     let mut untrue = Vec::new();
-    for killed_ms in (500..3000).step_by(25) {
+    let moments = |seed| (500..3000).step_by(25).map(move |it| (seed, it));
+    for (seed, killed_ms) in (0..8).flat_map(moments) {
         run(async {
-            let job = job_of(1_000_000, 1, "--scratch-buckets 0");
+            let job = job_of(1_000_000, 1, &format!("--scratch-buckets 0 --seed {seed}"));
             let first = Command::new(&job);
             let ended = within(Duration::from_millis(killed_ms), first.sort(false)).await;
             let has_job = (stored_since(&job, 0).iter()).any(|key| key.ends_with(".job.json"));
