@@ -15,7 +15,9 @@ fn the_file(world: &World) -> (String, Vec<u8>) {
     (name, bytes)
 }
 
-const HARMS: [fn(&World, &str); 2] = [World::delete, |world, name| world.edit(name, |it| it.fill(0))];
+const HARMS: [fn(&World, &str); 2] = [World::delete, |world, name| {
+    world.edit(name, |it| it.fill(0))
+}];
 
 #[test]
 fn one_that_is_harmed_before_its_job_has_ended_is_made_again() {
@@ -75,7 +77,10 @@ fn clean_deletes_one_that_the_manifest_does_not_count() {
 fn no_worker_stores_a_row_that_it_has_misread() {
     let world = World::cloud("");
     let row = |it: u32| format!("{{\"id\":{},\"a\":[true,false,null,false,true]}}\n", it % 9);
-    world.put("in/a.jsonl", String::from_iter((0..8000).map(row)).as_bytes());
+    world.put(
+        "in/a.jsonl",
+        String::from_iter((0..8000).map(row)).as_bytes(),
+    );
     let line = "sort @in/ @out/ --by id:number --max-bad-rows 50 --workers 6 --worker-link 20KB";
     world.set_faults("--flip-byte 25% --fault-keys in/");
     for number in 0..4 {
@@ -86,7 +91,10 @@ fn no_worker_stores_a_row_that_it_has_misread() {
         Vec::from_iter(requests.map(|it| it["key"].as_str().unwrap().to_owned()))
     };
     assert!(keys("put").iter().any(|it| it.contains("/runs-0/00000001")));
-    assert_eq!(keys("put").iter().find(|it| it.contains("_rejected/")), None);
+    assert_eq!(
+        keys("put").iter().find(|it| it.contains("_rejected/")),
+        None
+    );
 }
 
 #[test]

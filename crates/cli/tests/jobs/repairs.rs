@@ -156,7 +156,10 @@ fn a_part_that_is_written_again_after_its_check_is_checked_again() {
         world.run_until_upload(&sort(), record);
         let checked = Instant::now();
         until(|| checked.elapsed() > Duration::from_secs(2));
-        let (part, damage) = (&world.names("out/part-")[0], "--corrupt-object 100% --damage-keys part-");
+        let (part, damage) = (
+            &world.names("out/part-")[0],
+            "--corrupt-object 100% --damage-keys part-",
+        );
         store_again(&world, part, damage, ChecksumAlgorithm::Crc32);
         world.run(&sort()).ok();
         assert_result_alone(&world, &expected);

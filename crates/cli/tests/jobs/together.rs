@@ -135,7 +135,9 @@ fn a_key_that_nearly_fills_a_large_file_stays_whole() {
     let line = "sort in out --format fixed --workers 2 --memory 32MiB --keep-together";
     world.run(&format!("{line} --file-size 2500kB")).ok();
     records.sort();
-    let files = world.assert_result("out", records.concat().as_bytes()).files;
+    let files = world
+        .assert_result("out", records.concat().as_bytes())
+        .files;
     assert!(files.windows(2).all(|it| it[0].last_key != it[1].first_key));
 }
 
