@@ -183,7 +183,7 @@ pub(super) enum Cast {
     Double {
         from: Meaning,
     },
-    /// An integer or a double becomes the float of 32 bits that prints as it does.
+    /// An integer or a double becomes the float of 32 bits that prints as it does. A whole number must be that float exactly.
     Single {
         from: Meaning,
     },
@@ -298,10 +298,7 @@ impl Cast {
                     .parse()
                     .ok()
                     .filter(|it: &f32| it.to_string() == printed)
-                    .filter(|&it| {
-                        matches!(from, Meaning::Float { .. })
-                            || unscaled(from, value) == Some(it as i128)
-                    });
+                    .filter(|it| printed.contains('.') || format!("{it:.0}") == printed);
                 leaf.put_number(single.ok_or(printed)?.to_bits().into(), out);
             }
             Self::Time { from, to } => {
