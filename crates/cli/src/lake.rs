@@ -7,7 +7,7 @@ use skysort_engine::{Client, Error, ErrorKind, Location, Preview};
 use skysort_lake::{Address, Authorization, Changed, Compaction, Lake, RestAddress};
 use tokio::time::Instant;
 
-use crate::figures::{self, Bill};
+use crate::figures::{self, Bill, Figures};
 use crate::progress::{Display, Work};
 use crate::sort::{self, RunFlags, SortFlags};
 use crate::{flags, human};
@@ -200,7 +200,17 @@ fn print_plan(plan: Option<(Location, Preview)>, display: &Display, json: bool) 
         Some((output, preview)) => {
             sort::print_preview(&output, &preview, display.saw_assumption(), json)
         }
-        None if json => figures::print_json(&serde_json::json!({"records": 0, "input_files": 0})),
+        None if json => {
+            let mut nothing = serde_json::json!(Figures {
+                records: 0,
+                bytes: 0,
+                passes: 0,
+                seconds: 0.0,
+                bill: Bill::new(&Default::default(), false)
+            });
+            (nothing["input_files"], nothing["output_files"]) = (0.into(), 0.into());
+            figures::print_json(&nothing)
+        }
         None => println!("There is nothing to do."),
     }
 }

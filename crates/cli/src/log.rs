@@ -86,7 +86,10 @@ impl LogFlags {
             .with(filter)
             .with(lines)
             .init();
-        let arguments: Vec<_> = std::env::args_os().skip(1).collect();
+        let arguments = Vec::from_iter(std::env::args_os().skip(1).map(|it| match it.to_str() {
+            Some(url) if url.contains("://") => skysort_lake::without_user(url).into(),
+            _ => it,
+        }));
         tracing::info!(version = env!("CARGO_PKG_VERSION"), ?arguments, "started");
         Ok(())
     }

@@ -92,7 +92,8 @@ impl NextStep {
         }
         let last = status.sessions.last();
         let recorded = status.job.last_request(&status.sessions);
-        let mut words = sort_words(&status.job.spec(recorded, &output.to_string()), recorded);
+        let spec = status.job.spec(recorded, &output.to_string());
+        let mut words = sort_words(&spec, recorded);
         let limits = last.and_then(|session| session.limits);
         let is_local = !output.is_s3() || limits.is_some_and(|limits| !limits.on_lambda);
         if output.is_s3() && is_local {
@@ -108,6 +109,16 @@ impl NextStep {
             State::Cancelled => ("To start afresh", true),
             State::Failed => ("To start afresh once that is put right", true),
         };
+        if let Some(verb) = table_command(&spec) {
+            let words = [verb].into_iter().chain(is_afresh.then_some("--restart"));
+            return Some(Self {
+                purpose,
+                words: words.map(str::to_owned).collect(),
+                caution: Some(format!(
+                    "This job is for an Iceberg table, so give `{verb}` all the arguments that it had."
+                )),
+            });
+        }
         let planned_mib = status.job.plan.most_memory_bytes().div_ceil(1 << 20);
         if is_afresh {
             words.push("--restart".to_owned());
@@ -134,6 +145,14 @@ impl NextStep {
             words,
             caution,
         })
+    }
+}
+
+/// The command that asks for `spec`, if that writes into an Iceberg table.
+fn table_command(spec: &JobSpec) -> Option<&'static str> {
+    match spec.sink.target.as_ref()?.is_source {
+        true => skysort_lake::is_compaction(spec).then_some("compact"),
+        false => Some("append"),
     }
 }
 

@@ -27,6 +27,15 @@ pub fn name_of(bytes: &[u8]) -> String {
     format!("taken-{}.json.zst", fingerprint(bytes))
 }
 
+/// A table's `url`, which may have another writer's scheme, as this program spells it.
+pub fn plain_url(url: &str) -> String {
+    match url.split_once(':') {
+        Some(("s3a" | "s3n", rest)) => format!("s3:{rest}"),
+        Some(("file", rest)) => rest.strip_prefix("//").unwrap_or(rest).to_owned(),
+        _ => url.to_owned(),
+    }
+}
+
 /// The list at `url`.
 pub async fn read_list(stores: &Stores, url: &str) -> Result<List, Error> {
     Ok(read(stores, url).await?)
@@ -58,7 +67,7 @@ pub(crate) async fn read<T: DeserializeOwned>(
         true => decode(bytes),
         false => Err(Damage::new("it is not what was stored under that name")),
     };
-    fetch_url(stores, url, decode)
+    fetch_url(stores, &plain_url(url), decode)
         .await
         .map_err(|error| match error {
             Missing(_) | Damaged(..) => Refusal::TakenUnknown(error.to_string()).into(),

@@ -7,11 +7,11 @@ use skysort_tables::{FileStatistics, Fitted};
 
 use crate::batch::Batch;
 use crate::catalog::Version;
-use crate::data_file::describe;
+use crate::data_file::{describe, limit};
 use crate::layout::{Layout, is_blank};
 use crate::objects::join;
 use crate::schema::{self, Growth};
-use crate::unfit;
+use crate::{settings, unfit};
 
 /// The sorted files of a batch.
 pub struct Addition {
@@ -29,6 +29,8 @@ pub struct Room {
     /// The files as it is to list them, and their partition spec.
     pub files: Vec<DataFile>,
     pub spec_id: i32,
+    /// The id of their sort order, if some cannot claim it.
+    pub unclaimed_order: Option<i32>,
 }
 
 impl Addition {
@@ -85,13 +87,22 @@ impl Addition {
         else {
             return Ok(None);
         };
+        let mut keys = self.layout.order.fields.iter();
+        if keys.any(|it| grown.field_by_id(it.source_id).is_none()) {
+            return Ok(None);
+        }
         let mut next = version.change();
         if grown.as_struct() != table.current_schema().as_struct() {
             next = next.add_current_schema(grown)?;
         }
-        if self.json_ids.iter().any(|id| !json_ids.contains(id)) {
-            json_ids.extend(&self.json_ids);
-            let listed = format!("{:?}", Vec::from_iter(json_ids));
+        json_ids.extend(&self.json_ids);
+        let listed = format!("{:?}", Vec::from_iter(json_ids));
+        if table
+            .properties()
+            .get(schema::JSON_IDS)
+            .map_or("[]", |it| it)
+            != listed
+        {
             next = next.set_properties([(schema::JSON_IDS.to_owned(), listed)].into())?;
         }
         let Layout { partitions, order } = &self.layout;
@@ -104,25 +115,30 @@ impl Addition {
         } else if self.layout.order_in(table).is_none() && !order.is_unsorted() {
             next = next.add_sort_order(order.clone())?;
         }
-        let table = next.clone().build()?.metadata;
+        let table = version.rehearse(&next)?;
         let Some(spec_id) = self.layout.spec_in(&table).map(|it| it.spec_id()) else {
             return Ok(None);
         };
         let order_id = self.layout.order_in(&table).unwrap_or(0);
-        let listed = |file: &DataFileBuilder| {
-            let file = file
-                .clone()
-                .partition_spec_id(spec_id)
-                .sort_order_id(order_id)
-                .build();
-            file.expect("it has been built before")
+        let ids = self.schema.field_id_to_name_map().keys();
+        let metrics = ids.map(|&id| (id, settings::metrics(&table, id))).collect();
+        let mut unclaimed_order = None;
+        let listed = |described: &DataFileBuilder| {
+            let (file, mut described) = (described.build().ok()?, described.clone());
+            let is_in_order = self.layout.is_in_icebergs_order(&file, &self.schema);
+            unclaimed_order = unclaimed_order.or((!is_in_order).then_some(order_id));
+            limit(&mut described, &file, &metrics);
+            described.sort_order_id(if is_in_order { order_id } else { 0 });
+            described.partition_spec_id(spec_id).build().ok()
         };
-        let files = self.files.iter().map(listed).collect();
+        let files: Option<_> = self.files.iter().map(listed).collect();
+        let files = files.expect("they have been built before");
         Ok(Some(Room {
             next,
             table,
             files,
             spec_id,
+            unclaimed_order,
         }))
     }
 }
@@ -135,6 +151,7 @@ impl Room {
             table: version.metadata.clone(),
             files: Vec::new(),
             spec_id: version.metadata.default_partition_spec_id(),
+            unclaimed_order: None,
         }
     }
 }

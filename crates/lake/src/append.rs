@@ -8,9 +8,10 @@ use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
 
 use crate::addition::Room;
-use crate::batch::Batch;
+use crate::batch::{Batch, Batches};
 use crate::layout::job_for;
 use crate::session::{Changed, Session};
+use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
 use crate::taken::urls;
 use crate::{Lake, typing};
@@ -33,6 +34,18 @@ impl Lake<'_> {
             session
                 .see_through(&batch, (&asked, options), add_snapshot)
                 .await?;
+        }
+        if asked.transform.condition.is_some() {
+            let left = self
+                .client
+                .interruptible(session.taken.rest_of(&listed))
+                .await?;
+            if let Some((first, _)) = urls(&left).next() {
+                self.client.notice(format!(
+                    "--where rules out {} of the files by their folders, such as {first}; they stay new",
+                    left.files.len()
+                ));
+            }
         }
         Ok(session.end().await)
     }
@@ -61,10 +74,14 @@ impl Lake<'_> {
     /// The files of `spec` that may be new, and that spec as any machine would give it.
     async fn list(&self, session: &mut Session<'_>, spec: &JobSpec) -> Result<(Roster, JobSpec)> {
         let mut spec = spec.clone();
-        (spec.sink.output, spec.sink.to_parquet) = (session.batches.0.url(""), true);
-        let asked = self.client.check(&spec).await?;
+        (spec.sink.output, spec.sink.to_parquet) = (session.batches.table.url(""), true);
+        let mut asked = self.client.check(&spec).await?;
+        for input in &mut asked.source.inputs {
+            *input = session.objects.usual_spelling(input).await?;
+        }
         let listed = session.list(&asked).await?;
-        check_apart(&listed, &session.batches.0.url("data/"))?;
+        let Batches { table, data, .. } = &session.batches;
+        check_apart(&listed, [table.url(DATA), data.url("")])?;
         Ok((listed, asked))
     }
 
@@ -92,14 +109,14 @@ fn check(spec: &JobSpec) -> Result<()> {
     }
 }
 
-/// Fails if any of the `listed` files lies in the table's own `data` folder.
-fn check_apart(listed: &Roster, data: &str) -> Result<()> {
+/// Fails if any of the `listed` files lies in the table's own `data` folders.
+fn check_apart(listed: &Roster, data: [String; 2]) -> Result<()> {
     let real = |url: &str| {
         let local = Some(Path::new(url)).filter(|it| it.is_absolute());
         (local.and_then(|it| it.canonicalize().ok())).unwrap_or_else(|| url.into())
     };
-    let data = real(data);
-    match urls(listed).find(|(url, _)| real(url).starts_with(&data)) {
+    let data = data.map(|it| real(&it));
+    match urls(listed).find(|(url, _)| real(url).ancestors().any(|it| data.iter().any(|own| own == it))) {
         Some((url, _)) => Err(ErrorKind::Input.error(format!(
             "{url} lies among the table's own files, whose rows it has already. Keep new files outside its data/ folder"
         ))),
@@ -122,7 +139,7 @@ async fn next_batch(
     }
     let new = session.taken.rest_of(listed).await?;
     match typing::narrow(session, asked, job, new).await? {
-        Some(fresh) => session.choose(asked, fresh).await,
+        Some(fresh) => session.choose(fresh).await.map(Some),
         None => Ok(None),
     }
 }

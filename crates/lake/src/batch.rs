@@ -2,30 +2,31 @@
 //!
 //! A batch is stored before its job begins, and is *open* until it has been committed. So the same command
 //! finds it again from any machine, whatever files have arrived since. One that can never be committed is
-//! *lost*. An empty object says so for good, since its job may go on writing at any later time.
+//! *lost*. A mark with its table's UUID says so for good, since its job may go on writing at any later time.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::TableMetadata;
 use serde::{Deserialize, Serialize};
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Roster, StoredRoster};
 use skysort_engine::spec::{BadRowLimit, JobSpec};
-use skysort_engine::store::{END, Query, Store, optional};
+use skysort_engine::store::{END, Query, Store, StoreError};
 use skysort_engine::taken::fingerprint;
 use skysort_engine::{Error, ErrorKind, Location, Result};
 use uuid::Uuid;
 
 use crate::catalog::Version;
-use crate::objects::create;
+use crate::objects::{Objects, create, holds, join};
+use crate::settings;
 use crate::taken::{local_crc, urls};
 
 /// The folder in a table that has this program's records. Spark's search for orphans passes over it.
 pub const RECORDS: &str = "_skysort/";
 const OPEN: &str = "_skysort/open-";
 const LOST: &str = "_skysort/lost-";
-const DATA: &str = "data/";
 const CRCS_AT_ONCE: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -52,7 +53,13 @@ pub struct Batch {
 }
 
 /// The batches of one table.
-pub struct Batches(pub Store);
+pub struct Batches {
+    /// Its own folder, which other tables may share.
+    pub table: Store,
+    /// That in which each batch's job has one, and how the table spells it.
+    pub data: Store,
+    data_url: String,
+}
 
 impl Batch {
     /// The batch of `roster` that a command which `asked` so makes, to be sorted by `spec`. Each
@@ -92,11 +99,22 @@ impl Batch {
         self.command == command(asked)
     }
 
-    /// Whether a command that has `asked` so, and finds these `new` files, would do its work again.
-    pub fn is_part_of(&self, asked: &JobSpec, new: &Roster) -> bool {
-        let pins = |roster| urls(roster).map(|(url, file)| (url, &file.etag));
-        let new: HashSet<_> = pins(new).collect();
-        self.is_of(asked) && pins(&self.roster).all(|it| new.contains(&it))
+    /// Whether its result is a part of what the `fresh` batch would give.
+    pub fn is_part_of(&self, fresh: &Self) -> bool {
+        let pins =
+            |roster| HashSet::<_>::from_iter(urls(roster).map(|(url, file)| (url, &file.etag)));
+        let (own, new) = (pins(&self.roster), pins(&fresh.roster));
+        let (sink, order) = (&fresh.spec.sink, &fresh.spec.order);
+        // Which rows are duplicates depends on all the files.
+        let is_divisible = !order.ties.unique && order.unique_by.is_empty();
+        // A table's own files are read by id, so only the commit need judge their columns.
+        (self.is_rewrite() || self.spec.sink.target == sink.target)
+            && (
+                &self.command,
+                &self.spec.sink.partition_by,
+                &self.spec.order,
+            ) == (&fresh.command, &sink.partition_by, order)
+            && (own == new || is_divisible && own.is_subset(&new))
     }
 
     /// Whether its files are the table's own, which its job's are to replace.
@@ -122,19 +140,18 @@ impl Batch {
         Ok(())
     }
 
-    /// Where its job writes, within the table.
-    pub fn folder(&self) -> String {
-        folder_of(&self.id)
-    }
-
     fn record(&self) -> String {
         format!("{OPEN}{}.json", self.id)
     }
-}
 
-/// Where the job of the batch with this `id` writes, within the table.
-pub fn folder_of(id: &str) -> String {
-    format!("{DATA}{id}/")
+    /// Where its job keeps the list of its files, which outlasts the record.
+    fn roster_name(&self) -> String {
+        format!(
+            "{0}/{1}input-roster-{0}.list",
+            self.id,
+            skysort_engine::job::RECORDS
+        )
+    }
 }
 
 /// Only the release that began a job can resume it, and it may do so under another limit on bad rows.
@@ -148,30 +165,64 @@ fn command(asked: &JobSpec) -> String {
 }
 
 impl Batches {
+    pub fn of(objects: &Objects, table: &TableMetadata) -> Result<Self> {
+        let data_url = settings::data_folder(table);
+        Ok(Self {
+            table: objects.folder(table.location())?,
+            data: objects.folder(&data_url)?,
+            data_url,
+        })
+    }
+
+    /// Those that are open. A damaged record counts for nothing until its command stores it again.
     pub async fn open(&self) -> Result<Vec<Batch>> {
         let mut batches = Vec::new();
-        for object in self.0.objects(OPEN).await? {
-            batches.extend(optional(
-                self.0.fetch(&object.path, 0..END, unseal::<Batch>).await,
-            )?);
+        for object in self.table.objects(OPEN).await? {
+            match self.table.fetch(&object.path, 0..END, unseal).await {
+                Err(StoreError::Missing(_) | StoreError::Damaged(..)) => {}
+                batch => batches.push(batch?),
+            }
         }
         Ok(batches)
     }
 
     pub async fn store(&self, batch: &Batch) -> Result<()> {
-        create(&self.0, &batch.record(), seal(batch)).await
+        create(&self.table, &batch.record(), seal(batch), |it| {
+            unseal::<Batch>(it).is_ok()
+        })
+        .await?;
+        let (_, roster) = StoredRoster::encode(&batch.roster);
+        create(&self.data, &batch.roster_name(), roster, |it| {
+            StoredRoster::decode(it).is_ok()
+        })
+        .await
     }
 
     pub async fn close(&self, batch: &Batch) -> Result<()> {
-        Ok(self.0.delete(&[batch.record()]).await?)
+        Ok(self.table.delete(&[batch.record()]).await?)
     }
 
-    pub async fn mark_lost(&self, batch: &Batch) -> Result<()> {
-        create(&self.0, &format!("{LOST}{}", batch.id), Vec::new()).await
+    pub async fn mark_lost(&self, batch: &Batch, table: Uuid) -> Result<()> {
+        let mark = table.to_string().into_bytes();
+        create(
+            &self.table,
+            &format!("{LOST}{}", batch.id),
+            mark.clone(),
+            |it| it == mark,
+        )
+        .await
+    }
+
+    pub async fn unmark(&self, id: &str) -> Result<()> {
+        Ok(self.table.delete(&[format!("{LOST}{id}")]).await?)
     }
 
     pub async fn is_lost(&self, batch: &Batch) -> Result<bool> {
-        Ok(self.0.head(&format!("{LOST}{}", batch.id)).await?.is_some())
+        Ok(self
+            .table
+            .head(&format!("{LOST}{}", batch.id))
+            .await?
+            .is_some())
     }
 
     /// Gives a new `batch` an id that is not lost. A table that has been set back can ask for the same work again.
@@ -182,44 +233,66 @@ impl Batches {
         Ok(())
     }
 
-    /// The ids of the lost batches that have a folder.
-    pub async fn lost_with_files(&self) -> Result<Vec<String>> {
-        let marks = self.0.objects(LOST).await?;
-        let mut ids = Vec::from_iter(marks.iter().map(|it| it.path[LOST.len()..].to_owned()));
-        if ids.is_empty() {
+    /// The ids of those lost batches of `table` that are closed, and have a folder.
+    pub async fn lost_with_files(&self, table: Uuid) -> Result<Vec<String>> {
+        let (marks, mut ids) = (self.table.objects(LOST).await?, Vec::new());
+        if marks.is_empty() {
             return Ok(ids);
         }
+        let folders = self.folders().await?;
+        let is_own = |it: &[u8]| it == table.to_string().as_bytes();
+        for mark in marks {
+            let id = &mark.path[LOST.len()..];
+            if folders.contains(&format!("{id}/"))
+                && (mark.bytes == 0 || holds(&self.table, &mark.path, is_own).await?)
+                && self.table.objects(&format!("{OPEN}{id}")).await?.is_empty()
+            {
+                ids.push(id.to_owned());
+            }
+        }
+        Ok(ids)
+    }
+
+    async fn folders(&self) -> Result<HashSet<String>> {
         let query = Query {
-            prefix: DATA.to_owned(),
             delimited: true,
             ..Query::default()
         };
         let (mut folders, mut token) = (HashSet::new(), None);
         loop {
-            let page = self.0.list_page(&query, token.as_deref()).await?;
+            let page = self.data.list_page(&query, token.as_deref()).await?;
             folders.extend(page.folders);
             token = page.next;
             if token.is_none() {
-                ids.retain(|id| folders.contains(&folder_of(id)));
-                return Ok(ids);
+                return Ok(folders);
             }
         }
     }
 
+    pub async fn delete_files(&self, id: &str) -> Result<()> {
+        Ok(self.data.delete_all(&format!("{id}/")).await.map(drop)?)
+    }
+
+    /// Where the job of `batch` writes, as the table is to spell it.
+    pub fn folder(&self, batch: &Batch) -> String {
+        join(&self.data_url, &batch.id)
+    }
+
     /// The OUTPUT of the job of the batch with this `id`.
     pub fn output(&self, id: &str) -> Result<Location, Error> {
-        (self.0.url(&folder_of(id)).parse()).map_err(|why: String| ErrorKind::Usage.error(why))
+        (self.data.url(&format!("{id}/")).parse())
+            .map_err(|why: String| ErrorKind::Usage.error(why))
     }
 
     /// That job, for a command that has `asked` so.
     pub fn job(&self, batch: &Batch, asked: &JobSpec) -> JobSpec {
         let mut spec = batch.spec.clone();
         spec.source.filter.roster = Some(Box::new(StoredRoster {
-            url: self.0.url(&batch.record()),
+            url: self.data.url(&batch.roster_name()),
             known: Some(batch.roster.clone()),
         }));
         spec.transform.max_bad_rows = asked.transform.max_bad_rows;
-        spec.sink.output = self.0.url(&batch.folder());
+        spec.sink.output = self.data.url(&format!("{}/", batch.id));
         spec
     }
 }

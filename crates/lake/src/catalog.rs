@@ -1,17 +1,22 @@
 //! Finding a table's current metadata, and replacing it unless another writer has.
 
 mod folder;
+mod hadoop;
 mod rest;
 
-use iceberg::spec::{FormatVersion, TableMetadata, TableMetadataBuildResult, TableMetadataBuilder};
+use iceberg::spec::{
+    FormatVersion, Operation, Snapshot, Summary, TableMetadata, TableMetadataBuildResult,
+    TableMetadataBuilder,
+};
 use serde_json::Value;
 use skysort_engine::{Client, ErrorKind, Location, Result};
 
 use self::folder::Folder;
 pub use self::folder::is_table;
 use self::rest::Rest;
-pub use self::rest::{Authorization, RestAddress};
+pub use self::rest::{Authorization, RestAddress, without_user};
 use crate::objects::{Objects, damaged};
+use crate::readable;
 
 /// Where a table is.
 #[derive(Clone)]
@@ -71,6 +76,21 @@ impl Version {
     pub fn change(&self) -> TableMetadataBuilder {
         self.metadata.clone().into_builder(self.url.clone())
     }
+
+    /// What the `next` version comes to so far. Only a snapshot keeps the library from dating it by this
+    /// machine's clock, which may be behind another writer's, so it gets one that is on no branch.
+    pub fn rehearse(&self, next: &TableMetadataBuilder) -> iceberg::Result<TableMetadata> {
+        let date = Snapshot::builder()
+            .with_snapshot_id(crate::snapshot::new_id())
+            .with_sequence_number(self.metadata.last_sequence_number())
+            .with_timestamp_ms(self.metadata.last_updated_ms())
+            .with_manifest_list("")
+            .with_summary(Summary {
+                operation: Operation::Append,
+                additional_properties: [].into(),
+            });
+        Ok(next.clone().add_snapshot(date.build())?.build()?.metadata)
+    }
 }
 
 impl Catalog {
@@ -79,6 +99,7 @@ impl Catalog {
             Address::Folder(location) => Self::Folder(Folder::new(
                 &Objects::around(client, location).await?,
                 location,
+                client.settings().patience,
             )),
             Address::Rest(address) => {
                 Self::Rest(Box::new(Rest::connect(client.settings(), address).await?))
@@ -103,9 +124,27 @@ impl Catalog {
         }
     }
 
+    /// The same, once the table of this `earlier` version has been loaded so.
+    pub async fn reload(&self, earlier: &Version) -> Result<Version> {
+        let version = match self {
+            Self::Folder(folder) => Some(folder.load_and_hint().await?),
+            Self::Rest(rest) => rest.load().await?,
+        };
+        let follows = |Version { metadata, .. }: &Version| {
+            metadata.location() == earlier.metadata.location()
+                && metadata.last_sequence_number() >= earlier.metadata.last_sequence_number()
+                && (earlier.url.is_none() || metadata.uuid() == earlier.metadata.uuid())
+        };
+        let moved = "the table has been dropped, moved or replaced while this command ran";
+        version
+            .filter(follows)
+            .ok_or_else(|| ErrorKind::Output.error(moved))
+    }
+
     /// Makes `next` the current version, if `base` still is. Only a later load can tell whether it did,
     /// since a reply can be lost, and a request that is sent again then meets its own work.
     pub async fn offer(&self, base: &Version, next: TableMetadataBuildResult) -> Result<()> {
+        readable::check(&base.metadata, &next.metadata)?;
         match self {
             Self::Folder(folder) => folder.offer(base, &next.metadata).await,
             Self::Rest(rest) => rest.offer(&base.metadata, next.changes).await,

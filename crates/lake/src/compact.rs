@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use iceberg::spec::{Operation, TableMetadata, TableMetadataBuilder};
+use iceberg::spec::{Operation, TableMetadataBuilder};
 use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
 use skysort_tables::Pruner;
@@ -12,6 +12,7 @@ use crate::addition::Room;
 use crate::batch::Batch;
 use crate::layout::{self, job_for};
 use crate::manifest::Entry;
+use crate::objects::METADATA;
 use crate::session::{Changed, Session};
 use crate::snapshot::{self, Draft};
 use crate::source;
@@ -75,6 +76,11 @@ impl Lake<'_> {
     }
 }
 
+/// Whether the job of `spec`, which reads a table, is a compaction's.
+pub fn is_compaction(spec: &JobSpec) -> bool {
+    (spec.source.inputs.iter()).any(|it| it.split_inclusive('/').next_back() == Some(METADATA))
+}
+
 /// The batch to work on, and what was asked for. Files that are newer than `last_number` are left for later.
 async fn next_batch(
     session: &Session<'_>,
@@ -93,7 +99,7 @@ async fn next_batch(
     let mut job = job_for(table, &asked)?;
     source::read_by_id(&mut job, objects, table)?;
     // A job may not write inside its INPUT.
-    job.source.inputs[0] += "metadata/";
+    job.source.inputs[0] += METADATA;
 
     let contents = snapshot::contents(objects, table).await?;
     let mut partitions = HashMap::<_, Vec<_>>::new();
@@ -113,28 +119,28 @@ async fn next_batch(
     let files = Vec::from_iter(
         partitions
             .into_values()
-            .filter(|it| !is_one_run(table, it, order_id))
+            .filter(|it| !is_one_run(session, it, order_id))
             .flatten(),
     );
     if files.is_empty() {
         return Ok(None);
     }
     let roster = source::roster(objects, table, &contents, files).await?;
-    let batch = session
-        .choose(
-            &asked,
-            Batch::new(&asked, job, roster, &session.version, session.restart),
-        )
-        .await?;
-    Ok(batch.map(|batch| (batch, asked)))
+    let fresh = Batch::new(&asked, job, roster, &session.version, session.restart);
+    Ok(Some((session.choose(fresh).await?, asked)))
 }
 
 /// Whether the `files` of a partition are in that order, and are one file or were made by one job.
-fn is_one_run(table: &TableMetadata, files: &[&Entry], order_id: Option<i32>) -> bool {
+fn is_one_run(session: &Session<'_>, files: &[&Entry], order_id: Option<i32>) -> bool {
     let is_sorted = |entry: &&Entry| {
-        entry.spec_id == table.default_partition_spec_id()
+        let unclaimed = &session.taken.list.unclaimed_orders;
+        let of_batch = entry
+            .path
+            .split('/')
+            .find_map(|it| unclaimed.get(it).copied());
+        entry.spec_id == session.version.metadata.default_partition_spec_id()
             && order_id.is_some()
-            && entry.sort_order_id == order_id
+            && of_batch.or(entry.sort_order_id) == order_id
     };
     let jobs = HashSet::<_>::from_iter(
         files

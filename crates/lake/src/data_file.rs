@@ -3,13 +3,15 @@
 use std::collections::HashMap;
 
 use iceberg::spec::{
-    DataContentType, DataFileBuilder, DataFileFormat, Datum, PrimitiveType, Schema,
+    DataContentType, DataFile, DataFileBuilder, DataFileFormat, Datum, PrimitiveLiteral,
+    PrimitiveType, Schema,
 };
 use skysort_engine::Result;
 use skysort_engine::result::File;
 use skysort_tables::{FileStatistics, LeafStatistics};
 
 use crate::objects::damaged;
+use crate::settings::Metrics;
 
 /// All that the `file` at `url`, which has this `schema`, tells of itself.
 pub fn describe(
@@ -63,6 +65,37 @@ pub fn describe(
         .lower_bounds(lower)
         .upper_bounds(upper);
     Ok(described)
+}
+
+/// Leaves in what is `described` of `file` only the `metrics` that each column may have.
+pub fn limit(described: &mut DataFileBuilder, file: &DataFile, metrics: &HashMap<i32, Metrics>) {
+    let counts = |all: &HashMap<i32, u64>| {
+        let kept = all.clone().into_iter();
+        kept.filter(|it| metrics[&it.0] != Metrics::None).collect()
+    };
+    // The start of a value is below it, so only a lower bound can be cut.
+    let bounds = |all: &HashMap<i32, Datum>, may_cut: bool| {
+        HashMap::from_iter(all.iter().filter_map(|(&id, bound)| {
+            let Metrics::Bounds(length) = metrics[&id] else {
+                return None;
+            };
+            let cut = match bound.literal() {
+                PrimitiveLiteral::String(it) => {
+                    Datum::string(String::from_iter(it.chars().take(length)))
+                }
+                PrimitiveLiteral::Binary(it) => Datum::binary(it.iter().copied().take(length)),
+                _ => bound.clone(),
+            };
+            (may_cut || cut.literal() == bound.literal()).then_some((id, cut))
+        }))
+    };
+    described
+        .column_sizes(counts(file.column_sizes()))
+        .value_counts(counts(file.value_counts()))
+        .null_value_counts(counts(file.null_value_counts()))
+        .nan_value_counts(counts(file.nan_value_counts()))
+        .lower_bounds(bounds(file.lower_bounds(), true))
+        .upper_bounds(bounds(file.upper_bounds(), false));
 }
 
 fn bounds(leaf: &LeafStatistics, kind: &PrimitiveType) -> Option<(Datum, Datum)> {

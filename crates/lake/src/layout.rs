@@ -1,9 +1,9 @@
 //! A table's partitions and order as a job's, and a job's as the table's.
 
 use iceberg::spec::{
-    DataFile, Literal, NestedField, NullOrder, PartitionSpecRef, PrimitiveType, Schema,
-    SortDirection, SortField, SortOrder, Struct, TableMetadata, Transform, UnboundPartitionField,
-    UnboundPartitionSpec,
+    DataFile, Datum, Literal, NestedField, NullOrder, PartitionSpecRef, PrimitiveLiteral,
+    PrimitiveType, Schema, SortDirection, SortField, SortOrder, Struct, TableMetadata, Transform,
+    UnboundPartitionField, UnboundPartitionSpec,
 };
 use iceberg::transform::create_transform_function;
 use skysort_core::table::{
@@ -51,6 +51,24 @@ pub fn job_for(table: &TableMetadata, asked: &JobSpec) -> Result<JobSpec> {
             );
         }
         spec.sink.partition_by = own;
+    }
+    let periods = Vec::from_iter(
+        spec.sink
+            .partition_by
+            .iter()
+            .filter(|it| it.partition.period.is_some()),
+    );
+    for (at, PartitionRequest { key, .. }) in periods.iter().enumerate() {
+        if periods[..at]
+            .iter()
+            .any(|it| is_same_name(&it.key.name, &key.name))
+        {
+            return Err(ErrorKind::Usage.error(format!(
+                "an Iceberg table cannot be partitioned by two periods of `{}`; keep the shorter, which serves \
+                 for both",
+                key.name
+            )));
+        }
     }
     spec.sink.keeps_partition_columns = !spec.sink.partition_by.is_empty();
     let of_partitions = spec.sink.partition_by.iter_mut().map(|it| &mut it.key);
@@ -247,6 +265,7 @@ impl Layout {
                 .iter()
                 .map(|it| (it.source_id, it.transform))
         };
+        own().try_for_each(|(id, _)| table.current_schema().field_by_id(id).map(drop))?;
         let mut specs = [table.default_partition_spec()]
             .into_iter()
             .chain(table.partition_specs_iter());
@@ -263,6 +282,27 @@ impl Layout {
         order_id(table, &self.order.fields)
     }
 
+    /// Whether `file`, which has this `schema`, is in the order for Iceberg too. That puts -0 before 0, and
+    /// -NaN first, which a job takes for 0 and NaN.
+    pub fn is_in_icebergs_order(&self, file: &DataFile, schema: &Schema) -> bool {
+        let keys = self
+            .order
+            .fields
+            .iter()
+            .filter_map(|it| schema.field_by_id(it.source_id));
+        keys.filter(|it| it.field_type.is_floating_type())
+            .all(|key| {
+                let [low, high] = [file.lower_bounds(), file.upper_bounds()].map(|bounds| {
+                    match bounds.get(&key.id).map(Datum::literal) {
+                        Some(PrimitiveLiteral::Float(it)) => it.0.into(),
+                        Some(PrimitiveLiteral::Double(it)) => it.0,
+                        _ => f64::NAN,
+                    }
+                });
+                low > 0.0 || high < 0.0
+            })
+    }
+
     /// The partition of `file`, whose statistics must show that all its rows are in one.
     pub fn partition_of(&self, file: &DataFile) -> Result<Struct> {
         let value = |field: &UnboundPartitionField| {
@@ -270,12 +310,8 @@ impl Layout {
             if nulls == file.record_count() {
                 return Some(None);
             }
-            let function = create_transform_function(&field.transform).ok()?;
-            let [low, high] = [file.lower_bounds(), file.upper_bounds()].map(|bounds| {
-                function
-                    .transform_literal_result(bounds.get(&field.source_id)?)
-                    .ok()
-            });
+            let [low, high] = [file.lower_bounds(), file.upper_bounds()]
+                .map(|bounds| transformed(bounds.get(&field.source_id)?, field.transform));
             (nulls == 0 && low == high).then_some(Some(Literal::from(low?)))
         };
         let values: Option<Struct> = self.partitions.fields().iter().map(value).collect();
@@ -286,4 +322,23 @@ impl Layout {
             ))
         })
     }
+}
+
+/// What `transform` makes of `value`. The library rounds some times before 1970 up, so it is given only dates.
+fn transformed(value: &Datum, transform: Transform) -> Option<Datum> {
+    const HOUR_MICROS: i64 = 3_600_000_000;
+    let date = match (transform, value.literal()) {
+        (Transform::Identity, _) => return Some(value.clone()),
+        (Transform::Hour, PrimitiveLiteral::Long(micros)) => {
+            return i32::try_from(micros.div_euclid(HOUR_MICROS))
+                .ok()
+                .map(Datum::int);
+        }
+        (_, PrimitiveLiteral::Long(micros)) => {
+            Datum::date(micros.div_euclid(24 * HOUR_MICROS) as i32)
+        }
+        _ => value.clone(),
+    };
+    let function = create_transform_function(&transform).ok()?;
+    function.transform_literal_result(&date).ok()
 }

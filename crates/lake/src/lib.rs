@@ -14,15 +14,18 @@ mod data_file;
 mod layout;
 mod manifest;
 mod objects;
+mod patience;
+mod readable;
 mod schema;
 mod session;
+mod settings;
 mod snapshot;
 mod source;
 mod taken;
 mod typing;
 
-pub use catalog::{Address, Authorization, RestAddress};
-pub use compact::Compaction;
+pub use catalog::{Address, Authorization, RestAddress, without_user};
+pub use compact::{Compaction, is_compaction};
 pub use session::Changed;
 use skysort_engine::{Client, Error, ErrorKind, Result};
 

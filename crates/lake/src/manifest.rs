@@ -2,6 +2,8 @@
 
 pub mod write;
 
+use std::collections::HashSet;
+
 use apache_avro::types::Value;
 use iceberg::spec::{
     Datum, Literal, ManifestFile, ManifestStatus, PartitionField, PrimitiveType, Struct,
@@ -129,6 +131,28 @@ impl Entry {
     pub fn partition(&self) -> (i32, &Struct) {
         (self.spec_id, &self.values)
     }
+}
+
+/// The paths of the files that the manifest with these `bytes` lists.
+pub fn paths_in(bytes: &[u8]) -> Result<HashSet<String>> {
+    let alive = Header::read(bytes)?
+        .1
+        .filter(|it| it.as_ref().map_or(true, is_alive));
+    alive
+        .map(|record| {
+            let path = field(&record?, id::FILE)
+                .and_then(|it| text(it, id::PATH))
+                .map(str::to_owned);
+            Ok(path.ok_or("an entry has no path")?)
+        })
+        .collect()
+}
+
+/// Whether this `manifest` of `table` has a partition of bytes whose length is fixed.
+pub fn has_fixed_partition(manifest: &ManifestFile, table: &TableMetadata) -> bool {
+    let spec = table.partition_spec_by_id(manifest.partition_spec_id);
+    let mut fields = spec.into_iter().flat_map(|it| it.fields());
+    fields.any(|it| matches!(kind_of(it, table), Some(PrimitiveType::Fixed(_))))
 }
 
 fn is_alive(record: &Value) -> bool {

@@ -3,8 +3,12 @@
 use std::fmt::Display;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use skysort_core::formats::Damage;
 use skysort_engine::result::read_statistics;
-use skysort_engine::store::{Condition, END, Store, StoreError, Stores, TEMPORARY};
+use skysort_engine::store::{
+    Condition, END, Payload, Store, StoreError, Stores, TEMPORARY, Written,
+};
+use skysort_engine::taken::plain_url;
 use skysort_engine::{Client, Error, ErrorKind, Location, Result};
 use skysort_tables::FileStatistics;
 
@@ -12,6 +16,8 @@ use skysort_tables::FileStatistics;
 pub const METADATA: &str = "metadata/";
 /// A write loses its temporary file at most once to each command that ends meanwhile.
 const MOST_LOSSES: u32 = 100;
+/// How often an object is written while the store loses or damages it.
+pub const MOST_WRITES: u32 = 10;
 
 /// The store that a table is in.
 #[derive(Clone)]
@@ -55,29 +61,84 @@ impl Objects {
         Ok(store.fetch_unsealed(&name, 0..END).await?)
     }
 
+    /// The `url` of an INPUT with single slashes, if it names the same file so, as it does on MinIO.
+    pub async fn usual_spelling(&self, url: &str) -> Result<String> {
+        let etag = async |url: &str| {
+            let (store, name) = self.file(url)?;
+            match store.head(&name).await {
+                Err(StoreError::Refused(..)) => Ok(None),
+                head => Result::<_>::Ok(head?.map(|it| it.etag)),
+            }
+        };
+        if let Some(usual) = with_single_slashes(url).filter(|it| !it.ends_with('/'))
+            && let Some(found) = etag(&usual).await?
+            && etag(url).await? == Some(found)
+        {
+            return Ok(usual);
+        }
+        Ok(url.to_owned())
+    }
+
     /// The statistics of the Parquet file at `url`, which has so many `bytes`.
     pub async fn statistics(&self, url: &str, bytes: u64) -> Result<FileStatistics> {
         let (store, name) = self.file(url)?;
         Ok(read_statistics(&store, &[(name, bytes)]).await?.remove(0))
     }
 
-    /// Stores an object whose name no other bytes can have.
+    /// Stores an object whose name no other bytes can have, and reads it back.
     pub async fn create(&self, url: &str, bytes: Vec<u8>) -> Result<()> {
         let (store, name) = self.file(url)?;
-        create(&store, &name, bytes).await
+        create(&store, &name, bytes.clone(), |it| it == bytes).await
     }
 }
 
-/// Stores one of a table's records, unless there is one of that `name`.
-pub async fn create(store: &Store, name: &str, bytes: Vec<u8>) -> Result<()> {
-    let (payload, mut losses) = (bytes.into(), 0);
+/// Stores `bytes` under `name`, until what is read back there `is_sound`.
+pub async fn create(
+    store: &Store,
+    name: &str,
+    bytes: Vec<u8>,
+    is_sound: impl Fn(&[u8]) -> bool,
+) -> Result<()> {
+    let (payload, mut condition) = (bytes.into(), Condition::Absent);
+    for _ in 0..MOST_WRITES {
+        write(store, name, &payload, &condition).await?;
+        if holds(store, name, &is_sound).await? {
+            return Ok(());
+        }
+        let found = store.head(name).await?;
+        condition = found.map_or(Condition::Absent, |it| Condition::Matches(it.etag));
+    }
+    Err(not_kept(&store.url(name)))
+}
+
+/// Whether there is an object `name` that `is_sound`.
+pub async fn holds(store: &Store, name: &str, is_sound: impl Fn(&[u8]) -> bool) -> Result<bool> {
+    let judge = |it: &[u8]| is_sound(it).then_some(()).ok_or(Damage::new("it differs"));
+    match store.fetch(name, 0..END, judge).await {
+        Err(StoreError::Missing(_) | StoreError::Damaged(..)) => Ok(false),
+        read => Ok(read.map(|()| true)?),
+    }
+}
+
+/// Writes one of a table's objects, if `condition` holds.
+pub async fn write(
+    store: &Store,
+    name: &str,
+    payload: &Payload,
+    condition: &Condition,
+) -> Result<Written> {
+    let mut losses = 0;
     loop {
-        match store.put(name, &payload, &Condition::Absent).await {
+        match store.write(name, payload, condition).await {
             // A rival has taken its temporary file for a killed command's.
             Err(StoreError::Missing(_)) if store.is_local() && losses < MOST_LOSSES => losses += 1,
-            stored => return Ok(stored.map(drop)?),
+            written => return Ok(written?),
         }
     }
+}
+
+pub fn not_kept(url: &str) -> Error {
+    ErrorKind::Outage.error(format!("the store kept losing or damaging {url}"))
 }
 
 /// Deletes the temporary files in a `folder` of a local table. Whoever is still writing one writes it again.
@@ -94,11 +155,7 @@ pub async fn delete_temporaries(store: &Store, folder: &str) -> Result<()> {
 
 /// Where `url` leads, in any of the spellings that other writers use.
 pub fn locate(url: &str) -> Result<Location> {
-    let plain = match url.split_once(':') {
-        Some(("s3a" | "s3n", rest)) => format!("s3:{rest}"),
-        Some(("file", rest)) => rest.strip_prefix("//").unwrap_or(rest).to_owned(),
-        _ => url.to_owned(),
-    };
+    let plain = plain_url(url);
     let location = plain
         .parse()
         .ok()
@@ -108,6 +165,13 @@ pub fn locate(url: &str) -> Result<Location> {
             "the table has {url}, which is neither local nor in S3"
         ))
     })
+}
+
+/// That spelling of `url`, if it is in S3 and has another.
+pub fn with_single_slashes(url: &str) -> Option<String> {
+    let names = url.strip_prefix("s3://").filter(|it| it.contains("//"))?;
+    let names = names.split_inclusive('/').filter(|&it| it != "/");
+    Some(format!("s3://{}", String::from_iter(names)))
 }
 
 /// The URL of `name` in the folder at `url`.
@@ -145,7 +209,10 @@ mod tests {
                 .any(|it| fs::remove_file(it).is_ok())
         });
         while !rival.is_finished() {
-            create(&store, "record", vec![7; 1 << 20]).await.unwrap();
+            let payload = vec![7; 1 << 20].into();
+            write(&store, "record", &payload, &Condition::Absent)
+                .await
+                .unwrap();
             let record = folder.path().join("record");
             assert!(fs::read(&record).unwrap() == vec![7; 1 << 20]);
             fs::remove_file(record).unwrap();

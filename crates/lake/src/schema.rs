@@ -17,11 +17,15 @@ use crate::unfit;
 /// The property that lists the ids of the strings that hold JSON.
 pub const JSON_IDS: &str = "skysort.json-ids";
 
+/// Those of `table`. Another tool may have given one of them another type.
 pub fn json_ids(table: &TableMetadata) -> BTreeSet<i32> {
     let listed = table.properties().get(JSON_IDS);
-    listed
+    let mut ids: BTreeSet<_> = listed
         .and_then(|it| serde_json::from_str(it).ok())
-        .unwrap_or_default()
+        .unwrap_or_default();
+    let field = |id| table.current_schema().field_by_id(id);
+    ids.retain(|&id| field(id).is_none_or(|it| *it.field_type == PrimitiveType::String.into()));
+    ids
 }
 
 /// What a job must know to write files for `table`, and if that `is_source`, to read its files.
@@ -233,17 +237,18 @@ impl Growth {
                 None => own.clone(),
             });
         }
-        // Any other that the table lacks has been dropped meanwhile.
-        let is_new = |it: &&NestedFieldRef| {
-            it.id > self.last_id_then && table.iter().all(|own| own.id != it.id)
-        };
-        for new in files.iter().filter(is_new) {
-            if new.id <= self.last_id_now
-                || table.iter().any(|it| is_same_name(&it.name, &new.name))
+        for other in files
+            .iter()
+            .filter(|it| table.iter().all(|own| own.id != it.id))
+        {
+            let is_new = other.id > self.last_id_then;
+            if is_new && other.id <= self.last_id_now
+                || table.iter().any(|it| is_same_name(&it.name, &other.name))
             {
                 return None;
             }
-            fields.push(new.clone());
+            // If it is not new, it has been dropped meanwhile.
+            fields.extend(is_new.then(|| other.clone()));
         }
         Some(fields)
     }
@@ -261,13 +266,33 @@ impl Growth {
             (Type::Map(_), Type::Map(_), [key, value]) => {
                 Type::Map(MapType::new(key.clone(), value.clone()))
             }
-            (Type::Primitive(a), Type::Primitive(b), _) if was_known || a == b => a.clone().into(),
+            (Type::Primitive(a), Type::Primitive(b), _)
+                if a == b || was_known && is_promotion(b, a) =>
+            {
+                a.clone().into()
+            }
             _ => return None,
         };
         Some(Arc::new(NestedField {
             field_type: Box::new(field_type),
             ..own.clone()
         }))
+    }
+}
+
+/// Whether Iceberg reads a file's `narrow` values as the same ones of a `wide` column.
+fn is_promotion(narrow: &PrimitiveType, wide: &PrimitiveType) -> bool {
+    use PrimitiveType::{Decimal, Double, Float, Int, Long};
+    match (narrow, wide) {
+        (Int, Long) | (Float, Double) => true,
+        (
+            Decimal { precision, scale },
+            Decimal {
+                precision: more,
+                scale: same,
+            },
+        ) => scale == same && precision <= more,
+        _ => false,
     }
 }
 

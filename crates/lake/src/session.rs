@@ -1,8 +1,9 @@
 //! One command's work on a table: sorting a batch, committing it, and clearing away those that have lost.
 
+mod clearing;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use backon::BackoffBuilder;
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::Roster;
 use skysort_engine::cost::{Bill, InputReads, Prices};
@@ -12,14 +13,14 @@ use skysort_engine::{Client, ErrorKind, Location, Preview, Remedy, Result, SortO
 use uuid::Uuid;
 
 use crate::addition::{Addition, Room};
-use crate::batch::{Batch, Batches, RECORDS, folder_of};
+use crate::batch::{Batch, Batches};
 use crate::catalog::{Catalog, Version};
-use crate::layout::is_blank;
 use crate::manifest::Entry;
-use crate::objects::{METADATA, Objects, delete_temporaries, join};
+use crate::objects::Objects;
+use crate::patience::Patience;
 use crate::snapshot::{self, Listed};
-use crate::taken::{Taken, urls};
-use crate::{Lake, unfit};
+use crate::taken::Taken;
+use crate::{Lake, readable, unfit};
 
 /// What a command has done to a table.
 #[derive(Clone, Debug, Default)]
@@ -52,16 +53,18 @@ pub struct Session<'a> {
     /// What tells its batches from all earlier ones, if it is to start afresh.
     pub restart: Option<Uuid>,
     changed: Changed,
-    /// The ids of the batches that it has sorted, and of those among them whose files the table had no room for.
-    tried: HashSet<String>,
-    misfits: HashSet<String>,
+    /// The ids of the batches that it has worked on, and whether as inherited ones.
+    tried: HashSet<(String, bool)>,
 }
 
 impl<'a> Session<'a> {
     pub async fn begin(lake: &'a Lake<'a>, version: Version, options: SortOptions) -> Result<Self> {
         let (Lake { client, catalog }, objects) = (lake, lake.objects(&version).await?);
         let taken = Taken::of(&objects, &version).await?;
-        let batches = Batches(objects.folder(version.metadata.location())?);
+        let batches = Batches::of(&objects, &version.metadata)?;
+        // What would refuse any commit is to refuse the sort.
+        version.rehearse(&version.change()).map_err(unfit)?;
+        readable::check_partitions(&objects, &version.metadata).await?;
         Ok(Self {
             client,
             objects,
@@ -72,17 +75,12 @@ impl<'a> Session<'a> {
             restart: options.restart.then(Uuid::new_v4),
             changed: Changed::default(),
             tried: HashSet::new(),
-            misfits: HashSet::new(),
         })
     }
 
     async fn refresh(&mut self) -> Result<()> {
         let refresh = async {
-            let version = self.catalog.load_to_write().await?;
-            if version.metadata.location() != self.version.metadata.location() {
-                let moved = "the table has been moved or replaced while this command ran";
-                return Err(ErrorKind::Output.error(moved));
-            }
+            let version = self.catalog.reload(&self.version).await?;
             self.taken.follow(&self.objects, &version).await?;
             self.version = version;
             Ok(())
@@ -90,9 +88,20 @@ impl<'a> Session<'a> {
         self.client.interruptible(refresh).await
     }
 
+    /// The table's open batches. Only one with no catalog has any from before its creation.
+    async fn open_batches(&self) -> Result<Vec<Batch>> {
+        let is_folder = matches!(self.catalog, Catalog::Folder(_));
+        let mut batches = self.batches.open().await?;
+        batches.retain(|it| {
+            it.table
+                .map_or(is_folder, |it| it == self.version.metadata.uuid())
+        });
+        Ok(batches)
+    }
+
     /// The files that may be new, for a command that has `asked` so.
     pub async fn list(&mut self, asked: &JobSpec) -> Result<Roster> {
-        let is_busy = self.batches.open().await?.iter().any(|it| it.is_of(asked));
+        let is_busy = self.open_batches().await?.iter().any(|it| it.is_of(asked));
         let (sieve, stores) = (self.taken.sieve(), &self.objects.stores);
         let (listed, bill) =
             Box::pin(self.client.new_files(asked, &sieve, stores, is_busy)).await?;
@@ -100,23 +109,27 @@ impl<'a> Session<'a> {
         Ok(listed)
     }
 
-    /// The batch to work on, if a command that has `asked` so finds the work of the `fresh` one undone. Any part of that
-    /// which an earlier run has begun comes first.
-    pub async fn choose(&self, asked: &JobSpec, mut fresh: Batch) -> Result<Option<Batch>> {
+    /// The batch to work on, while the work of the `fresh` one is undone. Any part of that which an earlier run
+    /// has begun comes first. If that fails, the fresh one has the last word.
+    pub async fn choose(&self, mut fresh: Batch) -> Result<Batch> {
         self.batches.revive(&mut fresh).await?;
-        if self.misfits.contains(&fresh.id) {
+        if self.tried.contains(&(fresh.id.clone(), false)) {
             return Err(unfit(
                 "the sorted files do not fit its columns or its partitions",
             ));
         }
-        let mut batches = self.batches.open().await?;
-        batches.retain(|it| self.restart.is_none() && it.is_part_of(asked, &fresh.roster));
-        batches
-            .iter_mut()
-            .for_each(|it| it.is_inherited = it.id != fresh.id);
-        batches.sort_by_key(|it| !it.is_inherited);
-        batches.push(fresh);
-        Ok(batches.into_iter().find(|it| !self.tried.contains(&it.id)))
+        for mut earlier in self.open_batches().await? {
+            if self.restart.is_none()
+                && earlier.id != fresh.id
+                && earlier.is_part_of(&fresh)
+                && !self.tried.contains(&(earlier.id.clone(), true))
+                && !self.batches.is_lost(&earlier).await?
+            {
+                earlier.is_inherited = true;
+                return Ok(earlier);
+            }
+        }
+        Ok(fresh)
     }
 
     /// Plans the sort of a batch that a command has `found`, with what it asked for.
@@ -145,7 +158,7 @@ impl<'a> Session<'a> {
         write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
     ) -> Result<()> {
         let (client, output) = (self.client, self.batches.output(&batch.id)?);
-        self.tried.insert(batch.id.clone());
+        self.tried.insert((batch.id.clone(), batch.is_inherited));
         let sorted = self.sort(batch, asked, options).await;
         if let Err(error) = &sorted
             && matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::Outage)
@@ -157,22 +170,24 @@ impl<'a> Session<'a> {
         if self.taken.overlaps(batch) {
             return Ok(());
         }
-        let (manifest, addition) = match sorted {
-            // It may have failed on a column that the table has changed since.
-            Err(error) if batch.is_inherited && !error.is_resumable() => return Ok(()),
-            Err(error) if error.kind() == ErrorKind::Damaged && error.remedies().is_empty() => {
-                return Err(error.with_remedy(Remedy::Restart));
+        let commit = async {
+            let (manifest, addition) = sorted.map_err(|error| {
+                match error.kind() == ErrorKind::Damaged && error.remedies().is_empty() {
+                    true => error.with_remedy(Remedy::Restart),
+                    false => error,
+                }
+            })?;
+            if self.commit(batch, addition.as_ref(), write).await? {
+                self.changed.sorts.push((output, manifest));
+                self.changed.input_files += batch.roster.files.len() as u64;
             }
-            sorted => sorted?,
+            Ok(())
         };
-        if client
-            .interruptible(self.commit(batch, addition.as_ref(), write))
-            .await?
-        {
-            self.changed.sorts.push((output, manifest));
-            self.changed.input_files += batch.roster.files.len() as u64;
+        match client.interruptible(commit).await {
+            // Its files may fit together with those that have come since.
+            Err(error) if batch.is_inherited && !error.is_resumable() => self.refresh().await,
+            done => done,
         }
-        Ok(())
     }
 
     async fn sort(
@@ -199,7 +214,7 @@ impl<'a> Session<'a> {
             let statistics = client.statistics(&output, &manifest.files, &self.objects.stores);
             let (statistics, bill) = Box::pin(statistics).await?;
             self.changed.bill += bill;
-            let folder = join(self.version.metadata.location(), &batch.folder());
+            let folder = self.batches.folder(batch);
             Addition::new(batch, &folder, &manifest, statistics)
         };
         Ok((sorted.manifest, self.client.interruptible(describe).await?))
@@ -212,19 +227,19 @@ impl<'a> Session<'a> {
         addition: Option<&Addition>,
         write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
     ) -> Result<bool> {
-        let id = snapshot::new_id();
-        let mut pauses = snapshot::pauses(self.client.settings().patience).build();
+        // Each offer has its own snapshot, and any of them may yet win.
+        let mut offered_ids = Vec::new();
+        let mut patience = Patience::new(self.client.settings().patience);
         loop {
-            let base = self.version.clone();
+            let (base, id) = (self.version.clone(), snapshot::new_id());
             let room = match addition {
                 Some(addition) => addition.room_in(&base, batch).map_err(unfit)?,
-                // No rows tell no types, so they do not create a table.
-                None => (!is_blank(&base.metadata)).then(|| Room::unchanged(&base)),
+                None => Some(Room::unchanged(&base)),
             };
             let Some(room) = room else {
-                self.misfits.extend(addition.map(|_| batch.id.clone()));
                 return Ok(false);
             };
+            let unclaimed_order = room.unclaimed_order;
             let named = room
                 .table
                 .current_schema()
@@ -236,19 +251,26 @@ impl<'a> Session<'a> {
             let next = write(self, room, id).await?;
             let next = self
                 .taken
-                .add_to(next, batch, &self.objects, base.metadata.location())
+                .add_to(
+                    next,
+                    (batch, unclaimed_order),
+                    &self.objects,
+                    base.metadata.location(),
+                )
                 .await?;
             // A rollback can make room for it again, but any command may be deleting its files.
             if self.batches.is_lost(batch).await? {
                 return Ok(false);
             }
+            offered_ids.push(id);
             let offered = self
                 .catalog
                 .offer(&base, next.build().map_err(unfit)?)
                 .await;
             self.refresh().await?;
             if self.taken.overlaps(batch) {
-                let is_own = self.version.metadata.snapshot_by_id(id).is_some();
+                let is_own = (offered_ids.iter())
+                    .any(|&id| self.version.metadata.snapshot_by_id(id).is_some());
                 self.changed
                     .new_columns
                     .extend(new_columns.into_iter().filter(|_| is_own).map(|it| it.1));
@@ -258,53 +280,13 @@ impl<'a> Session<'a> {
             let error = offered.err().unwrap_or_else(|| {
                 ErrorKind::Outage.error("other writers kept changing the table")
             });
-            let may_pass = error.kind() == ErrorKind::Outage || self.version.url != base.url;
-            tokio::time::sleep(pauses.next().filter(|_| may_pass).ok_or(error)?).await;
-        }
-    }
-
-    /// Closes the batches that have been committed or never can be, and deletes what the latter wrote.
-    async fn clear_away(&self) -> Result<()> {
-        for folder in [RECORDS, METADATA] {
-            delete_temporaries(&self.batches.0, folder).await?;
-        }
-        for batch in self.batches.open().await? {
-            if !self.taken.has_batch(&batch.id) {
-                if !self.has_lost(&batch).await? {
-                    continue;
-                }
-                self.batches.mark_lost(&batch).await?;
+            if self.version.url != base.url {
+                patience.see_progress();
+            } else if error.kind() != ErrorKind::Outage {
+                return Err(error);
             }
-            self.batches.close(&batch).await?;
+            patience.after(error).await?;
         }
-        let mut lost = self.batches.lost_with_files().await?;
-        lost.retain(|id| !self.taken.has_batch(id));
-        if lost.is_empty() {
-            return Ok(());
-        }
-        let contents = snapshot::contents(&self.objects, &self.version.metadata).await?;
-        for id in lost.iter().filter(|id| !is_in_use(id, &contents)) {
-            let job = self.client.job(&self.batches.output(id)?);
-            Box::pin(job.discard()).await?;
-            self.batches.0.delete_all(&folder_of(id)).await?;
-        }
-        Ok(())
-    }
-
-    /// Whether another commit has taken or removed a file of `batch`, which has not been committed itself.
-    async fn has_lost(&self, batch: &Batch) -> Result<bool> {
-        let table = &self.version.metadata;
-        let is_from_later = batch.sequence_number >= table.last_sequence_number();
-        if is_from_later
-            || !batch.is_rewrite() && !self.taken.overlaps_any(&self.objects, batch).await?
-        {
-            return Ok(false);
-        }
-        let contents = snapshot::contents(&self.objects, table).await?;
-        let listed = self.by_url(&contents)?;
-        let has_its_files =
-            batch.is_rewrite() && urls(&batch.roster).all(|(url, _)| listed.contains_key(&url));
-        Ok(!is_in_use(&batch.id, &contents) && !has_its_files)
     }
 
     /// The files among the `contents` of the table, by the URLs that a roster gives them.
@@ -313,7 +295,7 @@ impl<'a> Session<'a> {
         snapshot::entries(contents).map(with_url).collect()
     }
 
-    pub async fn end(self) -> Changed {
+    pub async fn end(mut self) -> Changed {
         if let Err(error) = self.client.interruptible(self.clear_away()).await {
             self.client.notice(format!(
                 "temporary files are left for the next run: {error}"
@@ -333,10 +315,4 @@ impl<'a> Session<'a> {
             ..self.changed
         }
     }
-}
-
-/// Whether a table with these `contents` has a file of the batch `id`. Someone may have had it forget what it took.
-fn is_in_use(id: &str, contents: &[Listed]) -> bool {
-    let folder = folder_of(id);
-    snapshot::entries(contents).any(|it| it.path.contains(&folder))
 }

@@ -2,9 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
-use backon::ExponentialBuilder;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
@@ -12,14 +11,14 @@ use iceberg::spec::{
     Operation, Snapshot, SnapshotReference, SnapshotRetention, Summary, TableMetadata,
     TableMetadataBuilder,
 };
-use skysort_engine::Result;
+use skysort_engine::{ErrorKind, Result};
 use tokio::task::spawn_blocking;
 use uuid::Uuid;
 
-use crate::manifest::Entry;
 use crate::manifest::write::{self, Encoded};
+use crate::manifest::{self, Entry};
 use crate::objects::{Objects, damaged, join};
-use crate::{avro, unfit};
+use crate::{avro, settings, unfit};
 
 const MANIFESTS_AT_ONCE: usize = 16;
 /// Of one manifest. With 30 columns, they take the library most of a second to encode.
@@ -35,16 +34,6 @@ const TOTALS: [(&str, &str); 6] = [
     ("position-deletes", "removed"),
     ("equality-deletes", "removed"),
 ];
-
-/// The pauses between the tries of a commit, or of a request to a catalog.
-pub fn pauses(patience: Duration) -> ExponentialBuilder {
-    ExponentialBuilder::new()
-        .with_min_delay(Duration::from_millis(20))
-        .with_max_delay(Duration::from_secs(2))
-        .with_total_delay(Some(patience))
-        .without_max_times()
-        .with_jitter()
-}
 
 /// An id that no other snapshot has.
 pub fn new_id() -> i64 {
@@ -66,9 +55,36 @@ pub fn entries(contents: &[Listed]) -> impl Iterator<Item = &Entry> {
 
 /// The manifests of the current snapshot of `table`.
 pub async fn manifests(objects: &Objects, table: &TableMetadata) -> Result<Vec<ManifestFile>> {
-    let Some(url) = table.current_snapshot().map(|it| it.manifest_list()) else {
-        return Ok(Vec::new());
+    match table.current_snapshot() {
+        Some(snapshot) => manifests_of(objects, snapshot).await,
+        None => Ok(Vec::new()),
+    }
+}
+
+/// The paths of the files in all the snapshots that `table` keeps.
+pub async fn all_paths(objects: &Objects, table: &TableMetadata) -> Result<HashSet<String>> {
+    let lists = Vec::from_iter(table.snapshots().map(async |it| {
+        let manifests = manifests_of(objects, it).await?.into_iter();
+        Result::Ok(HashSet::<_>::from_iter(
+            manifests.map(|it| it.manifest_path),
+        ))
+    }));
+    let urls: Result<_> = stream::iter(lists)
+        .buffered(MANIFESTS_AT_ONCE)
+        .try_concat()
+        .await;
+    let read = async |url: String| {
+        manifest::paths_in(&objects.read(&url).await?).map_err(|it| damaged(&url, it))
     };
+    stream::iter(urls?)
+        .map(read)
+        .buffered(MANIFESTS_AT_ONCE)
+        .try_concat()
+        .await
+}
+
+async fn manifests_of(objects: &Objects, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {
+    let url = snapshot.manifest_list();
     let bytes = objects.read(url).await?;
     let list = ManifestList::parse_with_version(&bytes, FormatVersion::V2);
     Ok(Vec::from_iter(
@@ -76,12 +92,20 @@ pub async fn manifests(objects: &Objects, table: &TableMetadata) -> Result<Vec<M
     ))
 }
 
-/// The same, with what they list.
+/// The manifests of the current snapshot of `table`, with what they list.
 pub async fn contents(objects: &Objects, table: &TableMetadata) -> Result<Vec<Listed>> {
     let read = async |manifest: ManifestFile| {
         let url = &manifest.manifest_path;
         let bytes = Arc::from(objects.read(url).await?);
-        let entries = Entry::all_in(&bytes, &manifest, table).map_err(|it| damaged(url, it))?;
+        let entries = Entry::all_in(&bytes, &manifest, table).map_err(|cause| {
+            match manifest::has_fixed_partition(&manifest, table) {
+                true => ErrorKind::Input.error(format!(
+                    "{url} has a partition of fixed bytes that is not as Avro prescribes. Spark \
+                 writes those so, and they are not supported"
+                )),
+                false => damaged(url, cause),
+            }
+        })?;
         Ok(Listed {
             manifest,
             entries,
@@ -222,10 +246,8 @@ impl<'a> Draft<'a> {
     }
 
     async fn store(&self, prefix: &str, bytes: Vec<u8>) -> Result<String> {
-        let url = join(
-            self.table.location(),
-            &format!("metadata/{prefix}{}.avro", Uuid::new_v4()),
-        );
+        let folder = settings::metadata_folder(self.table);
+        let url = join(&folder, &format!("{prefix}{}.avro", Uuid::new_v4()));
         self.objects.create(&url, bytes).await?;
         Ok(url)
     }

@@ -16,7 +16,7 @@ use skysort_engine::{ErrorKind, Result};
 
 use crate::batch::{Batch, RECORDS};
 use crate::catalog::Version;
-use crate::objects::{Objects, join};
+use crate::objects::{Objects, join, with_single_slashes};
 
 const PROPERTY: &str = "skysort.taken";
 /// The list itself has up to so many files, so that small batches do not each add a request.
@@ -92,12 +92,15 @@ impl Taken {
     pub async fn add_to(
         &self,
         next: TableMetadataBuilder,
-        batch: &Batch,
+        (batch, unclaimed_order): (&Batch, Option<i32>),
         objects: &Objects,
         location: &str,
     ) -> Result<TableMetadataBuilder> {
         let mut longer = self.list.clone();
         longer.batches.push(batch.id.clone());
+        longer
+            .unclaimed_orders
+            .extend(unclaimed_order.map(|it| (batch.id.clone(), it)));
         longer.dropped.extend(batch.spec.transform.drop.clone());
         for (index, (url, file)) in urls(&batch.roster)
             .filter(|_| !batch.is_rewrite())
@@ -163,10 +166,15 @@ impl Taken {
     pub async fn rest_of(&self, listed: &Roster) -> Result<Roster> {
         let local = self.files.iter().filter(|(_, mark)| mark.crc64.is_some());
         let by_inode: HashMap<_, _> = local.filter_map(|it| Some((inode(it.0)?, it))).collect();
-        let mut files = Vec::new();
+        let respelt = self
+            .files
+            .iter()
+            .filter_map(|(url, mark)| Some((with_single_slashes(url)?, &mark.etag)));
+        let (respelt, mut files) = (HashMap::<_, _>::from_iter(respelt), Vec::new());
         for (url, file) in urls(listed) {
             let linked = || by_inode.get(&inode(&url)?).copied();
             match self.files.get_key_value(&url).or_else(linked) {
+                None if respelt.get(&url) == Some(&&file.etag) => {}
                 None => files.extend((file.bytes > 0).then(|| file.clone())),
                 Some((_, mark)) if is_of(mark, &url, file).await? => {}
                 Some((taken, _)) => {

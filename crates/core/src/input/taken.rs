@@ -42,6 +42,9 @@ pub struct List {
     /// The columns that the batches have left out by name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub dropped: BTreeSet<String>,
+    /// The id of the sort order of each batch whose files could not all claim theirs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unclaimed_orders: BTreeMap<String, i32>,
 }
 
 /// Some taken files that are stored apart.

@@ -1,36 +1,50 @@
 //! A table with no catalog. Whoever creates `metadata/vN.metadata.json` has committed version N.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use iceberg::spec::TableMetadata;
 use skysort_core::input::{InputFile, LOG_FOLDERS, TableLogs};
-use skysort_engine::store::{Condition, END, Store, StoreError, optional};
+use skysort_engine::store::{Condition, END, Store, StoreError, Written};
 use skysort_engine::{Error, ErrorKind, Location, Result};
 
-use super::{Version, blank};
+use super::{Version, blank, hadoop};
 use crate::batch::RECORDS;
-use crate::objects::{METADATA, Objects, create, damaged};
+use crate::objects::{METADATA, MOST_WRITES, Objects, damaged, holds, not_kept, write};
+use crate::patience::Patience;
 
 const PREFIX: &str = "metadata/v";
 /// What the names of the versions that a catalog commits start with.
 const OF_CATALOGS: &str = "metadata/0";
-const SUFFIX: &str = ".metadata.json";
+pub const SUFFIX: &str = ".metadata.json";
 /// Has the current version's number, for readers that do not list.
 const HINT: &str = "metadata/version-hint.text";
+/// The property that has a commit delete the versions which it drops from the table's log.
+const DELETES_VERSIONS: &str = "write.metadata.delete-after-commit.enabled";
 
 pub struct Folder {
     pub objects: Objects,
     store: Store,
+    patience: Duration,
 }
 
 impl Folder {
-    pub fn new(objects: &Objects, location: &Location) -> Self {
+    pub fn new(objects: &Objects, location: &Location, patience: Duration) -> Self {
         Self {
             objects: objects.clone(),
             store: objects.stores.open(location),
+            patience,
         }
     }
 
     pub async fn load(&self) -> Result<Version> {
-        let Some(number) = self.latest().await? else {
+        let hint = self.hint().await?;
+        self.read(self.numbers(hint).await?.last().copied()).await
+    }
+
+    /// Reads the version with the latest `number`.
+    async fn read(&self, number: Option<u64>) -> Result<Version> {
+        let Some(number) = number else {
             self.check_free().await?;
             return blank(&self.store.url(""));
         };
@@ -47,54 +61,132 @@ impl Folder {
         Ok(version)
     }
 
-    /// Loads the table, and sees to it that the hint does not lag behind.
+    /// Loads a version that can no longer be written over, and sees to it that the hint does not lag behind.
     pub async fn load_and_hint(&self) -> Result<Version> {
+        let (mut patience, mut written) = (Patience::new(self.patience), None);
         loop {
-            let hint = self.store.head(HINT).await?;
-            let version = self.load().await?;
-            let number = number_of(&version).to_string();
-            let is_current = self
-                .store
-                .fetch(HINT, 0..END, |it| Ok(it == number.as_bytes()));
-            if version.url.is_none() || optional(is_current.await)? == Some(true) {
+            let (head, hint) = (self.store.head(HINT).await?, self.hint().await?);
+            // What has just been written may have been damaged.
+            let numbers = self.numbers(hint.filter(|_| written.is_none())).await?;
+            let Some(&latest) = numbers.last() else {
+                return self.read(None).await;
+            };
+            if self.store.is_local() {
+                hadoop::fence(&self.store, latest).await?;
+            }
+            let version = self.read(Some(latest)).await?;
+            if hint == Some(latest) {
+                self.delete_expired(&version.metadata, numbers).await?;
                 return Ok(version);
             }
-            let condition = hint.map_or(Condition::Absent, |it| Condition::Matches(it.etag));
-            (self
-                .store
-                .put(HINT, &number.into_bytes().into(), &condition))
+            if let Some(earlier) = written.replace(latest) {
+                if earlier < latest {
+                    patience.see_progress();
+                }
+                patience.after(not_kept(&self.store.url(HINT))).await?;
+            }
+            let condition = head.map_or(Condition::Absent, |it| Condition::Matches(it.etag));
+            write(
+                &self.store,
+                HINT,
+                &latest.to_string().into_bytes().into(),
+                &condition,
+            )
             .await?;
         }
     }
 
-    pub async fn offer(&self, base: &Version, next: &TableMetadata) -> Result<()> {
-        let json = serde_json::to_vec(next).map_err(crate::unfit)?;
-        let name = name_of(number_of(base) + 1);
-        create(&self.store, &name, json).await
+    async fn hint(&self) -> Result<Option<u64>> {
+        match self.store.fetch_unsealed(HINT, 0..END).await {
+            Err(StoreError::Missing(_) | StoreError::Damaged(..) | StoreError::Changed(_)) => {
+                Ok(None)
+            }
+            bytes => Ok(String::from_utf8_lossy(&bytes?).trim().parse().ok()),
+        }
     }
 
-    async fn latest(&self) -> Result<Option<u64>> {
-        let mut latest = None;
+    /// Deletes those of the versions with these `numbers` that `table` has dropped, if it asks for that. Its other
+    /// writers delete later ones, and Hadoop's would take a version before such a gap for the current.
+    async fn delete_expired(&self, table: &TableMetadata, numbers: Vec<u64>) -> Result<()> {
+        let is_asked = (table.properties().get(DELETES_VERSIONS))
+            .is_some_and(|it| it.eq_ignore_ascii_case("true"));
+        let oldest = (table.metadata_log().first()).and_then(|it| number_in(&it.metadata_file));
+        for number in numbers
+            .into_iter()
+            .filter(|&it| is_asked && Some(it) < oldest)
+        {
+            self.store.delete(&[name_of(number)]).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes the version again while it is damaged, as long as it is provably this offer's.
+    pub async fn offer(&self, base: &Version, next: &TableMetadata) -> Result<()> {
+        let json = serde_json::to_vec(next).map_err(crate::unfit)?;
+        let (name, payload) = (name_of(number_of(base) + 1), json.clone().into());
+        let snapshot = next.current_snapshot_id().unwrap_or_default().to_string();
+        let mut condition = Condition::Absent;
+        for _ in 0..MOST_WRITES {
+            let written = write(&self.store, &name, &payload, &condition).await?;
+            let is_own = AtomicBool::new(false);
+            let may_stay = |found: &[u8]| {
+                let has_snapshot = String::from_utf8_lossy(found).contains(&snapshot);
+                is_own.store(has_snapshot, Ordering::Relaxed);
+                found == json || !has_snapshot
+            };
+            if holds(&self.store, &name, may_stay).await? {
+                return Ok(());
+            }
+            condition = match (written, self.store.head(&name).await?) {
+                (_, None) => Condition::Absent,
+                (_, Some(head)) if is_own.into_inner() => Condition::Matches(head.etag),
+                (Written::Stored { etag }, _) => Condition::Matches(etag),
+                _ => condition,
+            };
+        }
+        Err(not_kept(&self.store.url(&name)))
+    }
+
+    /// Those of the versions that are there, in order. They must reach up to a `hint` that was read before.
+    async fn numbers(&self, hint: Option<u64>) -> Result<Vec<u64>> {
         let (own, others) =
             tokio::try_join!(self.store.objects(PREFIX), self.store.objects(OF_CATALOGS))?;
         // A table that began here may have been registered in one since.
-        if others.iter().any(|it| it.path.contains(SUFFIX)) {
+        if others
+            .iter()
+            .any(|it| it.path.contains(SUFFIX) && !hadoop::is_draft(&it.path))
+        {
             return Err(self.refusal(
                 "is a table whose catalog alone knows its current version; name it with --catalog",
             ));
         }
+        let mut numbers = Vec::new();
         for object in own {
             let name = object.path;
             if name.ends_with(".gz.metadata.json") || name.ends_with(".metadata.json.gz") {
                 return Err(self.refusal("has metadata in gzip, which is not supported"));
             }
-            latest = latest.max(number_in(&name));
+            numbers.extend(number_in(&name).filter(|&it| name_of(it) == name));
         }
-        Ok(latest)
+        numbers.sort_unstable();
+        match hint.filter(|it| it > numbers.last().unwrap_or(&0)) {
+            Some(lost) => Err(ErrorKind::Damaged.error(format!(
+                "{} is missing, though {HINT} names that version. Restore it. To give up the lost commits \
+                 instead, delete the hint",
+                self.store.url(&name_of(lost))
+            ))),
+            None => Ok(numbers),
+        }
     }
 
     /// Fails unless a table may be created here. Another writer may be doing that too.
     async fn check_free(&self) -> Result<()> {
+        let url = self.store.url("");
+        if let Some((table, _)) = url.rsplit_once(METADATA).filter(|it| it.1.contains(SUFFIX)) {
+            return Err(self.refusal(&format!(
+                "is one version of a table; name its folder, {table}"
+            )));
+        }
         let counts = |it: &InputFile| !it.path.is_empty() && it.path != ".DS_Store";
         let Some(file) = self.store.find(counts).await? else {
             return Ok(());
@@ -125,9 +217,11 @@ impl Folder {
 
 /// Whether `store` holds such a table. One that may not be looked at is left for the sort to judge.
 pub async fn is_table(store: &Store) -> Result<bool> {
-    match store.head(HINT).await {
+    match store.objects(PREFIX).await {
         Err(StoreError::Refused(..)) => Ok(false),
-        hint => Ok(hint?.is_some()),
+        found => Ok(found?
+            .iter()
+            .any(|it| it.path == HINT || number_in(&it.path).is_some())),
     }
 }
 
@@ -135,7 +229,7 @@ fn name_of(number: u64) -> String {
     format!("{PREFIX}{number}{SUFFIX}")
 }
 
-fn number_in(url: &str) -> Option<u64> {
+pub fn number_in(url: &str) -> Option<u64> {
     url.rsplit_once(PREFIX)?
         .1
         .strip_suffix(SUFFIX)?

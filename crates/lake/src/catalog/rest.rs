@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use backon::Retryable;
 use http::{Method, Request, StatusCode, header};
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
@@ -14,10 +13,12 @@ use skysort_engine::{Error, ErrorKind, Location, Result, Settings};
 
 use super::{Version, blank};
 use crate::objects::escape;
-use crate::snapshot::pauses;
+use crate::patience::Patience;
 
 /// What stands between the levels of a namespace in a URL.
 const LEVEL_SEPARATOR: &str = "\x1f";
+/// A request may take as long as the patience, or at least so long.
+const LEAST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A table's name in a REST catalog.
 #[derive(Clone)]
@@ -67,6 +68,10 @@ struct Config {
 
 impl Rest {
     pub async fn connect(settings: &Settings, address: &RestAddress) -> Result<Self> {
+        let address = &RestAddress {
+            url: without_user(&address.url),
+            ..address.clone()
+        };
         let RestAddress { url, name, .. } = address;
         let is_whole = |_: &_| {
             name.split('.')
@@ -133,6 +138,8 @@ impl Rest {
         let mut body = json!({
             "name": self.table,
             "schema": {"type": "struct", "schema-id": 0, "fields": []},
+            // It is optional, but not to Nessie.
+            "stage-create": false,
             "properties": {"format-version": "2"},
         });
         if let Some(location) = &self.address.location {
@@ -141,6 +148,10 @@ impl Rest {
         let mut reply = self.insist(Method::POST, &self.tables, Some(&body)).await?;
         if reply.status == StatusCode::CONFLICT {
             reply = self.insist(Method::GET, &self.table_url(), None).await?;
+        }
+        if reply.status == StatusCode::BAD_REQUEST && self.address.location.is_none() {
+            let advice = "; some catalogs, such as Glue, need a new table's --location";
+            return Err(self.error(ErrorKind::Setup, reply.complaint() + advice));
         }
         self.version_in(reply)
     }
@@ -199,10 +210,13 @@ impl Rest {
 
     /// Sends a request that may be repeated, until the catalog serves it or the patience ends.
     async fn insist(&self, method: Method, url: &str, body: Option<&Value>) -> Result<Reply> {
-        let send = || self.send(method.clone(), url, body);
-        (send.retry(pauses(self.patience)))
-            .when(|it| it.kind() == ErrorKind::Outage)
-            .await
+        let mut patience = Patience::new(self.patience);
+        loop {
+            match self.send(method.clone(), url, body).await {
+                Err(error) if error.kind() == ErrorKind::Outage => patience.after(error).await?,
+                reply => return reply,
+            }
+        }
     }
 
     async fn send(&self, method: Method, url: &str, body: Option<&Value>) -> Result<Reply> {
@@ -215,7 +229,10 @@ impl Rest {
         }
         let request = request.body(body.map(Value::to_string).unwrap_or_default());
         let request = request.map_err(|it| self.error(ErrorKind::Usage, it))?;
-        let response = self.caller.call(request).await?;
+        let call =
+            tokio::time::timeout(self.patience.max(LEAST_TIMEOUT), self.caller.call(request));
+        let response = (call.await)
+            .map_err(|_| self.error(ErrorKind::Outage, "it did not answer in time"))??;
         let reply = Reply {
             status: response.status(),
             json: serde_json::from_slice(response.body()).unwrap_or_default(),
@@ -248,6 +265,24 @@ impl Reply {
             |it| format!("{}: {it}", self.status),
         )
     }
+}
+
+/// `url` without any user and password. No request sends them, and no message may.
+pub fn without_user(url: &str) -> String {
+    let start = url.find("://").map_or(0, |it| it + "://".len());
+    let (scheme, rest) = url.split_at(start);
+    // A password may have a slash, but then what stands before that is no host and port.
+    let is_host = |it: &str| {
+        it.rsplit_once(':')
+            .is_none_or(|(_, port)| port.parse::<u16>().is_ok() || port.ends_with(']'))
+    };
+    let end = rest
+        .find('/')
+        .filter(|&it| rest[..it].contains('@') || is_host(&rest[..it]));
+    let host = rest[..end.unwrap_or(rest.len())]
+        .rfind('@')
+        .map_or(0, |it| it + 1);
+    format!("{scheme}{}", &rest[host..])
 }
 
 fn table_buckets() -> Error {

@@ -1,0 +1,80 @@
+//! What other engines ask of a table's version, beyond what the library does. One that they cannot load
+//! locks them out, even of undoing it.
+
+use std::collections::BTreeSet;
+
+use iceberg::spec::{PrimitiveType, TableMetadata, Type};
+use skysort_engine::Result;
+
+use crate::objects::Objects;
+use crate::{snapshot, unfit};
+
+/// The columns that Iceberg's readers add to any table.
+const METADATA_COLUMNS: [&str; 7] = [
+    "_file",
+    "_pos",
+    "_deleted",
+    "_spec_id",
+    "_partition",
+    "_row_id",
+    "_last_updated_sequence_number",
+];
+
+/// The names that no new column of `table` may have: Iceberg's own, and those of all partitions that it has had.
+pub fn reserved_names(table: &TableMetadata) -> BTreeSet<String> {
+    let partitions = table.partition_specs_iter().flat_map(|it| it.fields());
+    let names = partitions.map(|it| &*it.name).chain(METADATA_COLUMNS);
+    names.map(str::to_owned).collect()
+}
+
+/// Fails unless whoever can load `base` can load its `next` version.
+pub fn check(base: &TableMetadata, next: &TableMetadata) -> Result<()> {
+    for name in reserved_names(base) {
+        let column = next.current_schema().field_by_name(&name);
+        if column.is_some_and(|it| it.id > base.last_column_id()) {
+            return Err(unfit(format!(
+                "Spark could not read it with a new column `{name}`, since Iceberg or a present or former \
+                 partition has that name. Leave it out with --drop, or rename it in the input"
+            )));
+        }
+    }
+    if fixed_partition(base).is_none() {
+        refuse_fixed_partition(next)?;
+    }
+    let json = serde_json::to_vec(next).map_err(unfit)?;
+    match serde_json::from_slice(&json).and_then(serde_json::from_value::<TableMetadata>) {
+        Ok(_) => Ok(()),
+        Err(error) => Err(unfit(format!(
+            "its metadata could not be read again ({error}). If a column is nested over 40 deep, leave it out \
+             with --drop"
+        ))),
+    }
+}
+
+/// Fails if `table` is partitioned by fixed bytes, unless it lists files under those as Avro prescribes already.
+/// Spark has another way, and reads no manifest that has this one.
+pub async fn check_partitions(objects: &Objects, table: &TableMetadata) -> Result<()> {
+    if fixed_partition(table).is_some() {
+        let contents = snapshot::contents(objects, table).await?;
+        if snapshot::entries(&contents).all(|it| it.spec_id != table.default_partition_spec_id()) {
+            return refuse_fixed_partition(table);
+        }
+    }
+    Ok(())
+}
+
+fn fixed_partition(table: &TableMetadata) -> Option<&str> {
+    let mut fields = table.default_partition_type().fields().iter();
+    let fixed =
+        fields.find(|it| matches!(*it.field_type, Type::Primitive(PrimitiveType::Fixed(_))));
+    fixed.map(|it| &*it.name)
+}
+
+fn refuse_fixed_partition(table: &TableMetadata) -> Result<()> {
+    fixed_partition(table).map_or(Ok(()), |name| {
+        Err(unfit(format!(
+            "the partition `{name}` has bytes of a fixed length, which Spark and other engines store \
+             differently. Partition by another column"
+        )))
+    })
+}

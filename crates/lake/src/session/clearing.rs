@@ -1,0 +1,63 @@
+//! Deleting what the batches that have lost wrote.
+//!
+//! A command looks for its batch's mark between loading the table and offering a commit. So once a version
+//! that was loaded *after* the mark was stored has no room for the batch, no offer of it can win. Only then
+//! is its record deleted, and only a marked folder with no record is, unless a snapshot lists it.
+
+use skysort_engine::Result;
+
+use super::Session;
+use crate::batch::{Batch, RECORDS};
+use crate::objects::{METADATA, delete_temporaries};
+use crate::snapshot;
+use crate::taken::urls;
+
+impl Session<'_> {
+    /// Closes the batches that have been committed or never can be, and deletes what the latter wrote.
+    pub(super) async fn clear_away(&mut self) -> Result<()> {
+        for folder in [RECORDS, METADATA] {
+            delete_temporaries(&self.batches.table, folder).await?;
+        }
+        let table = self.version.metadata.uuid();
+        for batch in self.open_batches().await? {
+            if self.has_lost(&batch).await? {
+                self.batches.mark_lost(&batch, table).await?;
+                self.refresh().await?;
+            }
+            if self.taken.has_batch(&batch.id) || self.has_lost(&batch).await? {
+                self.batches.close(&batch).await?;
+            }
+        }
+        let lost = self.batches.lost_with_files(table).await?;
+        if lost.is_empty() {
+            return Ok(());
+        }
+        self.refresh().await?;
+        let kept = snapshot::all_paths(&self.objects, &self.version.metadata).await?;
+        for id in lost {
+            // An offer may have been on its way, and someone may have had the table forget what it took.
+            if self.taken.has_batch(&id) || kept.iter().any(|it| it.contains(&id)) {
+                self.batches.unmark(&id).await?;
+            } else {
+                Box::pin(self.client.job(&self.batches.output(&id)?).discard()).await?;
+                self.batches.delete_files(&id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether another commit has taken or removed a file of `batch`.
+    async fn has_lost(&self, batch: &Batch) -> Result<bool> {
+        let table = &self.version.metadata;
+        if batch.sequence_number >= table.last_sequence_number() || self.taken.has_batch(&batch.id)
+        {
+            return Ok(false);
+        }
+        if !batch.is_rewrite() {
+            return self.taken.overlaps_any(&self.objects, batch).await;
+        }
+        let contents = snapshot::contents(&self.objects, table).await?;
+        let listed = self.by_url(&contents)?;
+        Ok(!urls(&batch.roster).all(|(url, _)| listed.contains_key(&url)))
+    }
+}

@@ -1,0 +1,172 @@
+"""What a stopped run leaves to the next, what counts as taken, and what is claimed of the new files."""
+
+import json
+import threading
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from lakes import NAME, Lake, outcome
+from other_writer import other
+from pyiceberg.schema import Schema
+from pyiceberg.table.update import AddSchemaUpdate, SetCurrentSchemaUpdate
+from pyiceberg.types import DecimalType, LongType, NestedField
+from support import client, serving
+
+
+@pytest.fixture
+def lake(isolated, tmp_path):
+    return Lake(isolated, tmp_path)
+
+
+def replace_column(lake, field_id, kind):
+    """Gives the table the columns `id` and `v`, as Spark's CREATE OR REPLACE may."""
+    schema = Schema(NestedField(1, "id", LongType()), NestedField(field_id, "v", kind), schema_id=9)
+    table = other(lake)
+    table.catalog.commit_table(table, (), (AddSchemaUpdate(schema=schema), SetCurrentSchemaUpdate(schema_id=-1)))
+
+
+@pytest.mark.parametrize("field_id", [2, 3], ids=["retyped", "added again"])
+@pytest.mark.parametrize("when", ["stopped", "committing"])
+def test_files_are_sorted_again_for_a_column_that_has_changed(stand_in, tmp_path, field_id, when):
+    lake = Lake(stand_in, tmp_path, has_catalog=True)
+    lake.put("1.csv", "id,v\n1,19\n")
+    lake.append("--local", "--type=v=decimal(10,2)")
+    lake.put("2.csv", "id,v\n2,25\n3,4,5\n6,7,8\n")
+    changes = [lambda: replace_column(lake, field_id, DecimalType(12, 4))]
+    if when == "stopped":
+        lake.refusal("--local", "--max-bad-rows=1")
+        changes.pop()()
+
+    def answer(exchange):
+        if exchange.command == "POST" and changes:
+            changes.pop()()
+        exchange.forward(lake.catalog_url)
+
+    with serving(answer) as url:
+        lake.table = [NAME, f"--catalog={url}/_catalog"]
+        lake.append("--local", "--max-bad-rows=5")
+    (task,) = lake.load().scan("id = 2").plan_files()
+    stored = pq.read_table(lake.load().io.new_input(task.file.file_path).open())
+    column = stored.schema.field("v")
+    assert (column.type, int(column.metadata[b"PARQUET:field_id"])) == (pa.decimal128(12, 4), field_id)
+    assert stored["v"].to_pylist() == [Decimal(25)]
+
+
+def test_a_column_of_json_may_be_given_another_type(lake):
+    lake.put("1.jsonl", [{"id": 1, "v": 1}, {"id": 2, "v": "unknown"}])
+    lake.append()
+    other(lake).delete()
+    replace_column(lake, 2, LongType())
+    lake.put("2.jsonl", rows := [{"id": 3, "v": 5}])
+    lake.append()
+    assert lake.rows() == rows and lake.load().properties["skysort.json-ids"] == "[]"
+
+
+def test_duplicates_are_sought_in_all_the_files_that_one_run_takes(lake):
+    lake.put("1.csv", "id,v\n1,1\n3,4,5\n6,7,8\n")
+    lake.refusal("--unique-by=id", "--max-bad-rows=1", by="id,v:desc")
+    lake.put("2.csv", "id,v\n1,2\n")
+    lake.append("--unique-by=id", "--max-bad-rows=5", by="id,v:desc")
+    assert lake.rows() == [{"id": 1, "v": 2}]
+
+
+def test_a_first_week_that_cannot_be_committed_does_not_block_the_next(lake):
+    lake.put("1.csv", "id,ts\n1,\n")
+    lake.refusal("--partition-by=dt=day(ts)")
+    lake.put("2.csv", "id,ts\n2,2026-01-02T00:00:00Z\n")
+    lake.append("--partition-by=dt=day(ts)")
+    assert lake.ids() == [1, 2]
+
+
+def test_the_failure_of_a_colleagues_sort_is_not_swallowed(stand_in, tmp_path):
+    lake, direct = Lake(stand_in, tmp_path), Lake(stand_in, tmp_path)
+    lake.put("1.csv", "id,v\n1,1\n")
+    lake.append("--local")
+    lake.put("2.csv", "id,v\n2,many\n")
+    lake.s3.put_object(Bucket="lake", Key="other/3.csv", Body=b"id,v\n3,3\n")
+    feeds, slow_listing = ["s3://lake/other/"], threading.Lock()
+
+    def answer(exchange):
+        if "prefix=raw" in exchange.path:
+            with slow_listing:
+                if feeds:
+                    outcome(direct.start("append", feeds.pop(), lake.location, "--by=id", "--local"))
+                    direct.refusal("--local")
+        exchange.forward(stand_in["AWS_ENDPOINT_URL"])
+
+    with serving(answer) as url:
+        lake.env = stand_in | {"AWS_ENDPOINT_URL": url}
+        assert "`v`" in lake.refusal("--local")
+    assert not feeds
+
+
+def test_a_first_week_with_no_rows_left_is_taken_and_reported(lake, skysort):
+    lake.put("1.csv", "id,v\n1,$5\n2,7\n")
+    options = ["--by=id", "--type=v=double", "--max-bad-rows=9", "--where=id<>2"]
+    said = skysort(lake.env, "append", lake.raw, lake.location, *options)
+    assert "_rejected" in said.stdout + said.stderr
+    lake.put("2.csv", "id,k\n3,a\n")
+    lake.append("--partition-by=k")
+    assert lake.rows() == [{"id": 3, "k": "a"}] and lake.files()[0].partition[0] == "a"
+
+
+def test_files_that_stay_new_are_named(lake, skysort):
+    lake.put("k=2/1.csv", "id\n1\n")
+    assert "k=2/1.csv" in skysort(lake.env, "append", lake.raw, lake.location, "--by=id", "--where=k=1").stderr
+
+
+@pytest.mark.parametrize("period", ["hour", "day", "month", "year"])
+def test_the_last_second_of_a_period_before_1970_is_in_that_period(lake, period):
+    lake.put("1.csv", "id,ts\n1,1965-12-31 23:00:00\n2,1965-12-31 23:59:59.999\n3,1966-01-01 00:00:00\n")
+    assert lake.append(f"--partition-by=p={period}(ts)")["files"] == 2
+    assert lake.ids("ts <= '1965-12-31T23:59:59.999999'") == [1, 2]
+
+
+def test_no_order_is_claimed_for_a_file_that_may_have_both_zeros(lake):
+    for week, values in enumerate([[0.0, -0.0, 0.0], [2.0, 1.0]]):
+        lake.put(f"{week}.parquet", pa.table({"id": range(len(values)), "x": values}))
+        lake.append(by="x,id")
+    assert {it.record_count: it.sort_order_id for it in lake.files()} == {3: 0, 2: 1}
+    assert [lake.compact()["input_files"] for _ in range(2)] == [2, 0]
+
+
+def test_an_appends_sort_is_verified_against_its_own_files(lake, skysort):
+    lake.put("1.csv", "id\n1\n")
+    (job,) = lake.append()["outputs"]
+    lake.put("2.csv", "id\n2\n")
+    skysort(lake.env, "verify", job, "--input", lake.raw)
+
+
+def test_a_doubled_slash_does_not_make_a_file_new(minio, bucket, skysort):
+    client("s3", minio).put_object(Bucket=bucket, Key="raw/1.csv", Body=b"id\n1\n")
+    for slashes, records in (("/", 1), ("//", 0)):
+        paths = [f"s3://{bucket}{slashes}raw/1.csv", f"s3://{bucket}/table"]
+        assert json.loads(skysort(minio, "append", *paths, "--by=id", "--local", "--json").stdout)["records"] == records
+
+
+@pytest.mark.parametrize("value", ["1e22", "100000000000"])
+def test_a_whole_number_is_not_rounded_to_a_float(lake, value):
+    lake.put("1.parquet", pa.table({"id": [1], "v": pa.array([1.5], pa.float32())}))
+    lake.append()
+    lake.put("2.csv", f"id,v\n2,0.5\n3,{value}\n")
+    assert "`v`" in lake.refusal()
+    lake.put("2.csv", "id,v\n2,0.5\n3,1e10\n4,-inf\n5,-0.0\n")
+    lake.append()
+    assert [row["v"] for row in lake.rows()] == [1.5, 0.5, 1e10, float("-inf"), 0]
+
+
+def test_the_status_of_a_stopped_sort_names_the_tables_command(lake, skysort):
+    lake.put("1.csv", "id,v\n1,1\n3,4,5\n6,7,8\n")
+    lake.refusal("--max-bad-rows=1")
+    (job,) = lake.folder.glob("web/clicks/data/*")
+    said = skysort(lake.env, "status", job).stdout
+    assert "skysort append" in said and "skysort sort " not in said
+
+
+def test_a_plan_with_nothing_to_do_has_its_figures(lake):
+    lake.put("1.csv", "id\n1\n")
+    lake.append()
+    for plan in (lake.append("--dry-run"), lake.compact("--dry-run")):
+        assert [plan[it] for it in ("input_files", "records", "seconds", "dollars")] == [0] * 4
