@@ -1,11 +1,13 @@
 //! What the first pass finds out about the input. Later stages are planned from it.
 
 mod census;
+mod shown;
 mod sifted;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::census::{Census, Doubt, Example, Spread};
+pub use self::shown::{Shown, key_signs, signs};
 pub use self::sifted::{REJECTED, Rejected, Sifted};
 use crate::formats::Damage;
 use crate::input::{Evidence, Intake};
@@ -176,6 +178,9 @@ impl SplitFacts {
                 postcard::to_stdvec(&(self.sifted, self.specimen)).expect("numbers serialize"),
             );
         }
+        if self.sifted.shown != Shown::default() {
+            bytes.extend(postcard::to_stdvec(&self.sifted.shown).expect("numbers serialize"));
+        }
         hex::encode(bytes)
     }
 
@@ -193,8 +198,12 @@ impl SplitFacts {
                     last,
                 ) = postcard::take_from_bytes(rest).map_err(Damage::new)?;
                 if !last.is_empty() {
-                    (facts.sifted, facts.specimen) =
-                        postcard::from_bytes(last).map_err(Damage::new)?;
+                    let shown;
+                    ((facts.sifted, facts.specimen), shown) =
+                        postcard::take_from_bytes(last).map_err(Damage::new)?;
+                    if !shown.is_empty() {
+                        facts.sifted.shown = postcard::from_bytes(shown).map_err(Damage::new)?;
+                    }
                 }
             }
         }

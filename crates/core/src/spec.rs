@@ -201,7 +201,7 @@ pub enum Conflict {
     #[error("{0}; check --record-size, --key-offset and --key-size")]
     Layout(#[from] LayoutError),
     /// Types are given, and the result has none.
-    #[error("--type is for a result in Parquet: pass --to parquet too")]
+    #[error("--type is for a result in Parquet, or the columns of --where: pass --to parquet too")]
     TypesOfText,
     /// Duplicates are told by columns that do not lead the order.
     #[error(
@@ -411,7 +411,10 @@ impl JobSpec {
             {
                 Err(Conflict::NoColumns(format))
             }
-            _ if !self.transform.types.is_empty() && !self.sink.to_parquet => {
+            _ if !self.transform.types.is_empty()
+                && !self.sink.to_parquet
+                && self.transform.condition.is_none() =>
+            {
                 Err(Conflict::TypesOfText)
             }
             _ => Ok(()),

@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use skysort_core::facts::{REJECTED, Rejected, Sifted};
 use skysort_core::names::JobId;
 use skysort_core::stage::Stage;
-use skysort_core::table::{BadRowLimit, Column, Table};
+use skysort_core::table::{BadRowLimit, Table};
 use skysort_core::task::Stop;
-use skysort_core::word;
 
 use crate::columns::Unread;
 use crate::store::Store;
@@ -63,30 +62,5 @@ pub(crate) fn judge(
             output.url(REJECTED)
         )));
     }
-    let is_mixed =
-        |name: &&String| (table.guesses.kind_bits(name).iter()).all(|bit| sifted.found & bit != 0);
-    if let Some(name) = table.guesses.compared_floats.iter().find(is_mixed) {
-        return Err(Stop::Abort(Column::compared_as_floats(name)));
-    }
-    if let Some(name) = table.guesses.unquoted.iter().find(is_mixed) {
-        let mut partitions = table.keys.iter().take(table.partitions.len());
-        let advice = match partitions.any(|key| key.name == *name) {
-            true => format!("pass --partition-by {value}", value = word!("{name}:text")),
-            false => format!("write {name}:text in --by"),
-        };
-        return Err(Stop::Abort(format!(
-            "`{name}` has numbers or booleans both with quotes and without, like `\"1\"` and `1`, and the \
-             result could not tell those apart. To store them all as strings, {advice}. \
-             To keep them as they are, sort without --to parquet"
-        )));
-    }
-    let mut unseen = table.guesses.unseen.iter().enumerate();
-    match unseen
-        .find(|(bit, name)| sifted.found & 1 << bit == 0 && !table.guesses.excused.contains(name))
-    {
-        Some((_, name)) => Err(Stop::Abort(format!(
-            "no column is named `{name}` in any row that was read"
-        ))),
-        None => Ok(()),
-    }
+    table.check_guesses(&sifted).map_err(Stop::Abort)
 }

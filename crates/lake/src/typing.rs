@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use iceberg::spec::{PrimitiveType, Schema, TableMetadata};
+use iceberg::spec::{PrimitiveType, Schema};
 use percent_encoding::percent_decode_str;
 use skysort_core::input::Roster;
-use skysort_core::table::{Format, Table, is_same_name};
+use skysort_core::table::{Table, is_same_name};
 use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Transform};
 use skysort_engine::{Result, SortOptions};
 use skysort_tables::Pruner;
@@ -36,10 +36,10 @@ pub async fn narrow(
         let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) else {
             break;
         };
-        if type_compared(&mut job.transform, table, sampled, &texts) {
+        if type_compared(&mut job.transform, sampled, &texts) {
             continue;
         }
-        texts.clone_from(&sampled.guesses.compared_text);
+        texts = compared_text(sampled);
         let (mut pruner, count) = (Pruner::exact(sampled, &new.folder), new.files.len());
         new.files.retain(|it| !pruner.skips(&it.table_path()));
         if new.files.len() == count {
@@ -71,31 +71,29 @@ pub fn type_folders(transform: &mut Transform, schema: &Schema, roster: &Roster)
     }
 }
 
-/// Has the condition compare columns as text, though the `sampled` values were all figures: the strings of `table`,
-/// and the folders that were `texts` among more files. Says whether it has given any a type.
-pub fn type_compared(
-    transform: &mut Transform,
-    table: &TableMetadata,
-    sampled: &Table,
-    texts: &[String],
-) -> bool {
-    let json_ids = crate::schema::json_ids(table);
-    let is_text = |name: &&String| {
-        let field = table.current_schema().field_by_name_case_insensitive(name);
-        let is_string = field.is_some_and(|it| {
-            *it.field_type == PrimitiveType::String.into() && !json_ids.contains(&it.id)
-        });
-        is_string && matches!(sampled.format, Format::Csv | Format::Tsv | Format::Jsonl)
-            || texts.contains(name)
-                && sampled
-                    .guesses
-                    .pruning
-                    .iter()
-                    .any(|it| is_same_name(it, name))
-    };
-    let count = transform.types.len();
-    for name in sampled.guesses.compared_figures.iter().filter(is_text) {
-        give(transform, name.clone(), ColumnType::Text);
+/// The columns that the condition of `table` compares as text.
+pub fn compared_text(table: &Table) -> Vec<String> {
+    let texts = table
+        .guesses
+        .bindings
+        .iter()
+        .filter(|it| it.domain.is_text());
+    texts.map(|it| it.name.clone()).collect()
+}
+
+/// Has the condition go on comparing the folders that were `texts` among more files as text, though the `sampled`
+/// ones are all figures. Says whether it has given any a type.
+pub fn type_compared(transform: &mut Transform, sampled: &Table, texts: &[String]) -> bool {
+    let (count, still) = (transform.types.len(), compared_text(sampled));
+    for name in texts.iter().filter(|it| !still.contains(it)) {
+        if sampled
+            .guesses
+            .pruning
+            .iter()
+            .any(|it| is_same_name(it, name))
+        {
+            give(transform, name.clone(), ColumnType::Text);
+        }
     }
     transform.types.len() > count
 }

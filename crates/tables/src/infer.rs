@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::table::{
-    ColumnType, Compression, Format, GivenType, Key, KeyRequest, KeyType, Request, Table,
-    find_columns,
+    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
 };
 
 use crate::text::{self, Head};
@@ -133,7 +132,7 @@ fn infer_as_asked(
     let mut inferred = match (request.format, parquet, other) {
         (Some(Format::Parquet), None, None) => Err(Error::Input(text::ALL_EMPTY.to_owned())),
         (Some(Format::Parquet), ..) | (None, Some(_), None) => {
-            infer_parquet(request, listing, samples)
+            parquet::infer(request, listing, samples)
         }
         (_, Some(_), Some(_)) if request.to_parquet => infer_mixed(request, listing, samples),
         (None, Some(parquet), Some(other)) => {
@@ -168,17 +167,6 @@ fn infer_as_asked(
         return Err(Error::Input(
             "--null is for text, and the input is Parquet. Leave it out".to_owned(),
         ));
-    }
-    let guesses = &inferred.table.guesses;
-    let is_widened = |given: &GivenType| {
-        (guesses.doubles.contains(&given.name) || guesses.compared_doubles.contains(&given.name))
-            && given.column_type == ColumnType::Double
-    };
-    let can_be_typed = |given: &GivenType| folders.has(&given.name) || is_widened(given);
-    if *format == Format::Parquet && !request.types.iter().all(can_be_typed) {
-        let what =
-            "--type is for text and the values of folders, and the input is Parquet. Leave it out";
-        return Err(Error::Input(what.to_owned()));
     }
     if *format == Format::Parquet && request.skip_lines.is_some() {
         let what = "--skip-lines is for text, and the input is Parquet. Leave it out";
@@ -254,15 +242,6 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
     })
 }
 
-fn infer_parquet(
-    request: &Request,
-    listing: &Listing,
-    samples: &[Sample],
-) -> Result<Inferred, Error> {
-    let mut inferred = parquet::infer(request, listing, samples)?;
-    parquet::guess_strings(request, listing, &mut inferred.table).map(|()| inferred)
-}
-
 /// The table of the text among `samples`, which takes the Parquet files among them too. A key that those
 /// have sorts as it does there.
 fn infer_mixed(
@@ -276,7 +255,11 @@ fn infer_mixed(
         is_mixed: true,
         ..listing.clone()
     };
-    let stored = infer_parquet(request, listing, &of_parquet)?;
+    let stored = parquet::infer(request, listing, &of_parquet)?;
+    let listing = &Listing {
+        beside: Some(Box::new(stored.table.clone())),
+        ..listing.clone()
+    };
     let guessed = infer_text(request, listing, &of_text).ok();
     let mut typed = request.clone();
     for (index, (asked, key)) in typed.keys.iter_mut().zip(&stored.table.keys).enumerate() {
@@ -299,20 +282,7 @@ fn infer_mixed(
     let mut text = infer_text(&typed, listing, &of_text)?;
     let table = &mut text.table;
     table.has_parquet = true;
-    table.guesses.compared_doubles = stored.table.guesses.compared_doubles;
-    // Numbers in text make doubles of floats, unless a table has its own types.
-    if request.target.iter().all(|it| it.columns.is_none()) {
-        let figures = table.guesses.compared_figures.clone();
-        table.guesses.compared_doubles.extend(figures);
-    }
-    let mut floats = stored.table.guesses.compared_floats;
-    floats.retain(|name| {
-        table.given_type(name) != Some(ColumnType::Double)
-            && table.keys.iter().all(|key| key.name != *name)
-            && !table.guesses.compared_figures.contains(name)
-            && !table.guesses.compared_text.contains(name)
-    });
-    table.guesses.compared_floats = floats;
+
     table
         .guesses
         .unseen
@@ -321,14 +291,7 @@ fn infer_mixed(
         .guesses
         .pruning
         .retain(|name| stored.table.guesses.pruning.contains(name));
-    table
-        .guesses
-        .compared_text
-        .extend(stored.table.guesses.compared_text);
-    table
-        .guesses
-        .compared_figures
-        .extend(stored.table.guesses.compared_figures);
+
     table.guesses.strings = stored.table.guesses.strings;
     let [text_bytes, stored_bytes] =
         [&of_text, &of_parquet].map(|it| it.iter().map(|it| it.file_bytes as f64).sum::<f64>());

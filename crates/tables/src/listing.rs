@@ -24,6 +24,8 @@ pub struct Listing {
     pub(crate) request: Request,
     /// Whether some are Parquet and some are text.
     pub(crate) is_mixed: bool,
+    /// The table of the files of the other kind, if that is known.
+    pub(crate) beside: Option<Box<Table>>,
     /// The first bytes of some files besides the samples, for their headers.
     pub starts: Vec<Sample>,
 }

@@ -114,10 +114,10 @@ pub struct TableFlags {
     /// Convert the result to this format [default: the input's]
     #[arg(long, value_name = "FORMAT", value_parser = ["parquet"])]
     to: Option<String>,
-    /// A column's type in a Parquet result: text, int64, double, boolean, date, timestamp,
+    /// A column's type in a Parquet result and in --where: text, int64, double, boolean, date, timestamp,
     /// timestamp[us], decimal(P,S) or json. May be repeated [default: the narrowest that loses
     /// nothing]
-    #[arg(long = "type", value_name = "COLUMN=TYPE", requires = "to")]
+    #[arg(long = "type", value_name = "COLUMN=TYPE")]
     #[allow(rustdoc::broken_intra_doc_links)]
     types: Vec<GivenType>,
     /// The result's compression; fixed-width records take only zstd [default: a table's own; zstd for

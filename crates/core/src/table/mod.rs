@@ -4,6 +4,7 @@
 //! a job pins. Only the first pass and the last know either. Between them a record is a
 //! [row](crate::records::Row): a key that compares as bytes, and a payload.
 
+mod binding;
 mod column_type;
 mod dialect;
 mod edits;
@@ -18,6 +19,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::binding::{Basis, Binding, Domain, EarlierBindings};
 pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::edits::{BadRowLimit, Edits};
@@ -283,24 +285,14 @@ pub struct Guesses {
     /// not read.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub pruning: Vec<String>,
-    /// The columns of the condition in which it had values other than numbers and timestamps.
+    /// The columns of the condition, in the order in which it names them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub compared_text: Vec<String>,
-    /// Those in which it had values, and they were all numbers, timestamps or booleans.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub compared_figures: Vec<String>,
-    /// Those of them that version 0.6.0 took for times. Its manifests are made again with these.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub times: Vec<String>,
-    /// The columns of the condition that become doubles. A narrower float is compared as the double that it equals.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub compared_doubles: Vec<String>,
-    /// Those that it has no type for in the result, and whose floats are compared as floats. The job fails if one
-    /// has [both kinds](Self::kind_bits): floats and doubles.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub compared_floats: Vec<String>,
+    pub bindings: Vec<Binding>,
+    /// Those of a job of an earlier release.
+    #[serde(flatten)]
+    pub earlier: EarlierBindings,
     /// The keys of JSON that Parquet stores as strings by a guess. The job fails if one has
-    /// [both kinds](Self::kind_bits): numbers or booleans, and strings that read as such.
+    /// both numbers or booleans, and strings that read as such.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unquoted: Vec<String>,
     /// The columns of a Parquet input that are strings only because an earlier job found no other
@@ -363,18 +355,6 @@ pub struct Guesses {
 }
 
 impl Guesses {
-    /// The bits of [`found`](crate::facts::Sifted::found) for the two kinds of values that the column `name` must
-    /// not mix, or zeros if it may. They follow those of the unseen columns, and are shared if there are too few.
-    pub fn kind_bits(&self, name: &str) -> [u64; 2] {
-        let pairs = (u64::BITS as usize).saturating_sub(self.unseen.len()) / 2;
-        let mut watched = self.compared_floats.iter().chain(&self.unquoted);
-        (watched.position(|it| it == name))
-            .and_then(|place| place.checked_rem(pairs))
-            .map_or([0; 2], |pair| {
-                [1, 2].map(|bit| bit << (self.unseen.len() + 2 * pair))
-            })
-    }
-
     /// Whether fields are taken to have quoting, but might have none.
     pub fn assume_quotes(&self) -> bool {
         self.quoting || self.quoting_of_all_text

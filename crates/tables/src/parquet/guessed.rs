@@ -11,7 +11,7 @@ use crate::{Error, Listing};
 
 /// Notes in `table`, which is Parquet, the strings that the results in `listing` only guessed, and
 /// the keys that are text only by such a guess.
-pub(crate) fn guess_strings(
+pub(super) fn guess_strings(
     request: &Request,
     listing: &Listing,
     table: &mut Table,

@@ -3,7 +3,7 @@
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
-use skysort_core::table::{Column, ColumnType, Key, KeyType, Table, key};
+use skysort_core::table::{Column, ColumnType, Domain, Key, KeyType, Table, key};
 use skysort_core::word;
 
 use super::datum::{Entry, Leaf, leading_number};
@@ -69,7 +69,7 @@ pub(super) fn sorting_columns(table: &Table, schema: &Schema) -> Option<Vec<Sort
 }
 
 /// The size of the floats that `schema` has at `path`, if it has any.
-pub(super) fn float_bytes(schema: &Schema, path: &[String]) -> Option<usize> {
+fn float_bytes(schema: &Schema, path: &[String]) -> Option<usize> {
     match Meaning::of(schema.find(path)?.field) {
         Meaning::Float { bytes } => Some(bytes),
         _ => None,
@@ -77,7 +77,9 @@ pub(super) fn float_bytes(schema: &Schema, path: &[String]) -> Option<usize> {
 }
 
 fn is_compared_as_double(table: &Table, name: &String) -> bool {
-    table.guesses.compared_doubles.contains(name)
+    table
+        .binding(name)
+        .is_some_and(|it| it.domain == Domain::Double)
         || table.given_type(name) == Some(ColumnType::Double)
 }
 
@@ -186,6 +188,12 @@ impl KeyColumn {
     /// Whether it is a float of fewer bits than a double.
     pub fn is_single(&self) -> bool {
         matches!(self.meaning, Meaning::Float { bytes: ..8 })
+    }
+
+    /// Whether its values are read as doubles.
+    #[inline]
+    pub fn has_doubles(&self) -> bool {
+        self.meaning == Meaning::Float { bytes: 8 } || self.is_double && self.is_single()
     }
 
     /// Fails unless the column's values can be this key.

@@ -35,10 +35,11 @@ mod write;
 pub(crate) use convert::{AMONG_TEXT, Converter};
 pub use file_statistics::{FileStatistics, LeafStatistics, Plain};
 pub use from_text::Profiler;
-pub(crate) use guessed::guess_strings;
 pub use key_columns::key_columns;
 pub(crate) use meaning::int96_nanos;
 pub use profile::{columns, merge_files, merge_profiles};
-pub(crate) use read::{Decoder, align, bounding_seconds, infer, wanted_tail_bytes};
+pub(crate) use read::{
+    Decoder, align, bounding_seconds, domain_in_target, infer, wanted_tail_bytes,
+};
 pub use target::{Fitted, decimal_storage, target};
 pub(crate) use write::Encoder;

@@ -9,7 +9,7 @@ use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaDataReader};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
-use skysort_core::table::find_columns;
+use skysort_core::table::{find_columns, is_same_name};
 
 use super::datum::{ID_BYTES, Leaf, MAX_LEVEL, number_bytes};
 use super::fault::{Fault, Result, guarded};
@@ -37,6 +37,10 @@ pub(super) struct Found<'a> {
     pub leaf: usize,
     /// The least definition level at which it is not null.
     pub defined: u8,
+    /// Whether every name on the way is spelt as in the path.
+    pub is_exact: bool,
+    /// Whether a group on the way has its name in two cases.
+    pub has_twin: bool,
 }
 
 /// The fields of `field`, if it is a struct or the root.
@@ -81,12 +85,18 @@ impl Schema {
             field: self.descriptor.root_schema(),
             leaf: 0,
             defined: 0,
+            is_exact: true,
+            has_twin: false,
         };
         for name in path {
             let fields = members(found.field)?;
             let names = Vec::from_iter(fields.iter().map(|it| it.name()));
             let &index = find_columns(&names, name).first()?;
             found.field = &fields[index];
+            found.is_exact &= names[index] == name;
+            found.has_twin |= names
+                .iter()
+                .any(|it| *it != names[index] && is_same_name(it, name));
             found.leaf += fields[..index]
                 .iter()
                 .map(|it| leaf_count(it))

@@ -200,7 +200,10 @@ impl Decoder {
                 scanner.scan_counting(window.text(), start, window.is_last, account, visit)?;
             aside.note(window, &scanner.bad, window.is_cut.then_some(rest), account)?;
             if window.is_last || window.is_cut {
-                account.sifted.found |= maker.found;
+                account.sifted.shown = account.sifted.shown.with(maker.shown);
+                profiler
+                    .iter_mut()
+                    .for_each(|it| it.keep_compared_text(account.sifted.shown));
                 return Ok(());
             }
             window.advance(rest, &mut source, allows_cut)?;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use skysort_core::facts::signs;
 use skysort_core::table::{ColumnType, Format, KeyType, Table};
 
 use super::csv::Syntax;
@@ -12,8 +13,8 @@ use super::keys::{REPEATED_HEADER, Value};
 use super::scanner::Record;
 use super::{json, lines};
 use crate::MAX_RECORD_BYTES;
-use crate::transform::{Account, Condition, Kind, Projection};
-use crate::types::{Types, given, value};
+use crate::transform::{Account, Filter, Projection, Written};
+use crate::types::{Types, given};
 
 /// No object or array below so many others is looked into. A conversion keeps far shallower ones whole.
 const MAX_DEPTH: usize = 64;
@@ -22,13 +23,11 @@ const MAX_DEPTH: usize = 64;
 pub struct Editor {
     /// As it is [read](Table::as_read).
     table: Table,
-    condition: Option<Condition>,
-    /// Where each of its columns is, and whether that is text, if the sample has shown it.
-    compared: Vec<(Place, Option<bool>)>,
-    /// Where those are that Parquet files compare as floats, and the bit that says a number makes doubles of each.
-    floats: Vec<(Place, u64)>,
-    /// Where each column with a given type is, if a row that does not fit is set aside. It must then leave
-    /// no trace in the types of the others.
+    filter: Option<Filter>,
+    /// Where each of its columns is.
+    compared: Vec<Compared>,
+    /// Where each column with a given type is, unless the conversion checks those. A row that is set aside must
+    /// leave no trace in the types of the others.
     typed: Vec<Place>,
     projection: Projection,
     /// The fields of delimited text that are kept, in order.
@@ -57,11 +56,22 @@ struct Plan {
     kept: Vec<(usize, usize, bool)>,
 }
 
+/// A column of the condition.
+struct Compared {
+    place: Place,
+    /// Whether only that very spelling is the column.
+    is_exact: bool,
+    /// Whether the condition spells it otherwise than the sample.
+    is_respelt: bool,
+}
+
 /// Where records have a column.
 pub struct Place {
     path: Vec<String>,
     /// Its number among their fields, unless they are JSON.
     index: usize,
+    /// Whether it is a key, which is null if it is an empty field.
+    is_key: bool,
 }
 
 impl Place {
@@ -78,7 +88,26 @@ impl Place {
             .iter()
             .position(|it| *it == path[0])
             .unwrap_or(usize::MAX);
-        Self { path, index }
+        let is_key = table.keys.iter().any(|it| table.path(&it.name) == path);
+        Self {
+            path,
+            index,
+            is_key,
+        }
+    }
+
+    /// Calls `take` with its value, which is `written` so in a record of `table`.
+    #[inline]
+    pub fn read<T>(&self, table: &Table, written: &[u8], take: impl FnOnce(Written<'_>) -> T) -> T {
+        let is_empty = || written == b"\"\"" && !self.is_key && !table.edits.is_null(b"");
+        match Value::new(written, table, KeyType::Text) {
+            Value::Null if table.dialect.is_some() && is_empty() => take(Written::Field(&[])),
+            Value::Null => take(Written::Null),
+            Value::Nested => take(Written::Nested),
+            Value::String(text) => take(Written::String(&text)),
+            Value::Untyped(text) if table.format == Format::Jsonl => take(Written::Bare(&text)),
+            Value::Untyped(text) => take(Written::Field(&text)),
+        }
     }
 
     /// Its value in `record` as it is written, which is empty if it is missing. It must have only one.
@@ -108,23 +137,24 @@ impl Editor {
             return Ok(None);
         }
         let table = table.as_read().into_owned();
-        let (mut condition, projection) =
-            (Condition::of_file(&table, path)?, Projection::of(&table));
-        let compared = condition.iter_mut().flat_map(Condition::columns);
-        let compared = compared.map(|(name, _)| {
-            let is_text = table.guesses.compared_text.contains(name);
-            let is_known = is_text || table.guesses.compared_figures.contains(name);
-            (Place::new(&table, name), is_known.then_some(is_text))
-        });
-        let typed = table.types.iter().filter(|_| table.edits.sets_aside);
+        let (filter, projection) = (Filter::of_file(&table, path)?, Projection::of(&table));
+        let compared = filter
+            .iter()
+            .flat_map(Filter::bindings)
+            .map(|binding| Compared {
+                place: Place::new(&table, &binding.name),
+                is_exact: binding.has_twin,
+                is_respelt: table.path(&binding.name).join(".") != binding.name,
+            });
+        let typed = table
+            .types
+            .iter()
+            .filter(|_| table.edits.sets_aside || !converts);
         let names = table.dialect.iter().flat_map(|it| &it.names);
         let mut editor = Self {
             width: 0,
             compared: compared.collect(),
-            floats: (table.guesses.compared_floats.iter())
-                .map(|name| (Place::new(&table, name), table.guesses.kind_bits(name)[1]))
-                .collect(),
-            condition,
+            filter,
             typed: typed.map(|given| Place::new(&table, &given.name)).collect(),
             order: (projection.arrange(names.map(String::as_str)).iter())
                 .map(|it| it.0)
@@ -139,7 +169,7 @@ impl Editor {
             table,
         };
         let kept = editor.order.iter().filter(|_| editor.is_rewritten());
-        let used = kept.chain(editor.compared.iter().map(|(place, _)| &place.index));
+        let used = kept.chain(editor.compared.iter().map(|it| &it.place.index));
         editor.width = used.max().map_or(0, |last| last.saturating_add(1));
         Ok(Some(editor))
     }
@@ -158,20 +188,13 @@ impl Editor {
         } else if !table.is_result && repeats_header(table, bytes) {
             return Err(REPEATED_HEADER.to_owned());
         }
-        for (place, bit) in &self.floats {
-            let written = place.find(table, bytes).unwrap_or_default();
-            if let Value::Untyped(text) = Value::new(written, table, KeyType::Number)
-                && value::double(text.trim_ascii()).is_some()
-            {
-                account.sifted.found |= bit;
-            }
-        }
         let is_rewritten = self.is_rewritten();
-        if is_rewritten || self.condition.is_some() {
+        if is_rewritten || self.filter.is_some() {
             self.divide(bytes);
         }
         if !self.satisfies_condition(bytes)? {
             account.sifted.filtered += 1;
+            self.report(false, account);
             return Ok(None);
         }
         self.check_types(bytes)?;
@@ -212,6 +235,14 @@ impl Editor {
         Ok(Some(
             Record::new(&self.text, 0..end, &self.values).starting_at(record.start()),
         ))
+    }
+
+    /// Tells `account` what the last record has shown, which is no bad row, and `is_kept` or filtered.
+    #[inline]
+    pub fn report(&mut self, is_kept: bool, account: &mut Account) {
+        if let Some(filter) = &mut self.filter {
+            filter.report(is_kept, &mut account.sifted.shown);
+        }
     }
 
     fn is_rewritten(&self) -> bool {
@@ -281,7 +312,7 @@ impl Editor {
         text.push(b'}');
         Plan {
             compared: (self.compared.iter())
-                .map(|(place, _)| self.outline.find(&place.path[0]))
+                .map(|it| self.outline.find(&it.place.path[0]))
                 .collect(),
             kept,
             frame: text,
@@ -306,13 +337,15 @@ impl Editor {
 
     #[inline]
     fn satisfies_condition(&mut self, record: &[u8]) -> Result<bool, String> {
-        let (table, Some(condition)) = (&self.table, &mut self.condition) else {
+        let (table, Some(filter)) = (&self.table, &mut self.filter) else {
             return Ok(true);
         };
         let field = |index: usize| self.fields.get(index).map(|it| &record[it.clone()]);
-        let is_json = table.format == Format::Jsonl;
-        for (column, (_, cell)) in condition.columns().enumerate() {
-            let (Place { ref path, index }, is_text) = self.compared[column];
+        for (column, compared) in self.compared.iter().enumerate() {
+            let Place {
+                ref path, index, ..
+            } = compared.place;
+            let mut spelling = 0;
             let written = match self.plan.as_ref().map(|plan| plan.compared[column]) {
                 None => field(index),
                 Some(None) => None,
@@ -321,28 +354,26 @@ impl Editor {
                     if outer.is_repeated || inner.is_some_and(|it| it.is_repeated) {
                         return Err(json::repeated(record, &path.join(".")));
                     }
-                    inner.map(|it| it.value)
+                    inner.and_then(|inner| {
+                        let is_exact = outer.is_exact && inner.is_exact;
+                        if outer.has_twin || inner.has_twin {
+                            spelling |= signs::TWINS;
+                        }
+                        if !is_exact || compared.is_respelt {
+                            spelling |= signs::RESPELT;
+                        }
+                        (is_exact || !compared.is_exact).then_some(inner.value)
+                    })
                 }
             };
-            match Value::new(written.unwrap_or_default(), table, KeyType::Text) {
-                Value::Null => cell.set(Kind::Null, &[]),
-                Value::Nested => cell.set(Kind::Unordered, &[]),
-                Value::Untyped(text) | Value::String(text) if is_text == Some(false) => {
-                    cell.set(Kind::of_figure(&text), &text)
-                }
-                Value::Untyped(text) | Value::String(text)
-                    if is_text.is_none() && value::is_null_word(&text) =>
-                {
-                    cell.set(Kind::NullWord, &text)
-                }
-                Value::String(text) => cell.set(Kind::String, &text),
-                Value::Untyped(text) if is_text == Some(true) && !is_json => {
-                    cell.set(Kind::String, &text)
-                }
-                Value::Untyped(text) => cell.set(Kind::Untyped, &text),
-            }
+            compared
+                .place
+                .read(table, written.unwrap_or_default(), |it| {
+                    filter.set(column, it)
+                });
+            filter.add_signs(column, spelling);
         }
-        condition.holds()
+        filter.holds()
     }
 
     #[inline]

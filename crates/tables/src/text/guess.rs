@@ -9,9 +9,10 @@ use skysort_core::table::{Format, Key, KeyRequest, KeyType, Table};
 use super::csv::header::repeats_header;
 use super::folders::is_own_column;
 use super::head::Head;
+use super::infer::unfiltered;
 use super::keys::Value;
 use super::scanner::Record;
-use crate::listing::Earlier;
+use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::Typed;
 use crate::types::{Types, lookalike};
 use crate::{Error, Listing, doubt_about};
@@ -22,13 +23,14 @@ struct Column {
     /// The types that they all fit, apart from placeholders such as `-`, if there are any others.
     types: Option<Types>,
     has_placeholder: bool,
+    has_null_word: bool,
 }
 
 impl Column {
     fn add(&mut self, value: &Value<'_>) {
         match value {
             Value::Null | Value::Nested => {}
-            _ if value.is_null_word() => {}
+            _ if value.is_null_word() => self.has_null_word = true,
             Value::Untyped(text) | Value::String(text)
                 if lookalike::is_placeholder(text.trim_ascii()) =>
             {
@@ -38,10 +40,11 @@ impl Column {
         }
     }
 
-    /// A placeholder does not make text of numbers. It is refused in whichever file it is.
-    fn key_type(&self) -> KeyType {
+    /// A placeholder does not make text of numbers. It is refused in whichever file it is. Words for a null are
+    /// text if these are the `whole` input's values, and there is no other.
+    fn key_type(&self, is_whole: bool) -> KeyType {
         match self.types {
-            None if self.has_placeholder => KeyType::Text,
+            None if self.has_placeholder || self.has_null_word && is_whole => KeyType::Text,
             types => types.unwrap_or(Types::OF_KEY).key_type(),
         }
     }
@@ -54,17 +57,15 @@ pub fn guess_types(
     listing: &Listing,
     heads: &[Head<'_>],
 ) -> Result<(), Error> {
-    let mut columns = vec![Column::default(); asked.len()];
-    for head in heads {
-        head.scan(table, |record: Record<'_>| {
-            // A header that is repeated is reported as that, and must not make text of its columns.
-            if !repeats_header(table, record.bytes()) {
-                for (column, written) in columns.iter_mut().zip(record.values()) {
-                    column.add(&Value::new(written, table, KeyType::Number));
-                }
-            }
-            Ok(())
-        })?;
+    let mut columns = sample_keys(table, heads)?;
+    if table.edits.condition.is_some() && columns.iter().any(|it| it.types.is_none()) {
+        // The rows that fail a condition still show the types of the others.
+        for (column, of_all) in columns
+            .iter_mut()
+            .zip(sample_keys(&unfiltered(table), heads)?)
+        {
+            column.types = column.types.or(of_all.types);
+        }
     }
     let untyped = columns.into_iter().enumerate();
     for (index, mut column) in untyped.filter(|(index, _)| asked[*index].key_type.is_none()) {
@@ -83,13 +84,63 @@ pub fn guess_types(
                 });
             }
         }
-        table.keys[index].key_type = match listing.results.iter().any(|it| found_text(it, &name)) {
+        let mut was_text = false;
+        for earlier in listing.results.iter().filter(|it| found_text(it, &name)) {
+            was_text |= may_have_values(earlier, table, index, listing, heads)?;
+        }
+        table.keys[index].key_type = match was_text {
             true => KeyType::Text,
-            false => column.key_type(),
+            false => column.key_type(is_whole(listing, heads)),
         };
         table.guesses.key_types.push(name);
     }
     Ok(())
+}
+
+/// What the records that `table` keeps of `heads` show of each key.
+fn sample_keys<'a>(
+    table: &Table,
+    heads: impl IntoIterator<Item = &'a Head<'a>>,
+) -> Result<Vec<Column>, Error> {
+    let mut columns = vec![Column::default(); table.keys.len()];
+    for head in heads {
+        head.scan(table, |record: Record<'_>| {
+            // A header that is repeated is reported as that, and must not make text of its columns.
+            if table.edits.projects() || !repeats_header(table, record.bytes()) {
+                for (column, written) in columns.iter_mut().zip(record.values()) {
+                    column.add(&Value::new(written, table, KeyType::Number));
+                }
+            }
+            Ok(())
+        })?;
+    }
+    Ok(columns)
+}
+
+/// Whether `heads` have all the rows of the files in `listing`.
+pub fn is_whole(listing: &Listing, heads: &[Head<'_>]) -> bool {
+    listing.files <= heads.len() && heads.iter().all(|head| head.is_last)
+}
+
+/// Whether the result `earlier` may have more than words for a null in the key of `table` at `index`.
+fn may_have_values(
+    earlier: &Earlier,
+    table: &Table,
+    index: usize,
+    listing: &Listing,
+    heads: &[Head<'_>],
+) -> Result<bool, Error> {
+    if earlier.table.output == Format::Parquet {
+        return Ok(listing.stored_keys.get(index) != Some(&None));
+    }
+    let own = Vec::from_iter(
+        heads
+            .iter()
+            .filter(|it| job_of(it.path) == Some(&earlier.job)),
+    );
+    Ok(own.is_empty()
+        || own.iter().any(|it| !it.is_last)
+        || sample_keys(&unfiltered(table), own)?[index].types.is_some())
 }
 
 /// Whether the result `earlier` guessed that its key `name` is text. Then a value of it is, though in
@@ -111,7 +162,7 @@ pub fn judge_sample(
     let Some(doubt) = doubt_about(table, census, "") else {
         return Ok(());
     };
-    if listing.files <= heads.len() && heads.iter().all(|head| head.is_last) {
+    if is_whole(listing, heads) {
         return Err(Error::Input(doubt));
     }
     let note =

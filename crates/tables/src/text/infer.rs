@@ -9,7 +9,6 @@ use skysort_core::table::{
 
 use super::csv::dialect::{Detector, is_made_to_separate};
 use super::csv::{Syntax, escapes, first_line, header, quoting};
-use super::earlier;
 use super::fault::excerpt;
 use super::folders::with_columns;
 use super::guess::{guess_types, judge_sample};
@@ -20,6 +19,7 @@ use super::names::{
 };
 use super::scanner::Record;
 use super::stored::guess_stored_keys;
+use super::{earlier, evidence};
 use crate::census::Counter;
 use crate::typed::{Learner, Typer};
 use crate::{Error, Inferred, Listing, Pruner};
@@ -116,7 +116,9 @@ pub fn infer(
     }
     check_spellings(&table).map_err(in_file)?;
     table.guesses.pruning = Pruner::before_sampling(listing).into_folders();
-    name_edits(&mut table, request, &known, listing, heads)?;
+    name_edits(&mut table, request, &known, heads)?;
+    table.target.clone_from(&request.target);
+    evidence::bind(&mut table, request, listing, heads, &Default::default())?;
     let has_kept_rows = has_rows(&table, heads)?;
     if !has_kept_rows {
         // The rows that fail a condition still show the types of the others.
@@ -124,6 +126,11 @@ pub fn infer(
     }
     guess_types(&mut table, &asked, listing, heads)?;
     guess_stored_keys(&mut table, listing, heads)?;
+    if table.edits.sets_aside && table.edits.condition.is_some() {
+        // Such rows leave no trace in the types.
+        let bad = evidence::bad_rows(&table, heads)?;
+        evidence::bind(&mut table, request, listing, heads, &bad)?;
+    }
     if (table.format, table.output) == (Format::Jsonl, Format::Parquet) {
         table.guesses.leads = sample_leads(&table, heads);
     }
@@ -147,7 +154,7 @@ pub fn infer(
 }
 
 /// `table` without its condition. No row that only the condition would leave out is then a fault.
-fn unfiltered(table: &Table) -> Table {
+pub(super) fn unfiltered(table: &Table) -> Table {
     let mut table = table.clone();
     (table.edits.condition, table.edits.sets_aside) = (None, true);
     table

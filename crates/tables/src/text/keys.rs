@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use skysort_core::facts::{Shown, key_signs};
 use skysort_core::records::{Row, Token};
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Quote, Table, key};
 use skysort_core::word;
@@ -59,18 +60,26 @@ impl<'a> Value<'a> {
         matches!(self, Self::Untyped(text) | Self::String(text) if value::is_null_word(text))
     }
 
-    /// Which of the [bits](skysort_core::table::Guesses::unquoted) of its column it sets.
+    /// Its [`key_signs`], as far as they are `watched`.
     #[inline]
-    fn kind(&self, [bare, quoted]: [u64; 2]) -> u64 {
+    fn signs(&self, watched: u8) -> u8 {
         let is_literal = |text: &[u8]| {
             matches!(text, b"true" | b"false")
                 || str::from_utf8(text).is_ok_and(|it| it.parse::<f64>().is_ok())
         };
-        match self {
-            Self::Untyped(_) => bare,
-            Self::String(text) if quoted != 0 && is_literal(text) => quoted,
-            _ => 0,
-        }
+        watched
+            & match self {
+                _ if watched == 0 => 0,
+                Self::Null | Self::Nested => key_signs::NULL,
+                Self::Untyped(text) | Self::String(text)
+                    if let Some(word) = value::null_word(text) =>
+                {
+                    1 << (key_signs::NULL_WORDS.trailing_zeros() + word)
+                }
+                Self::Untyped(_) => key_signs::VALUE | key_signs::BARE,
+                Self::String(text) if is_literal(text) => key_signs::QUOTED,
+                Self::String(_) => 0,
+            }
     }
 
     /// Those of `types` that it fits.
@@ -158,10 +167,12 @@ pub struct RowMaker {
     rules: Vec<Rule>,
     /// The keys whose folders must spell their numbers as the rows do.
     spelt: Vec<usize>,
-    /// The [bits](skysort_core::table::Guesses::kind_bits) of each key.
-    kinds: Vec<[u64; 2]>,
-    /// Those that the rows of the file have set.
-    pub found: u64,
+    /// The [`key_signs`] of each key that can contradict a guess.
+    watched: Vec<u8>,
+    /// Those that the rows of the file have shown.
+    pub shown: Shown,
+    /// Those of the row in hand, which count once it is sound.
+    signs: Vec<u8>,
     /// Whether the file is a result's, whose rows were accepted when they were sorted.
     is_part: bool,
     /// The quoting of that result, if it is not the table's.
@@ -180,19 +191,24 @@ impl RowMaker {
             (_, Some(ColumnType::TimestampMicros)) => Rule::Micros,
             _ => Rule::None,
         };
+        let watched = |key: &Key| match key.key_type {
+            KeyType::Text if table.guesses.unquoted.contains(&key.name) => {
+                key_signs::BARE | key_signs::QUOTED
+            }
+            KeyType::Number if table.guesses.key_types.contains(&key.name) => {
+                key_signs::VALUE | key_signs::NULL | key_signs::NULL_WORDS
+            }
+            _ => 0,
+        };
         Self {
             table: table.clone(),
             rules: table.keys.iter().map(rule).collect(),
             spelt: Vec::from_iter(
                 guessed_numbers(table).filter(|_| table.output != Format::Parquet),
             ),
-            kinds: Vec::from_iter(
-                table
-                    .keys
-                    .iter()
-                    .map(|it| table.guesses.kind_bits(&it.name)),
-            ),
-            found: 0,
+            watched: table.keys.iter().map(watched).collect(),
+            shown: Shown::default(),
+            signs: vec![0; table.keys.len()],
             is_part: table.is_result,
             own_quote: None,
             key: Vec::new(),
@@ -202,7 +218,7 @@ impl RowMaker {
     /// Prepares for the records of the file at `path`.
     pub fn start_file(&mut self, path: &str) {
         let job = job_of(path);
-        self.found = 0;
+        self.shown = Shown::default();
         self.is_part = self.table.is_result || job.is_some();
         self.own_quote = job.and_then(|job| self.table.parts.get(job)?.quote);
     }
@@ -215,7 +231,11 @@ impl RowMaker {
         counter: &mut Counter,
     ) -> Result<Row<'a>, Stop> {
         let payload = record.bytes();
-        if !self.table.is_result && repeats_header(&self.table, payload) {
+        // The editor has looked at all the fields of a record that has lost some.
+        if !self.table.is_result
+            && !self.table.edits.projects()
+            && repeats_header(&self.table, payload)
+        {
             return Err(Stop::row(record.start(), REPEATED_HEADER));
         }
         let guesses = &self.table.guesses;
@@ -241,10 +261,10 @@ impl RowMaker {
             return Err(Stop::fault(record.start(), what));
         }
         self.key.clear();
-        let mut found = 0;
+
         for (index, (key, written)) in self.table.keys.iter().zip(record.values()).enumerate() {
             let value = Value::new(written, &self.table, key.key_type);
-            found |= value.kind(self.kinds[index]);
+            self.signs[index] = value.signs(self.watched[index]);
             if let Value::Untyped(text) | Value::String(text) = &value {
                 counter.add(index, text);
                 if self.spelt.contains(&index)
@@ -266,7 +286,9 @@ impl RowMaker {
                 return Err(Stop::fault(record.start(), what));
             }
         }
-        self.found |= found;
+        for (index, signs) in self.signs.iter().enumerate() {
+            *self.shown.key(index) |= signs;
+        }
         Ok(Row {
             key: &self.key,
             payload,
@@ -310,6 +332,10 @@ impl RowMaker {
             }
             has_text |= key.key_type == KeyType::Text;
         }
+        for (index, value) in values.clone().enumerate() {
+            *self.shown.key(index) |=
+                self.watched[index] & value.map_or(key_signs::NULL, |_| key_signs::VALUE);
+        }
         for (index, (key, value)) in table
             .keys
             .iter()
@@ -320,7 +346,7 @@ impl RowMaker {
             if let Some(value) = value.and_then(|it| value_at(it.1, key))
                 && let Value::Untyped(text) | Value::String(text) = &value
             {
-                self.found |= value.kind(self.kinds[index]);
+                *self.shown.key(index) |= value.signs(self.watched[index]);
                 counter.add(index, text);
             }
         }

@@ -12,6 +12,7 @@ mod duplicates;
 mod earlier;
 mod editor;
 mod encoder;
+mod evidence;
 pub(crate) mod fault;
 mod folders;
 mod guess;

@@ -8,16 +8,16 @@ use skysort_core::table::{
 
 use super::csv::Syntax;
 use super::drift::add_column;
-use super::editor::Place;
+
 use super::folders::rearrange;
 use super::head::Head;
-use super::keys::Value;
+
 use super::scanner::Record;
-use super::{json, lines};
+use super::{guess, json, lines};
 use crate::folders::ADVICE;
+use crate::transform::Projection;
 use crate::transform::names::{self, Known};
-use crate::transform::{Condition, Projection};
-use crate::types::Types;
+
 use crate::types::given::typed_twice;
 use crate::{Error, Listing};
 
@@ -37,7 +37,7 @@ pub fn known_columns(
         }
         (None, _) => top_level(lines::names(table)),
     };
-    let has_all_rows = listing.files <= heads.len() && heads.iter().all(|head| head.is_last);
+    let has_all_rows = guess::is_whole(listing, heads);
     let is_whole = match &table.dialect {
         _ if listing.is_mixed => false,
         Some(dialect) => dialect.header.is_none() || listing.files <= heads.len(),
@@ -110,7 +110,6 @@ pub fn name_edits(
     table: &mut Table,
     request: &Request,
     known: &Known,
-    listing: &Listing,
     heads: &[Head<'_>],
 ) -> Result<(), Error> {
     let edits = &request.edits;
@@ -138,7 +137,7 @@ pub fn name_edits(
             .sparse_columns
             .extend(table.dialect.is_some().then_some(name));
     }
-    guess_compared(table, listing, heads)?;
+
     let projection = Projection::of(table);
     if let Some((syntax, dialect)) = Syntax::of(table)
         .zip(table.dialect.as_mut())
@@ -162,69 +161,6 @@ pub fn name_edits(
             String::from_utf8_lossy(&text).into_owned()
         });
         table.input_dialect = Some(all);
-    }
-    Ok(())
-}
-
-/// Notes which columns in the condition of `table` are text and which are not, as far as a given type, the
-/// folders of `listing` or its `heads` show. Bad rows that are to be set aside must not make text of numbers,
-/// so then most values must be.
-fn guess_compared(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) -> Result<(), Error> {
-    let mut condition = Condition::of(table).map_err(Error::Input)?;
-    let mut unedited = table.clone();
-    (
-        unedited.edits.select,
-        unedited.edits.drop,
-        unedited.edits.condition,
-    ) = Default::default();
-    for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
-        let (place, mut values, mut words) = (Place::new(table, name), 0, 0);
-        let is_word = |value: &Value<'_>| value.fitting(Types::OF_COLUMN) == Types::TEXT;
-        let mut add = |value: Value<'_>| {
-            values += usize::from(!matches!(value, Value::Null) && !value.is_null_word());
-            words += usize::from(is_word(&value));
-        };
-        // Only the rows of a result tell JSON's strings from its numbers.
-        let may_be_strings = table.format == Format::Jsonl
-            && listing.partition_types(name).any(|it| it == KeyType::Text);
-        let of_folders = listing
-            .folders
-            .get(name)
-            .filter(|it| {
-                !may_be_strings
-                    || it
-                        .values
-                        .iter()
-                        .any(|it| is_word(&Value::Untyped(it.as_bytes().into())))
-            })
-            .into_iter()
-            .flat_map(|it| &it.values);
-        (of_folders.filter(|it| !it.is_empty()))
-            .for_each(|it| add(Value::Untyped(it.as_bytes().into())));
-        for head in heads {
-            head.scan(&unedited, |record: Record<'_>| {
-                add(Value::new(
-                    place
-                        .find(table, record.bytes())
-                        .unwrap_or_default()
-                        .trim_ascii(),
-                    table,
-                    KeyType::Number,
-                ));
-                Ok(())
-            })?;
-        }
-        let tolerated = if table.edits.sets_aside {
-            values / 2
-        } else {
-            0
-        };
-        let told = (table.given_type(&table.path(name).join("."))).map(|it| it == ColumnType::Text);
-        match told.or((values > 0).then_some(words > tolerated)) {
-            Some(true) => table.guesses.compared_text.push(name.clone()),
-            Some(false) => table.guesses.compared_figures.push(name.clone()),
-            None => {}
-        }
     }
     Ok(())
 }

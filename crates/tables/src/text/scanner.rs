@@ -252,9 +252,13 @@ impl Scanner {
                     .map_err(|what| Stop::row(at, what)),
                 None => Ok(Some(record)),
             };
-            match edited.and_then(|kept| kept.map_or(Ok(()), &mut *visit)) {
+            match edited.and_then(|kept| kept.map(&mut *visit).transpose()) {
                 Err(Stop::Row { at, what, .. }) => self.bad.push(Bad { range, at, what }),
-                other => other?,
+                Ok(Some(())) => self
+                    .editor
+                    .iter_mut()
+                    .for_each(|it| it.report(true, account)),
+                other => drop(other?),
             }
             Ok(())
         };

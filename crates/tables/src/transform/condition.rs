@@ -5,85 +5,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use regex::bytes::Regex;
-use skysort_core::table::{ColumnType, Table, is_same_name, key};
-use skysort_core::word;
+use skysort_core::table::{Table, is_same_name};
 
-use super::{pruning, sql};
+use super::pruning::Readings;
+use super::{Cell, Kind, sql};
 use crate::text::fault::excerpt;
-use crate::types::{given, value};
-
-/// What a value is known to be. Two values are compared as the kind that comes first here.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    /// Any value at all, as a column is while only the folders of its file are known.
-    #[default]
-    Open,
-    Null,
-    /// An object, a list or anything else without an order.
-    Unordered,
-    Boolean,
-    Number,
-    Instant,
-    /// Text in a column of text.
-    Text,
-    /// A string of JSON, which may be a timestamp.
-    String,
-    /// A field or a quoted literal, which may be a number too.
-    Untyped,
-    /// A word such as `NA`, in a column that may be of numbers or of text.
-    NullWord,
-}
-
-/// The value of a column in the row in hand, or that of a literal.
-#[derive(Clone, Debug, Default)]
-pub struct Cell {
-    kind: Kind,
-    /// How it is written. A number or an instant of Parquet is not.
-    text: Vec<u8>,
-    /// The kind that it was last read as, and whether it is one.
-    read: Option<(Kind, bool)>,
-    /// What that gave, which compares as bytes.
-    key: Vec<u8>,
-    /// The cells of the least and the greatest that an open value can be, if those are known.
-    bounds: Option<[usize; 2]>,
-}
-
-impl Cell {
-    /// Becomes a value of this `kind` that is written as `text`.
-    #[inline]
-    pub fn set(&mut self, kind: Kind, text: &[u8]) {
-        (self.kind, self.read) = (kind, None);
-        text.clone_into(&mut self.text);
-    }
-
-    /// Becomes a number or an instant, whose ascending key the caller appends to what this returns.
-    #[inline]
-    pub fn set_key(&mut self, kind: Kind) -> &mut Vec<u8> {
-        self.set(kind, &[]);
-        self.read = Some((kind, true));
-        self.key.clear();
-        &mut self.key
-    }
-
-    /// Has `key` order it as a `kind`, and says whether it is one.
-    #[inline]
-    fn read_as(&mut self, kind: Kind) -> bool {
-        match self.read {
-            Some((last, fits)) if last == kind => return fits,
-            Some(_) if self.text.is_empty() => return false,
-            _ => self.key.clear(),
-        }
-        let fits = match kind {
-            Kind::Number => key::number(&self.text, false, &mut self.key),
-            Kind::Instant => key::timestamp(&self.text, false, &mut self.key),
-            _ => (given::number(ColumnType::Boolean, &self.text)
-                .map(|bit| self.key.push(bit as u8)))
-            .is_some(),
-        };
-        self.read = Some((kind, fits));
-        fits
-    }
-}
+use crate::types::{lookalike, value};
 
 /// A part of a condition. Its numbers are those of cells.
 pub(super) enum Test {
@@ -157,26 +84,21 @@ impl Condition {
             return Ok(None);
         };
         let in_path = crate::folders::Values::in_path(path).unwrap_or_default();
-        let Values { cells, names } = &mut condition.values;
-        let columns =
-            (names.iter().enumerate()).filter_map(|(cell, it)| Some((cell, it.as_ref()?)));
-        for (cell, name) in columns {
-            let (folders, nulls) = (&table.guesses.pruning, &table.edits.nulls);
-            let Some(readings) = pruning::readings(&in_path, name, folders, nulls) else {
+        let all = Readings::of(table);
+        for cell in Vec::from_iter(condition.column_cells()) {
+            let Some(readings) = all.in_folders(&in_path, &condition, cell) else {
                 continue;
             };
+            let Values { cells, names } = &mut condition.values;
+            let name = names[cell].as_deref().unwrap_or_default();
             condition.folders.push(Folder {
                 name: format!("{name}={}", in_path.get(name).unwrap_or("NULL")),
                 cell,
                 readings: cells.len()..cells.len() + readings.len(),
             });
-            cells.extend(readings.into_iter().map(|(kind, text)| Cell {
-                kind,
-                text: text.into(),
-                ..Cell::default()
-            }));
+            cells.extend(readings);
+            names.resize(cells.len(), None);
         }
-        names.resize(cells.len(), None);
         Ok(Some(condition))
     }
 
@@ -190,6 +112,29 @@ impl Condition {
         (names.iter().zip(cells)).filter_map(|(name, cell)| Some((name.as_ref()?, cell)))
     }
 
+    /// The numbers of those cells.
+    pub(super) fn column_cells(&self) -> impl Iterator<Item = usize> {
+        (0..self.values.names.len()).filter(|&it| self.values.names[it].is_some())
+    }
+
+    /// The cells that `cell` is compared with, and whether each is a literal.
+    pub(super) fn partners(&self, cell: usize) -> Vec<(&Cell, bool)> {
+        let mut all = Vec::new();
+        self.test.any_part(&mut |part| {
+            match *part {
+                Test::Compare([a, b], _) if a == cell || b == cell => all.push(a + b - cell),
+                Test::In(own, ref list) if own == cell => {
+                    all.extend(list.by_form.values().flatten())
+                }
+                _ => {}
+            }
+            false
+        });
+        all.sort_unstable();
+        let Values { cells, names } = &self.values;
+        Vec::from_iter(all.into_iter().map(|it| (&cells[it], names[it].is_none())))
+    }
+
     /// Whether it holds the column `name` to a pattern.
     pub fn has_pattern_for(&self, name: &str) -> bool {
         let is_it = |cell: usize| {
@@ -197,16 +142,37 @@ impl Condition {
                 .iter()
                 .any(|it| is_same_name(it, name))
         };
-        let mut tests = vec![&self.test];
-        while let Some(test) = tests.pop() {
-            match test {
-                Test::All(inner) | Test::Any(inner) => tests.extend(inner),
-                Test::Not(inner) => tests.push(inner),
-                Test::Like(cell, _) if is_it(*cell) => return true,
-                _ => {}
-            }
-        }
-        false
+        self.test
+            .any_part(&mut |part| matches!(*part, Test::Like(cell, _) if is_it(cell)))
+    }
+
+    /// Whether any test of `cell` would have another outcome, if that and perhaps its partner had their `other`
+    /// kinds.
+    pub(super) fn hinges_on(&mut self, cell: usize, other: impl Fn(usize) -> Option<Kind>) -> bool {
+        let values = &mut self.values;
+        self.test.any_part(&mut |part| {
+            let partner = match *part {
+                Test::Compare([a, b], _) if a == cell || b == cell => a + b - cell,
+                Test::In(own, _) | Test::IsNull(own) | Test::Like(own, _) if own == cell => cell,
+                _ => return false,
+            };
+            let Ok(usual) = values.judge(part, Truth::True) else {
+                return false;
+            };
+            let own = [cell, partner].map(|it| (it, values.cells[it].kind));
+            let differs = [cell, partner].into_iter().any(|it| {
+                let Some(kind) = other(it) else {
+                    return false;
+                };
+                values.cells[it].kind = kind;
+                values
+                    .judge(part, Truth::True)
+                    .is_ok_and(|truth| truth != usual)
+            });
+            own.into_iter()
+                .for_each(|(it, kind)| values.cells[it].kind = kind);
+            differs
+        })
     }
 
     /// Whether any of some rows may satisfy it. `bound` gets the number of each column, and if it can, sets
@@ -215,25 +181,16 @@ impl Condition {
         &mut self,
         mut bound: impl FnMut(usize, &mut [Cell; 2]) -> Option<()>,
     ) -> bool {
-        let Values { cells, names } = &mut self.values;
-        for (column, cell) in (0..names.len())
-            .filter(|&it| names[it].is_some())
-            .enumerate()
-        {
-            let mut bounds = <[Cell; 2]>::default();
-            cells[cell] = Cell::default();
+        for (column, (_, cell)) in self.columns().enumerate() {
+            let mut bounds = Box::<[Cell; 2]>::default();
+            *cell = Cell::default();
             match bound(column, &mut bounds) {
-                Some(()) if bounds[0].kind == Kind::Null => cells[cell].kind = Kind::Null,
-                Some(()) => {
-                    cells[cell].bounds = Some([cells.len(), cells.len() + 1]);
-                    cells.extend(bounds);
-                }
+                Some(()) if bounds[0].kind == Kind::Null => cell.kind = Kind::Null,
+                Some(()) => cell.bounds = Some(bounds),
                 None => {}
             }
         }
-        let may_hold = self.holds().unwrap_or(true);
-        self.values.cells.truncate(self.values.names.len());
-        may_hold
+        self.holds().unwrap_or(true)
     }
 
     /// Whether the values in its cells satisfy it, or with [open](Kind::Open) ones, whether they may. The
@@ -245,15 +202,13 @@ impl Condition {
     }
 }
 
-impl Kind {
-    /// That of `text` in a column of numbers, timestamps or booleans. Digits may yet be a code.
-    #[inline]
-    pub fn of_figure(text: &[u8]) -> Self {
-        match text {
-            _ if value::is_null_word(text) => Self::Null,
-            _ if value::boolean(text).is_some() => Self::Boolean,
-            _ if key::Timestamp::parse(text).is_some() => Self::Instant,
-            _ => Self::Untyped,
+impl Test {
+    /// Whether `is_wanted` holds of any of its parts that has none of its own.
+    fn any_part(&self, is_wanted: &mut impl FnMut(&Self) -> bool) -> bool {
+        match self {
+            Self::All(tests) | Self::Any(tests) => tests.iter().any(|it| it.any_part(is_wanted)),
+            Self::Not(test) => test.any_part(is_wanted),
+            part => is_wanted(part),
         }
     }
 }
@@ -289,7 +244,7 @@ impl Values {
             Test::Not(test) => self.judge(test, hoped.opposite())?.opposite(),
             &Test::IsNull(cell) => match self.cells[cell].kind {
                 Kind::Open => hoped,
-                Kind::NullWord => return Err(self.doubt(cell)),
+
                 kind => Truth::of(kind == Kind::Null),
             },
             &Test::Like(cell, ref pattern) => match &self.cells[cell] {
@@ -316,25 +271,30 @@ impl Values {
                 }
             }
             &Test::Compare(both, is_meant) => {
-                (self.compare(both)?).map_or(Truth::Unknown, |order| Truth::of(is_meant(order)))
+                let is_equality = is_meant(Ordering::Less) == is_meant(Ordering::Greater);
+                (self.compare(both, is_equality)?)
+                    .map_or(Truth::Unknown, |order| Truth::of(is_meant(order)))
             }
         })
     }
 
-    /// How the first of `both` cells may compare with the second, if one is open. Its bounds say nothing of
-    /// its order as another kind.
+    /// How the first of `both` cells may compare with the second, if one is open.
     #[cold]
-    fn orders(&mut self, both: [usize; 2]) -> impl Iterator<Item = Ordering> + use<> {
-        let [a, b] = both.map(|it| self.cells[it].bounds.unwrap_or([it; 2]));
-        let kind = self.cells[a[0]].kind.min(self.cells[b[0]].kind);
-        let are_of_use = [a, b]
-            .iter()
-            .all(|it| it[0] == it[1] || self.cells[it[0]].kind == kind);
-        let [least, most] =
-            [[a[0], b[1]], [a[1], b[0]]].map(|pair| self.compare(pair).ok().flatten());
-        let known = least
-            .zip(most)
-            .filter(|(least, most)| are_of_use && least <= most);
+    fn orders(&self, both: [usize; 2]) -> impl Iterator<Item = Ordering> + use<> {
+        let ends = |cell: &Cell| {
+            cell.bounds
+                .as_deref()
+                .cloned()
+                .unwrap_or([cell.clone(), cell.clone()])
+        };
+        let [[a_least, a_most], [b_least, b_most]] = both.map(|it| ends(&self.cells[it]));
+        let order = |mut a: Cell, mut b: Cell| match self.cells[both[0]].bounds {
+            Some(_) => a.bound_beside(&mut b),
+            None => b.bound_beside(&mut a).map(Ordering::reverse),
+        };
+        let known = order(a_least, b_most)
+            .zip(order(a_most, b_least))
+            .filter(|(least, most)| least <= most);
         let all = [Ordering::Less, Ordering::Equal, Ordering::Greater].into_iter();
         all.filter(move |it| known.is_none_or(|(least, most)| (least..=most).contains(it)))
     }
@@ -346,7 +306,7 @@ impl Values {
             let [own, given] = [folder.cell, reading].map(|it| &self.cells[it]);
             (own.kind, given.kind) == (Kind::Null, Kind::Null)
                 || !own.text.is_empty() && own.text == given.text
-                || self.compare([folder.cell, reading]) == Ok(Some(Ordering::Equal))
+                || self.compare([folder.cell, reading], true) == Ok(Some(Ordering::Equal))
         });
         if agrees {
             return Ok(());
@@ -369,12 +329,13 @@ impl Values {
             }
             let literal = &mut self.cells[other];
             let (mut forms, mut kinds) = (vec![literal.text.clone()], Vec::new());
-            for kind in [Kind::Boolean, Kind::Number, Kind::Instant] {
+            for kind in [Kind::Boolean, Kind::Double, Kind::Number, Kind::Instant] {
                 if literal.read_as(kind) {
                     forms.push(literal.key.clone());
                     kinds.push(kind);
                 }
             }
+            forms.dedup();
             (forms.into_iter()).for_each(|form| list.by_form.entry(form).or_default().push(other));
             list.kinds.extend(&kinds);
             sorts.entry((literal.kind, kinds)).or_insert(other);
@@ -394,6 +355,7 @@ impl Values {
             None,
             None,
             None,
+            None,
             Some(&list.sorts),
         ];
         for (found, &kind) in candidates[1..].iter_mut().zip(&list.kinds) {
@@ -404,7 +366,7 @@ impl Values {
         }
         let mut outcome = Ok(Truth::False);
         for &literal in candidates.into_iter().flatten().flatten() {
-            match self.compare([cell, literal]) {
+            match self.compare([cell, literal], true) {
                 Ok(Some(Ordering::Equal)) => return Ok(Truth::True),
                 Ok(Some(_)) => {}
                 doubt => outcome = outcome.and(doubt.map(|_| Truth::Unknown)),
@@ -431,21 +393,20 @@ impl Values {
         outcome
     }
 
-    /// How the first of `both` cells compares with the second, unless one is null.
+    /// How the first of `both` cells compares with the second, unless one is null. Only whether they are
+    /// equal is asked, if the test `is_equality`.
     #[inline]
-    fn compare(&mut self, both: [usize; 2]) -> Result<Option<Ordering>, String> {
+    fn compare(&mut self, both: [usize; 2], is_equality: bool) -> Result<Option<Ordering>, String> {
         let [a, b] = both;
         let kind = self.cells[a].kind.min(self.cells[b].kind);
-        if let Some(word) = both
-            .iter()
-            .position(|&it| self.cells[it].kind == Kind::NullWord)
-        {
-            let other = &mut self.cells[both[1 - word]];
-            if other.read_as(Kind::Number) || other.read_as(Kind::Instant) {
-                return Ok(None);
-            }
-        }
-        let mut unfit = |kind| both.into_iter().find(|&it| !self.cells[it].read_as(kind));
+        let mut unfit = |kind| {
+            both.into_iter().find(|&it| {
+                let cell = &mut self.cells[it];
+                let is_exact =
+                    kind == Kind::Double && cell.kind != kind && self.names[it].is_some();
+                !cell.read_as(if is_exact { Kind::Number } else { kind })
+            })
+        };
         let has_keys = match kind {
             Kind::Open | Kind::Null => return Ok(None),
             Kind::Unordered => {
@@ -455,12 +416,13 @@ impl Values {
                     kind,
                 ));
             }
-            Kind::Boolean | Kind::Number | Kind::Instant => match unfit(kind) {
+            Kind::Boolean | Kind::Double | Kind::Number | Kind::Instant => match unfit(kind) {
                 None => true,
                 Some(cell) if self.is_null_among_figures(cell) => return Ok(None),
+                Some(cell) if self.are_text(both, cell, kind, is_equality) => false,
                 Some(cell) => return Err(self.misfit(both, cell, kind)),
             },
-            Kind::Text | Kind::NullWord => false,
+            Kind::Text => false,
             Kind::String => unfit(Kind::Instant).is_none(),
             Kind::Untyped => unfit(Kind::Instant).is_none() || unfit(Kind::Number).is_none(),
         };
@@ -478,16 +440,15 @@ impl Values {
         is_columns_text && (text.is_empty() || value::is_null_word(text))
     }
 
-    /// Why it cannot be told whether `cell`, which has a word for a null, is one.
+    /// Whether `both` cells are compared as text, since the `unfit` one is no `kind`. A word such as `total` just
+    /// differs from a field that has a figure, but `03/01/2026` may be meant for one.
     #[cold]
-    fn doubt(&self, cell: usize) -> String {
-        let name = self.names[cell].as_deref().unwrap_or_default();
-        let word = String::from_utf8_lossy(&self.cells[cell].text);
-        format!(
-            "`{name}` is `{word}`, and the sample does not show whether that is a null or text. Pass \
-             --null '{word}' for the first, or --to parquet --type {} for the second",
-            word!("{name}=text")
-        )
+    fn are_text(&self, both: [usize; 2], unfit: usize, kind: Kind, is_equality: bool) -> bool {
+        let is_written = |&it: &usize| self.cells[it].is_field || self.cells[it].kind >= Kind::Text;
+        let unfit = &self.cells[unfit];
+        both.iter().all(is_written)
+            && (kind.is_number() && unfit.kind >= Kind::Text
+                || is_equality && !lookalike::is_figure(unfit.text.trim_ascii()))
     }
 
     /// Why `cell`, which is one of `both`, cannot be compared as a `kind`.
@@ -495,7 +456,7 @@ impl Values {
     fn misfit(&self, both: [usize; 2], cell: usize, kind: Kind) -> String {
         let wanted = match kind {
             Kind::Boolean => "true or false",
-            Kind::Number => "a number",
+            Kind::Double | Kind::Number => "a number",
             Kind::Instant => "a timestamp",
             Kind::Unordered => "a single value",
             _ => "text",

@@ -3,24 +3,23 @@
 //! Only its path decides that. A row that is read and has another value of its own is
 //! [bad](Condition::of_file).
 
-use skysort_core::table::{Edits, Format, KeyType, Table, is_same_name};
+use skysort_core::table::{
+    ColumnType, Edits, Format, GivenType, KeyType, Quote, Table, is_same_name,
+};
 
-use super::{Condition, Kind};
+use super::written::figure;
+use super::{Cell, Condition, Filter, Kind, Written};
 use crate::Listing;
-use crate::folders::{Values, is_typed};
-use crate::parquet::folders::Typed;
-use crate::types::value;
+use crate::folders::Values;
+use crate::types::{given, value};
 
-/// Only so many folders of a path are looked at, since all their readings are combined.
+/// Only so many folders of a path are looked at before their types are known, since all their readings are combined.
 const MAX_FOLDERS: usize = 5;
 
 /// Finds the files that need not be read.
 pub struct Pruner {
     condition: Option<Condition>,
-    /// The columns that folders give.
-    folders: Vec<String>,
-    /// The user's words for null.
-    nulls: Vec<String>,
+    readings: Readings,
     /// The table whose decoders' reading of a folder is the only one that counts, if not all do, and the
     /// root of its files.
     exact: Option<Box<(Table, String)>>,
@@ -28,10 +27,19 @@ pub struct Pruner {
     last: Option<(String, bool)>,
 }
 
+/// Tells what a folder's value may be, whatever the file's format and the column's type.
+pub(super) struct Readings {
+    /// The columns that folders give.
+    folders: Vec<String>,
+    /// The user's words for null.
+    nulls: Vec<String>,
+    types: Vec<GivenType>,
+}
+
 impl Pruner {
     /// For the files of `table`.
     pub fn new(table: &Table) -> Self {
-        Self::by(&table.edits, table.guesses.pruning.clone())
+        Self::by(&table.edits, &table.types, table.guesses.pruning.clone())
     }
 
     /// The same, but it also skips the files that are read only for their folders to rule out each row, as
@@ -58,7 +66,11 @@ impl Pruner {
                 && listing.partition_types(name).any(|it| it != KeyType::Text)
         };
         let folders = listing.folders.all.iter().map(|it| it.name.clone());
-        Self::by(edits, folders.filter(|it| !hides_spelling(it)).collect())
+        Self::by(
+            edits,
+            &listing.request.types,
+            folders.filter(|it| !hides_spelling(it)).collect(),
+        )
     }
 
     /// For the folders of partitions with these `names`, to which the SQL `condition` must keep.
@@ -77,10 +89,10 @@ impl Pruner {
             condition: Some(condition.to_owned()),
             ..Edits::default()
         };
-        Ok(Self::by(&edits, names))
+        Ok(Self::by(&edits, &[], names))
     }
 
-    fn by(edits: &Edits, mut folders: Vec<String>) -> Self {
+    fn by(edits: &Edits, types: &[GivenType], mut folders: Vec<String>) -> Self {
         let mut condition = edits
             .condition
             .as_deref()
@@ -92,8 +104,11 @@ impl Pruner {
         folders.truncate(MAX_FOLDERS);
         Self {
             condition,
-            folders,
-            nulls: edits.nulls.clone(),
+            readings: Readings {
+                folders,
+                nulls: edits.nulls.clone(),
+                types: types.to_vec(),
+            },
             exact: None,
             last: None,
         }
@@ -101,101 +116,132 @@ impl Pruner {
 
     /// The folder columns that it goes by.
     pub(crate) fn into_folders(self) -> Vec<String> {
-        self.folders
+        self.readings.folders
     }
 
     /// Whether no row of the file at `path` can be kept.
     pub fn skips(&mut self, path: &str) -> bool {
-        let Some(condition) = self.condition.as_mut().filter(|_| !self.folders.is_empty()) else {
+        let Some(condition) = self
+            .condition
+            .as_mut()
+            .filter(|_| !self.readings.folders.is_empty())
+        else {
             return false;
         };
         let parent = path.rsplit_once('/').unwrap_or_default().0;
         if let Some((_, skips)) = self.last.as_ref().filter(|(last, _)| last == parent) {
             return *skips;
         }
-        let mut values = Values::in_path(path).unwrap_or_default();
-        if let Some((table, root)) = self.exact.as_deref() {
-            values = values.under(root, &table.folders);
-        }
-        let readings = Vec::from_iter(condition.columns().map(|(name, _)| {
-            let all = readings(&values, name, &self.folders, &self.nulls);
-            match (all, self.exact.as_deref().zip(values.get(name))) {
-                (None, _) => vec![(Kind::Open, String::new())],
-                (Some(_), Some(((table, _), text))) => {
-                    vec![(kind_in(table, name, text), text.to_owned())]
-                }
-                (Some(all), None) => all,
+        let values = Values::in_path(path).unwrap_or_default();
+        let skips = match self.exact.as_deref() {
+            Some((table, root)) => rules_out(table, condition, values.under(root, &table.folders)),
+            None => {
+                let of_cell = |cell| {
+                    self.readings
+                        .in_folders(&values, condition, cell)
+                        .unwrap_or(vec![Cell::default()])
+                };
+                let readings = Vec::from_iter(condition.column_cells().map(of_cell));
+                !may_hold(condition, &readings)
             }
-        }));
-        let skips = !may_hold(condition, &readings);
+        };
         self.last = Some((parent.to_owned(), skips));
         skips
     }
 }
 
-/// Each value that the column `name` can have from the `values` in a path, whatever the file's format and
-/// the column's type, if it is one of these `folders`. The user's words for null are `nulls`.
-pub(super) fn readings(
-    values: &Values,
-    name: &str,
-    folders: &[String],
-    nulls: &[String],
-) -> Option<Vec<(Kind, String)>> {
-    (folders.iter().any(|it| is_same_name(it, name)) && values.has(name)).then_some(())?;
-    let Some(text) = values.get(name) else {
-        return Some(vec![(Kind::Null, String::new())]);
-    };
-    let mut all = Vec::from(
-        [Kind::Text, Kind::Untyped, Kind::of_figure(text.as_bytes())]
-            .map(|kind| (kind, text.to_owned())),
-    );
-    let may_be_null = text.is_empty()
-        || text.eq_ignore_ascii_case("null")
-        || nulls.iter().any(|it| it == text)
-        || value::is_null_word(text.as_bytes());
-    all.extend(may_be_null.then(|| (Kind::Null, String::new())));
-    all.extend(value::boolean(text.as_bytes()).map(|it| (Kind::Boolean, it.to_string())));
-    let unpadded = value::unscaled(text.as_bytes(), 0).map(|it| it.to_string());
-    all.extend(
-        unpadded
-            .filter(|it| it != text)
-            .map(|it| (Kind::Untyped, it)),
-    );
-    Some(all)
-}
+impl Readings {
+    pub fn of(table: &Table) -> Self {
+        Self {
+            folders: table.guesses.pruning.clone(),
+            nulls: table.edits.nulls.clone(),
+            types: table.types.clone(),
+        }
+    }
 
-/// What the decoders of `table` take a folder's `text` for, in the column `name`.
-fn kind_in(table: &Table, name: &String, text: &str) -> Kind {
-    let column = table.folders.iter().find(|it| is_same_name(&it.name, name));
-    let typed = || column.and_then(|it| Typed::new(it).ok());
-    let is_empty_null = || match table.format {
-        Format::Jsonl => is_typed(&table.types, name) || typed().is_some_and(|it| it.is_integer()),
-        Format::Parquet => typed().is_some_and(|it| !it.is_text()),
-        Format::Csv | Format::Tsv | Format::Lines => true,
-    };
-    let is_null = table.edits.is_null(text.as_bytes())
-        || column.is_some_and(|it| it.has_null_word) && text.eq_ignore_ascii_case("null")
-        || text.is_empty() && is_empty_null();
-    let guesses = &table.guesses;
-    let is_figure = guesses.compared_figures.contains(name);
-    match guesses.compared_text.contains(name) {
-        _ if is_null => Kind::Null,
-        true if table.format == Format::Parquet => Kind::Text,
-        true => Kind::String,
-        false if !is_figure && value::is_null_word(text.as_bytes()) => Kind::NullWord,
-        false if !is_figure => Kind::Untyped,
-        false => Kind::of_figure(text.as_bytes()),
+    /// Each value that the column in this `cell` of `condition` can have from the `values` in a path, if those
+    /// give it.
+    pub fn in_folders(
+        &self,
+        values: &Values,
+        condition: &Condition,
+        cell: usize,
+    ) -> Option<Vec<Cell>> {
+        let name = condition.values.names[cell].as_ref()?;
+        (self.folders.iter().any(|it| is_same_name(it, name)) && values.has(name)).then_some(())?;
+        let field = |kind, text: &[u8]| {
+            let mut cell = Cell::default();
+            cell.set_field(kind, text);
+            cell
+        };
+        let Some(text) = values.get(name).map(str::as_bytes) else {
+            return Some(vec![field(Kind::Null, &[])]);
+        };
+        let mut all = vec![field(Kind::Text, text), field(Kind::Untyped, text)];
+        if let Some(kind) = figure(Written::Field(text).types()) {
+            let mut stored = field(kind, text);
+            all.push(stored.clone());
+            let given = self.types.iter().filter(|it| is_same_name(&it.name, name));
+            given.for_each(|it| stored.store_as(it.column_type));
+            all.push(stored);
+        }
+        let may_be_null = Written::Field(text).is_vacant()
+            || text.eq_ignore_ascii_case(b"null")
+            || self.nulls.iter().any(|it| it.as_bytes() == text);
+        all.extend(may_be_null.then(|| field(Kind::Null, &[])));
+        let bit = |text: &[u8]| given::number(ColumnType::Boolean, text);
+        let mut partners = condition.partners(cell).into_iter();
+        if let Some(bit) =
+            bit(text).filter(|_| partners.all(|it| !it.1 || bit(&it.0.text).is_some()))
+        {
+            all.push(field(
+                Kind::Boolean,
+                if bit == 1 { b"true" } else { b"false" },
+            ));
+        }
+        let unpadded = value::unscaled(text, 0).map(|it| it.to_string());
+        all.extend(
+            unpadded
+                .filter(|it| it.as_bytes() != text)
+                .map(|it| field(Kind::Untyped, it.as_bytes())),
+        );
+        all.dedup();
+        Some(all)
     }
 }
 
+/// Whether the decoders of `table`, which has this `condition`, keep no row that has these `values` of folders.
+fn rules_out(table: &Table, condition: &Condition, values: Values) -> bool {
+    let Ok(Some(mut filter)) = Filter::of_file(table, "") else {
+        return false;
+    };
+    let values = values.with_nulls(&table.folders);
+    let is_among = |names: &[String], name| names.iter().any(|it| is_same_name(it, name));
+    let folders = Vec::from_iter(table.folders.iter().map(|it| it.name.clone()));
+    let names = Vec::from_iter(filter.bindings().map(|it| it.name.clone()));
+    for (index, name) in names.iter().enumerate().filter(|it| values.has(it.1)) {
+        let counts = is_among(&table.guesses.pruning, name)
+            || is_among(&folders, name) && !condition.has_pattern_for(name);
+        let is_key = table.keys.iter().any(|it| is_same_name(&it.name, name));
+        let has_no_empty = matches!(table.format, Format::Csv | Format::Tsv)
+            && (is_key || table.quote() == Quote::None);
+        let text = values.get(name).map(str::as_bytes);
+        let text = text.filter(|it| !(table.edits.is_null(it) || it.is_empty() && has_no_empty));
+        if counts {
+            filter.set(index, text.map_or(Written::Null, Written::Field));
+        }
+    }
+    !filter.holds().unwrap_or(true)
+}
+
 /// Whether `condition` may hold, or cannot be told, with any of these `readings` of its first columns.
-fn may_hold(condition: &mut Condition, readings: &[Vec<(Kind, String)>]) -> bool {
+fn may_hold(condition: &mut Condition, readings: &[Vec<Cell>]) -> bool {
     let Some((last, earlier)) = readings.split_last() else {
         return condition.holds().unwrap_or(true);
     };
-    last.iter().any(|(kind, text)| {
+    last.iter().any(|reading| {
         if let Some((_, cell)) = condition.columns().nth(earlier.len()) {
-            cell.set(*kind, text.as_bytes());
+            cell.clone_from(reading);
         }
         may_hold(condition, earlier)
     })

@@ -10,7 +10,8 @@ use sqlparser::dialect::GenericDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
-use super::condition::{Cell, Condition, Kind, Test, Values};
+use super::condition::{Condition, Test, Values};
+use super::{Cell, Kind};
 
 /// A chain of operators is a tree as deep as it is long, and the stack must hold that.
 const MAX_OPERATORS: usize = 1_000;

@@ -22,7 +22,19 @@ pub fn micros(time: Timestamp) -> Option<i64> {
 /// Whether `written` is what R, databases, spreadsheets or Hive put for a missing number or timestamp.
 #[inline]
 pub fn is_null_word(written: &[u8]) -> bool {
-    matches!(written.trim_ascii(), b"NA" | b"NULL" | b"N/A" | b"\\N")
+    null_word(written).is_some()
+}
+
+/// Which of those four words is `written`.
+#[inline]
+pub fn null_word(written: &[u8]) -> Option<u32> {
+    match written.trim_ascii() {
+        b"NA" => Some(0),
+        b"NULL" => Some(1),
+        b"N/A" => Some(2),
+        b"\\N" => Some(3),
+        _ => None,
+    }
 }
 
 pub fn boolean(written: &[u8]) -> Option<bool> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use skysort_core::facts::{Shown, signs};
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Profile, Table, is_same_name};
 use skysort_core::word;
 
@@ -161,6 +162,18 @@ impl Profiler {
             }
         }
         Ok(())
+    }
+
+    /// Has each column stay text whose rows have `shown` that one was kept for being that, as `NA` can be.
+    pub(crate) fn keep_compared_text(&mut self, mut shown: Shown) {
+        for (index, binding) in self.table.guesses.bindings.iter().enumerate() {
+            if binding.domain.is_text()
+                && *shown.compared(index) & signs::MATTERED_IF_KEPT != 0
+                && let Some(shape) = self.fields.get_mut(self.table.path(&binding.name))
+            {
+                shape.narrow(|types| types & Types::TEXT);
+            }
+        }
     }
 
     /// What the records since the last call have shown.

@@ -267,6 +267,17 @@ impl Fields {
         self.0.iter().any(is_inside)
     }
 
+    /// The shape at `path`, if there is one.
+    pub(super) fn get_mut(&mut self, path: &[String]) -> Option<&mut Shape> {
+        let (name, rest) = path.split_first()?;
+        let index = position(&self.0, name.as_bytes(), 0)?;
+        match &mut self.0[index].1 {
+            shape if rest.is_empty() => Some(shape),
+            Shape::Struct(fields) => fields.get_mut(rest),
+            _ => None,
+        }
+    }
+
     /// The shape at `path`, which is added if it is not there, unless the result keeps an object around it as
     /// JSON.
     pub(super) fn reach(&mut self, path: &[String]) -> Option<&mut Shape> {

@@ -17,7 +17,7 @@ use crate::parquet::convert::AMONG_TEXT;
 use crate::parquet::datum::{NULL_DATUM, number};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
-use crate::transform::{Account, BadRow, Condition, SET_ASIDE};
+use crate::transform::{Account, BadRow, Filter, SET_ASIDE};
 
 /// What a column takes besides its pages: a batch of datums, and the part of a decompressor's
 /// state that is ever touched.
@@ -54,7 +54,7 @@ pub(super) struct GroupReader<'a> {
 
 /// Where the rows of a file go, and what is noted of them on the way.
 pub(super) struct Outlet<'a, 'b> {
-    pub condition: Option<Condition>,
+    pub filter: Option<Filter>,
     pub counter: &'a mut Counter,
     pub account: &'a mut Account,
     pub rows: &'a mut Rows<'b>,
@@ -189,7 +189,7 @@ impl GroupReader<'_> {
         first_row: u64,
         keys: &mut Pieces,
         Outlet {
-            condition,
+            filter,
             counter,
             account,
             rows,
@@ -216,26 +216,28 @@ impl GroupReader<'_> {
                 .map_or(NULL_DATUM, |leaf| batches[leaf].datum(index).0)
         };
         // Appends the key of a row, if that satisfies the condition.
-        let mut admit = |index, key: &mut Vec<u8>| {
-            if let Some(condition) = condition {
-                for (compared, (_, cell)) in self.layout.compared.iter().zip(condition.columns()) {
-                    compared.fill(datum_of(&compared.column, index), cell)?;
+        let mut admit = |index, key: &mut Vec<u8>, account: &mut Account| {
+            let mut is_kept = true;
+            if let Some(filter) = filter {
+                for (column, compared) in self.layout.compared.iter().enumerate() {
+                    compared.fill(datum_of(&compared.column, index), filter, column)?;
                 }
-                if !condition.holds().map_err(Fault::Refused)? {
-                    return Ok(false);
-                }
+                is_kept = filter.holds().map_err(Fault::Refused)?;
             }
-            for column in &self.layout.keys {
+            for column in self.layout.keys.iter().filter(|_| is_kept) {
                 column.encode(datum_of(column, index), key)?;
             }
-            Ok(true)
+            filter
+                .iter_mut()
+                .for_each(|it| it.report(is_kept, &mut account.sifted.shown));
+            Ok(is_kept)
         };
         // With a loop for each step, the processor works on several rows at once.
         let mut kept = Vec::with_capacity(count);
         keys.clear(usize::MAX);
         for index in 0..count {
             let start = keys.bytes.len();
-            match admit(index, &mut keys.bytes) {
+            match admit(index, &mut keys.bytes, account) {
                 Ok(true) => {
                     keys.end_piece();
                     kept.push(index);

@@ -8,9 +8,10 @@ use parquet::file::statistics::Statistics;
 use parquet::schema::types::TypePtr;
 use skysort_core::records::Row;
 use skysort_core::table::{
-    ColumnType, Compression, FolderColumn, Format, Key, KeyType, Request, Table, is_same_name,
+    ColumnType, Compression, Domain, FolderColumn, Format, GivenType, Key, KeyType, Request, Table,
 };
 
+use super::compared::Compared;
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
 use super::group::{GroupReader, Outlet};
 use super::layout::Layout;
@@ -20,14 +21,14 @@ use crate::parquet::by_id::renamed;
 use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
-use crate::parquet::hints::are_null_words;
-use crate::parquet::keys::{KeyColumn, float_bytes, natural_type};
+use crate::parquet::guessed::guess_strings;
+use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, members, physical};
-use crate::parquet::target::{columns_of, fit};
+use crate::parquet::target::fit;
 use crate::parquet::union::{Member, Union};
-use crate::transform::{Account, Condition, Pruner, names};
+use crate::transform::{self, Account, Evidence, Pruner, names};
 use crate::{Error, Inferred, Listing, Rows, Sample};
 
 /// About how many bytes of rows are taken from the start of each file.
@@ -166,6 +167,13 @@ pub(crate) fn infer(
     type_keys(&mut table, request, &all, &files)
         .map_err(|fault| fault.of_file(&samples[0].name))?;
 
+    guess_strings(request, listing, &mut table)?;
+    let evidence = |name: &String| Ok(evidence(&table, name, &files));
+    table.guesses.bindings = transform::bind(&table, request, true, evidence)?;
+    if !listing.is_mixed {
+        check_given_types(&table, listing, &files)?;
+    }
+
     let (mut rows, mut row_bytes) = (Vec::new(), 0.0);
     for file in &files {
         row_bytes += file
@@ -186,6 +194,51 @@ pub(crate) fn infer(
     })
 }
 
+/// What `files` show of the column that the condition of `table` calls `name`.
+fn evidence(table: &Table, name: &String, files: &[Known<'_>]) -> Evidence {
+    use Domain::{Boolean, Decimal, Double, Float, Instant, Strings, Text};
+    let (mut evidence, mut all) = (Evidence::default(), Vec::new());
+    for file in files {
+        evidence.has_twin |= file
+            .schema
+            .find(table.path(name))
+            .is_some_and(|it| it.has_twin);
+        all.extend(Compared::new(table, name, &file.schema).needed(&file.footer.hints));
+    }
+    let widest_first = [Text, Strings, Decimal, Double, Float, Instant, Boolean];
+    evidence.stored = widest_first.into_iter().find(|it| all.contains(it));
+    evidence
+}
+
+/// Refuses the types of `table`, other than those of folders, and doubles for what `files` may have as floats.
+fn check_given_types(
+    table: &Table,
+    listing: &Listing,
+    files: &[Known<'_>],
+) -> std::result::Result<(), Error> {
+    let is_compared_float = |name: &String| {
+        let fields = files
+            .iter()
+            .filter_map(|it| it.schema.find(table.path(name)));
+        let has_floats = fields
+            .into_iter()
+            .any(|it| matches!(Meaning::of(it.field), Meaning::Float { .. }));
+        table.binding(name).is_some()
+            && (has_floats || evidence(table, name, files).stored.is_none())
+    };
+    let can_be_typed = |GivenType { name, column_type }: &GivenType| {
+        listing.folders.has(name)
+            || *column_type == ColumnType::Double
+                && (table.guesses.doubles.contains(name) || is_compared_float(name))
+    };
+    if table.types.iter().all(can_be_typed) {
+        return Ok(());
+    }
+    let what =
+        "--type is for text and the values of folders, and the input is Parquet. Leave it out";
+    Err(Error::Input(what.to_owned()))
+}
+
 /// Gives `table` the keys and the edits of `request`, by the columns of these `files`.
 fn name_columns(
     table: &mut Table,
@@ -197,8 +250,14 @@ fn name_columns(
     for file in files {
         let fold = |path: &Vec<String>| path.join("\0").to_lowercase();
         let earlier = HashSet::<_>::from_iter(paths.iter().map(fold));
-        let own = paths_in(file.schema.columns()).into_iter();
-        paths.extend(own.filter(|path| !earlier.contains(&fold(path))));
+        let mut own = paths_in(file.schema.columns());
+        let mut seen = HashSet::new();
+        let twins =
+            HashSet::<_>::from_iter(own.iter().map(fold).filter(|it| !seen.insert(it.clone())));
+        own.retain(|path| {
+            !earlier.contains(&fold(path)) || twins.contains(&fold(path)) && !paths.contains(path)
+        });
+        paths.extend(own);
     }
     let known = names::Known {
         paths,
@@ -230,7 +289,7 @@ fn paths_in(fields: &[TypePtr]) -> Vec<Vec<String>> {
 }
 
 /// Gives the keys of `table` the types that they have in `all`, which is the union of `files`, unless
-/// `request` has others. It notes those of the compared columns too, for any text beside the files.
+/// `request` has others.
 fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'_>]) -> Result<()> {
     for (index, asked) in request.keys.iter().enumerate() {
         let found = all.schema.find(table.path(&table.keys[index].name));
@@ -251,51 +310,6 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
         table.keys[index].key_type = asked.key_type.or(natural).unwrap_or(KeyType::Text);
     }
     let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;
-    let mut condition = Condition::of(table).map_err(Fault::Refused)?;
-    let of_target = table.target.as_deref().map(columns_of).transpose()?;
-    let of_target = of_target
-        .filter(|it| !it.is_empty())
-        .map(|it| Schema::new(it, Vec::new()))
-        .transpose()?;
-    for (name, _) in condition.iter_mut().flat_map(Condition::columns) {
-        let mut schemas = of_target.iter().chain([&needed]);
-        let bytes = schemas.find_map(|it| float_bytes(it, table.path(name)));
-        let is_told = table.given_type(name) == Some(ColumnType::Double);
-        let has_doubles = |it: &Known<'_>| float_bytes(&it.schema, table.path(name)) == Some(8);
-        let may_be_floats = (files.iter())
-            .filter_map(|it| Some(Meaning::of(it.schema.find(table.path(name))?.field)))
-            .all(|it| it == Meaning::Null || natural_type(it) == Some(KeyType::Number));
-        // A column that is not kept is in neither schema.
-        let is_open = may_be_floats && needed.find(table.path(name)).is_none();
-        let is_double = match bytes {
-            Some(bytes) => bytes == 8 || is_told,
-            None => is_open && is_told || files.iter().any(has_doubles),
-        };
-        if is_double {
-            table.guesses.compared_doubles.push(name.clone());
-        } else if is_open && bytes.is_none() {
-            table.guesses.compared_floats.push(name.clone());
-        }
-        let with_folder = files.iter().filter(|_| {
-            table
-                .guesses
-                .pruning
-                .iter()
-                .any(|it| is_same_name(it, name))
-        });
-        let mut schemas = [&needed]
-            .into_iter()
-            .chain(with_folder.map(|it| &it.schema));
-        match schemas
-            .find_map(|it| it.find(table.path(name)))
-            .filter(|it| !are_null_words(it.field))
-            .and_then(|it| natural_type(Meaning::of(it.field)))
-        {
-            Some(KeyType::Text) => table.guesses.compared_text.push(name.clone()),
-            Some(_) => table.guesses.compared_figures.push(name.clone()),
-            None => {}
-        }
-    }
     for wide in KeyColumn::all(table, &needed) {
         wide.check()?;
         let is_single =
@@ -371,7 +385,7 @@ impl<'a> Known<'a> {
             count,
             // The first rows of a file say little of how many satisfy a condition.
             &mut Outlet {
-                condition: None,
+                filter: None,
                 counter: &mut Counter::default(),
                 account: &mut Account::default(),
                 rows: &mut sink,

@@ -1,20 +1,17 @@
 //! How the leaves of a file become a row: those that are its keys, are compared, or are kept.
 
-use parquet::basic::{LogicalType, Repetition, Type as Physical};
-use parquet::file::statistics::Statistics;
-use skysort_core::table::{Key, KeyType, Table};
+use skysort_core::facts::{Shown, key_signs};
+use skysort_core::table::Table;
 
+use super::compared::Compared;
 use crate::parquet::by_id::renamed;
-use crate::parquet::datum::{Entry, Leaf};
 use crate::parquet::fault::{Fault, Result};
-use crate::parquet::hints::Hints;
-use crate::parquet::keys::{KeyColumn, natural_type};
-use crate::parquet::meaning::{Meaning, logical};
+use crate::parquet::hints::{Hint, Hints};
+use crate::parquet::keys::KeyColumn;
 use crate::parquet::notes;
 use crate::parquet::projection::project;
-use crate::parquet::schema::{Schema, physical, repetition};
-use crate::transform::{Cell, Condition, Kind, Projection};
-use crate::types::value::is_null_word;
+use crate::parquet::schema::Schema;
+use crate::transform::{Condition, Projection};
 
 /// What follows from a file's schema.
 pub(super) struct Layout {
@@ -27,18 +24,6 @@ pub(super) struct Layout {
     pub keys: Vec<KeyColumn>,
     /// One for each of the condition's columns.
     pub compared: Vec<Compared>,
-}
-
-/// A column of the condition, and where one file has it.
-pub(super) struct Compared {
-    pub column: KeyColumn,
-    leaf: Leaf,
-    /// The least definition level at which it is not null.
-    defined: u8,
-    kind: Kind,
-    is_uuid: bool,
-    /// Whether other files have numbers or timestamps in it, among which some words are null.
-    is_of_figures: bool,
 }
 
 impl Layout {
@@ -72,6 +57,20 @@ impl Layout {
         })
     }
 
+    /// Adds what a file of `table` with these `hints` has `shown`, whichever of its rows are read.
+    pub fn report(&self, table: &Table, hints: &Hints, shown: &mut Shown) {
+        for (index, compared) in self.compared.iter().enumerate() {
+            *shown.compared(index) |= compared.signs(hints);
+        }
+        let has_values =
+            |leaf| !matches!(hints.0.get(&leaf), Some(Hint::NoValues | Hint::NullWords));
+        for (index, key) in self.keys.iter().enumerate() {
+            if table.has_parquet && key.index.is_some_and(has_values) {
+                *shown.key(index) |= key_signs::VALUE;
+            }
+        }
+    }
+
     /// Whether each leaf of the file must be decoded.
     pub fn needed(&self) -> Vec<bool> {
         let mut needed = vec![false; self.own.descriptor.num_columns()];
@@ -97,91 +96,4 @@ impl Layout {
                 .collect(),
         )
     }
-}
-
-impl Compared {
-    fn new(table: &Table, name: &String, schema: &Schema) -> Self {
-        let path = table.path(name);
-        let found = schema.find(path);
-        let field = found.as_ref().map(|it| it.field);
-        let single = field.filter(|it| repetition(it) != Repetition::REPEATED);
-        let key_type = single.and_then(|it| natural_type(Meaning::of(it)));
-        let key = Key {
-            name: name.to_owned(),
-            key_type: key_type.unwrap_or(KeyType::Text),
-            descending: false,
-        };
-        Self {
-            column: KeyColumn::compared(table, &key, schema),
-            leaf: (found.as_ref()).map_or(Leaf::TOP_LEVEL, |it| {
-                Leaf::of(&schema.descriptor.column(it.leaf))
-            }),
-            defined: found.map_or(1, |it| it.defined),
-            kind: match key_type {
-                None => Kind::Unordered,
-                _ if single.and_then(physical) == Some(Physical::BOOLEAN) => Kind::Boolean,
-                Some(KeyType::Text) => Kind::Text,
-                Some(KeyType::Number) => Kind::Number,
-                Some(KeyType::Timestamp) => Kind::Instant,
-            },
-            is_uuid: single.and_then(logical) == Some(LogicalType::Uuid),
-            is_of_figures: table.guesses.compared_figures.contains(name)
-                && !table.guesses.compared_text.contains(name),
-        }
-    }
-
-    /// Sets the `bounds` of its values in so many `rows`, if their `statistics` tell them. Those of floats leave
-    /// out NaN, which is the greatest.
-    pub fn bound(&self, statistics: &Statistics, rows: u64, bounds: &mut [Cell; 2]) -> Option<()> {
-        (self.kind != Kind::Unordered && self.leaf.depth == 0).then_some(())?;
-        if statistics.null_count_opt() == Some(rows) {
-            bounds.iter_mut().for_each(|it| it.set(Kind::Null, &[]));
-            return Some(());
-        }
-        let stored = [statistics.min_bytes_opt()?, statistics.max_bytes_opt()?];
-        stored
-            .into_iter()
-            .zip(bounds)
-            .try_for_each(|(bytes, cell)| {
-                let mut datum = Vec::new();
-                match statistics {
-                    _ if statistics.is_min_max_deprecated() => return None,
-                    Statistics::Int32(_) | Statistics::Int64(_) => {
-                        let bits = bytes.iter().rfold(0, |bits, &it| bits << 8 | u64::from(it));
-                        self.leaf.put_number(bits, &mut datum);
-                    }
-                    Statistics::ByteArray(_) if self.kind == Kind::Text => {
-                        self.leaf.put_bytes(bytes, &mut datum)
-                    }
-                    _ => return None,
-                }
-                self.fill(&datum, cell).ok()
-            })
-    }
-
-    /// Gives `cell` the value of the `datum` that these bytes start with.
-    #[inline]
-    pub fn fill(&self, datum: &[u8], cell: &mut Cell) -> Result<()> {
-        match (self.leaf.take_entry(&mut { datum }), self.kind) {
-            (Entry::Null(level), _) if level < self.defined => cell.set(Kind::Null, &[]),
-            (Entry::Null(_), _) | (_, Kind::Unordered) => cell.set(Kind::Unordered, &[]),
-            (Entry::Value([]), Kind::Boolean) => cell.set(Kind::Boolean, b"false"),
-            (Entry::Value(_), Kind::Boolean) => cell.set(Kind::Boolean, b"true"),
-            (Entry::Value(bytes), Kind::Text) if self.is_uuid => {
-                cell.set(Kind::Text, uuid(bytes).as_bytes())
-            }
-            (Entry::Value(word), Kind::Text) if self.is_of_figures && is_null_word(word) => {
-                cell.set(Kind::Null, &[])
-            }
-            (Entry::Value(text), Kind::Text) => cell.set(Kind::Text, text),
-            (Entry::Value(_), kind) => self.column.encode(datum, cell.set_key(kind))?,
-        }
-        Ok(())
-    }
-}
-
-/// The UUID with these `bytes`, as it is usually written.
-fn uuid(bytes: &[u8]) -> String {
-    let group = |range| hex::encode(bytes.get(range).unwrap_or_default());
-    [0..4, 4..6, 6..8, 8..10, 10..16].map(group).join("-")
 }

@@ -1,6 +1,7 @@
 //! Turning Parquet files into rows.
 
 mod column;
+mod compared;
 mod delta;
 mod entries;
 mod footer;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 use parquet::file::metadata::FileMetaData;
 use skysort_core::table::{Profile, Table};
 
+pub(crate) use self::compared::domain_in_target;
 use self::footer::Footer;
 use self::group::{GroupReader, Outlet};
 pub(crate) use self::infer::{bounding_seconds, infer, wanted_tail_bytes};
@@ -32,11 +34,11 @@ use self::source::{GroupBytes, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;
 use super::hints::Hints;
-use super::keys::float_bytes;
+
 use super::profile::{Seen, add_schema};
 use super::schema::Schema;
 use crate::census::Counter;
-use crate::transform::{Account, Condition};
+use crate::transform::{Account, Filter};
 use crate::{Error, File, Rows};
 
 /// The most that is spent on a footer where no memory is given: what the largest worker's decoder
@@ -95,13 +97,13 @@ impl Decoder {
         (counter, account): (&mut Counter, &mut Account),
         rows: &mut Rows<'_>,
     ) -> std::result::Result<(), Error> {
-        let condition = Condition::of_file(&self.table, file.path()).map_err(Error::Input)?;
+        let filter = Filter::of_file(&self.table, file.path()).map_err(Error::Input)?;
         let outcome = self.read(
             file,
             range,
             body,
             &mut Outlet {
-                condition,
+                filter,
                 counter,
                 account,
                 rows,
@@ -217,11 +219,7 @@ impl Decoder {
         *constants = missing.datums(source.path())?;
         add_schema(&mut self.schemas, text, layout.hints(&footer.hints));
         account.look_for_unseen(&self.table, |path| layout.own.find(path).is_some());
-        for name in &self.table.guesses.compared_floats {
-            if let Some(bytes) = float_bytes(&layout.own, self.table.path(name)) {
-                account.sifted.found |= self.table.guesses.kind_bits(name)[usize::from(bytes == 8)];
-            }
-        }
+        layout.report(&self.table, &footer.hints, &mut account.sifted.shown);
         Ok(GroupReader {
             table: &self.table,
             layout,

@@ -52,6 +52,8 @@ pub struct Found<T> {
     pub is_exact: bool,
     /// Whether an object on the way has its name twice, so that other readers may take another value.
     pub is_repeated: bool,
+    /// Whether one has it in two cases.
+    pub has_twin: bool,
 }
 
 /// What the well-formed `value` has at `path`, which passes only through objects. Each name is matched
@@ -62,6 +64,7 @@ pub fn find<'a>(value: &'a [u8], path: &[String]) -> Option<Found<&'a [u8]>> {
         value,
         is_exact: true,
         is_repeated: false,
+        has_twin: false,
     };
     path.iter().try_fold(whole, |outer, wanted| {
         outer.value.starts_with(b"{").then_some(())?;
@@ -70,6 +73,7 @@ pub fn find<'a>(value: &'a [u8], path: &[String]) -> Option<Found<&'a [u8]>> {
             value: inner.value,
             is_exact: outer.is_exact && inner.is_exact,
             is_repeated: outer.is_repeated || inner.is_repeated,
+            has_twin: outer.has_twin || inner.has_twin,
         })
     })
 }
@@ -84,12 +88,13 @@ fn find_among<'a, T>(
         let is_exact = *name == *wanted.as_bytes();
         match &mut best {
             Some(best) if best.is_exact == is_exact => best.is_repeated = true,
-            Some(best) if best.is_exact => {}
+            Some(best) if best.is_exact => best.has_twin = true,
             _ => {
                 best = Some(Found {
                     value,
                     is_exact,
                     is_repeated: false,
+                    has_twin: best.is_some(),
                 })
             }
         }

@@ -1,0 +1,159 @@
+//! Giving each column of the condition its one type, whatever the formats of the files.
+
+use skysort_core::table::{
+    Basis, Binding, ColumnType, Domain, Format, KeyType, Request, Table, is_same_name,
+};
+
+use super::written::figure;
+use super::{Condition, Kind, Written};
+use crate::Error;
+use crate::types::fractions::Fractions;
+use crate::types::{Type, Types};
+
+/// What a sample shows of one column.
+#[derive(Default)]
+pub struct Evidence {
+    /// Its type in the Parquet files.
+    pub stored: Option<Domain>,
+    /// Whether some row has its name in two cases.
+    pub has_twin: bool,
+    /// The types that fit all its written values, if there are any.
+    types: Option<Types>,
+    fractions: Fractions,
+}
+
+impl Evidence {
+    pub fn add(&mut self, written: Written<'_>) {
+        let all = self.types.unwrap_or(Types::OF_COLUMN);
+        self.types = Some(match written {
+            Written::Null | Written::Field([]) => return,
+            Written::Field(text) => all.fitting_among(text, &mut self.fractions),
+            other => all.shared_with(other.types()),
+        });
+    }
+
+    /// The type that a conversion would give the written values.
+    fn domain(&self) -> Option<Domain> {
+        let types = self.types.filter(|it| !it.are_null_words())?;
+        Some(match figure(types) {
+            None => Domain::Text,
+            Some(Kind::Boolean) => Domain::Boolean,
+            Some(Kind::Instant) => Domain::Instant,
+            Some(_) if types.best() == Type::Decimal => Domain::Decimal,
+            Some(_) => Domain::Double,
+        })
+    }
+}
+
+/// The bindings of `table`, which has its keys and edits from `request`, and whose sample gives this `evidence`
+/// of a column. Its input may have Parquet files if it `is_mixed`.
+pub fn bind(
+    table: &Table,
+    request: &Request,
+    is_mixed: bool,
+    mut evidence: impl FnMut(&String) -> Result<Evidence, Error>,
+) -> Result<Vec<Binding>, Error> {
+    let Some(condition) = Condition::of(table).map_err(Error::Input)? else {
+        return Ok(Vec::new());
+    };
+    // Files that the sample lacks may have floats.
+    let numbers = match is_mixed || table.format == Format::Parquet {
+        true => Domain::Float,
+        false => Domain::Double,
+    };
+    let bindings = condition.column_cells().map(|cell| {
+        let name = condition.values.names[cell].clone().unwrap_or_default();
+        let (evidence, path) = (evidence(&name)?, table.path(&name));
+        let sampled = evidence.domain();
+        let numbers = match sampled {
+            Some(own @ (Domain::Decimal | Domain::Double)) => own,
+            _ => numbers,
+        };
+        let stored = match (evidence.stored, sampled) {
+            (Some(Domain::Float), Some(Domain::Double))
+            | (Some(Domain::Double), Some(Domain::Decimal)) => sampled,
+            (stored, _) => stored,
+        };
+        let mut keys = table.keys.iter().zip(&request.keys);
+        let sorted_as =
+            keys.find_map(|(key, asked)| asked.key_type.filter(|_| table.path(&key.name) == path));
+        let sorted_as = sorted_as.map(|key_type| match key_type {
+            KeyType::Text => Domain::Strings,
+            KeyType::Number => numbers,
+            KeyType::Timestamp => Domain::Instant,
+        });
+        let mut literals = condition.partners(cell).into_iter().filter(|it| it.1);
+        let known = [
+            (given_type(table, &name).map(domain_of), Basis::Told),
+            (crate::parquet::domain_in_target(table, path)?, Basis::Told),
+            (stored.filter(|&it| it != Domain::Text), Basis::Files),
+            (sorted_as, Basis::Usage),
+            (
+                literals.find_map(|it| domain_of_figure(it.0.kind, numbers)),
+                Basis::Usage,
+            ),
+            (stored, Basis::Files),
+            (sampled, Basis::Sample),
+        ];
+        let known = known
+            .into_iter()
+            .find_map(|(domain, basis)| Some((domain?, basis)));
+        let (domain, basis) =
+            known.unwrap_or_else(|| (assumed(&condition, cell, numbers), Basis::Assumed));
+        Ok(Binding {
+            name,
+            domain,
+            basis,
+            has_twin: evidence.has_twin,
+        })
+    });
+    bindings.collect()
+}
+
+/// What the literals that `condition` compares `cell` with look like, if they agree, and otherwise text.
+pub(super) fn assumed(condition: &Condition, cell: usize, numbers: Domain) -> Domain {
+    let literals = condition
+        .partners(cell)
+        .into_iter()
+        .filter(|it| it.1 && it.0.kind != Kind::Null);
+    let mut domains =
+        literals.map(|it| domain_of_figure(figure(Written::Field(&it.0.text).types())?, numbers));
+    let first = domains.next().flatten();
+    first
+        .filter(|_| domains.all(|it| it == first))
+        .unwrap_or(Domain::Text)
+}
+
+/// The type that the user gave the column which the condition of `table` calls `name`.
+pub(super) fn given_type(table: &Table, name: &String) -> Option<ColumnType> {
+    let whole = table.path(name).join(".");
+    let is_folder = table.folders.iter().any(|it| it.name == whole);
+    let respelt = table
+        .types
+        .iter()
+        .find(|it| is_folder && is_same_name(&it.name, &whole));
+    table
+        .given_type(&whole)
+        .or(table.given_type(name))
+        .or(respelt.map(|it| it.column_type))
+}
+
+fn domain_of(given: ColumnType) -> Domain {
+    match given {
+        ColumnType::Text => Domain::Strings,
+        ColumnType::Json => Domain::Text,
+        ColumnType::Boolean => Domain::Boolean,
+        ColumnType::Double => Domain::Double,
+        ColumnType::Int64 | ColumnType::Decimal { .. } => Domain::Decimal,
+        ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampMicros => Domain::Instant,
+    }
+}
+
+fn domain_of_figure(kind: Kind, numbers: Domain) -> Option<Domain> {
+    match kind {
+        Kind::Boolean => Some(Domain::Boolean),
+        Kind::Double | Kind::Number => Some(numbers),
+        Kind::Instant => Some(Domain::Instant),
+        _ => None,
+    }
+}

@@ -1,0 +1,199 @@
+//! Reading the values of a row as their columns are bound, and noting what speaks against that.
+
+use skysort_core::facts::{Shown, signs};
+use skysort_core::table::{Basis, Binding, ColumnType, Domain, Table};
+
+use super::binding::{assumed, given_type};
+use super::written::figure;
+use super::{Cell, Condition, Kind, Written};
+use crate::types::{Type, Types, value};
+
+/// A condition whose columns are bound.
+pub struct Filter {
+    condition: Condition,
+    columns: Vec<Column>,
+}
+
+struct Column {
+    binding: Binding,
+    given: Option<ColumnType>,
+    cell: usize,
+    /// Whether it is compared with anything that has no type of its own.
+    meets_text: bool,
+    /// The [`signs`] of the value in hand.
+    signs: u16,
+    /// The kind that this would have, if the binding were wrong about text.
+    other: Option<Kind>,
+}
+
+impl Filter {
+    /// That of `table` for the rows of the file at `path`, if it has a condition.
+    pub fn of_file(table: &Table, path: &str) -> Result<Option<Self>, String> {
+        let Some(condition) = Condition::of_file(table, path)? else {
+            return Ok(None);
+        };
+        let columns = condition.column_cells().map(|cell| {
+            let name = condition.values.names[cell].clone().unwrap_or_default();
+            let mut partners = condition.partners(cell).into_iter();
+            Column {
+                given: given_type(table, &name),
+                binding: table.binding(&name).unwrap_or_else(|| Binding {
+                    name,
+                    domain: assumed(&condition, cell, Domain::Float),
+                    basis: Basis::Assumed,
+                    has_twin: false,
+                }),
+                cell,
+                meets_text: partners.any(|(it, is_literal)| !is_literal || it.kind >= Kind::Text),
+                signs: 0,
+                other: None,
+            }
+        });
+        Ok(Some(Self {
+            columns: columns.collect(),
+            condition,
+        }))
+    }
+
+    pub fn bindings(&self) -> impl Iterator<Item = &Binding> {
+        self.columns.iter().map(|it| &it.binding)
+    }
+
+    /// The cell of the column at `index`, for a value that has a type of its own.
+    #[inline]
+    pub fn cell(&mut self, index: usize) -> &mut Cell {
+        let column = &mut self.columns[index];
+        (column.signs, column.other) = (0, None);
+        &mut self.condition.values.cells[column.cell]
+    }
+
+    /// Gives the column at `index` the `written` value.
+    #[inline]
+    pub fn set(&mut self, index: usize, written: Written<'_>) {
+        let column = &mut self.columns[index];
+        let cell = &mut self.condition.values.cells[column.cell];
+        cell.set_field(column.read(written), written.text());
+        if let Some(given) = column.given {
+            cell.store_as(given);
+        }
+    }
+
+    /// Adds these `signs` to those of the value that the column at `index` has been given.
+    #[inline]
+    pub fn add_signs(&mut self, index: usize, signs: u16) {
+        self.columns[index].signs |= signs;
+    }
+
+    /// See [`Condition::holds`].
+    #[inline]
+    pub fn holds(&mut self) -> Result<bool, String> {
+        self.condition.holds()
+    }
+
+    /// Adds what the row in hand has `shown`, which is no bad row, and `is_kept` or filtered.
+    #[inline]
+    pub fn report(&mut self, is_kept: bool, shown: &mut Shown) {
+        let Self { condition, columns } = self;
+        let other = |cell| columns.iter().find(|it| it.cell == cell)?.other;
+        for (index, column) in columns.iter().enumerate() {
+            let (all, cell) = (shown.compared(index), column.cell);
+            *all |= column.signs & !signs::ROUNDED;
+            if column.signs & !*all & signs::ROUNDED != 0
+                && condition.hinges_on(cell, |it| (it == cell).then_some(Kind::Number))
+            {
+                *all |= signs::ROUNDED;
+            }
+            let mattered = signs::MATTERED | if is_kept { signs::MATTERED_IF_KEPT } else { 0 };
+            if column.other.is_some()
+                && *all & mattered != mattered
+                && condition.hinges_on(cell, other)
+            {
+                *all |= mattered;
+            }
+        }
+    }
+}
+
+impl Column {
+    /// The kind of the `written` value, whose signs it notes.
+    #[inline]
+    fn read(&mut self, written: Written<'_>) -> Kind {
+        let Binding { domain, basis, .. } = self.binding;
+        (self.signs, self.other) = (0, None);
+        let as_text = match written {
+            Written::Null => return Kind::Null,
+            Written::Nested => return Kind::Unordered,
+            _ if domain == Domain::Strings => return Kind::Text,
+            Written::Bare(_) => Kind::Untyped,
+            Written::Field(_) | Written::String(_) => Kind::String,
+        };
+        let (is_sure, bound) = (
+            matches!(basis, Basis::Told | Basis::Usage),
+            Kind::of(domain),
+        );
+        if written.is_vacant() {
+            let (kind, other) = if domain.is_text() {
+                (as_text, Kind::Null)
+            } else {
+                (Kind::Null, as_text)
+            };
+            self.other = Some(other).filter(|_| !is_sure);
+            if domain == Domain::Boolean && !written.text().is_empty() {
+                self.signs = signs::WORD;
+            }
+            return kind;
+        }
+        if basis == Basis::Told {
+            return if domain.is_text() { as_text } else { bound };
+        }
+        let types = written.types();
+        let is_bound = |own: &Kind| *own == bound || own.is_number() && bound.is_number();
+        let takes_any = domain.is_text() || basis == Basis::Earlier;
+        let Some(own) = figure(types).filter(|own| takes_any || is_bound(own)) else {
+            self.signs = signs::WORD;
+            // Digits may be the first of a column of codes. A timestamp or a boolean is seldom chance.
+            if domain.is_text()
+                || basis > Basis::Sample
+                || basis == Basis::Sample && bound.is_number()
+            {
+                return as_text;
+            }
+            self.other = Some(as_text).filter(|_| !is_sure);
+            return if bound.is_number() {
+                Kind::Number
+            } else {
+                bound
+            };
+        };
+        self.signs = signs_of_figure(types, own);
+        let may_matter = self.meets_text && !is_sure && own != Kind::Instant;
+        if domain.is_text() {
+            self.other = may_matter.then_some(own);
+            return as_text;
+        }
+        self.other = may_matter.then_some(as_text);
+        match own {
+            Kind::Double if domain == Domain::Decimal || basis == Basis::Earlier => {
+                return Kind::Number;
+            }
+            Kind::Double if !value::is_short(written.text()) => self.signs |= signs::ROUNDED,
+            _ => {}
+        }
+        own
+    }
+}
+
+/// The [`signs`] of a value of this `kind`, which fits these `types`.
+#[inline]
+fn signs_of_figure(types: Types, kind: Kind) -> u16 {
+    signs::FIGURE
+        | match kind {
+            Kind::Boolean => 0,
+            Kind::Instant if types.has(Type::UtcMicros) || types.has(Type::UtcNanos) => {
+                signs::ZONED
+            }
+            Kind::Instant => signs::ZONELESS,
+            Kind::Number => signs::DECIMAL,
+            _ => types.ruled_out_paddings() << signs::UNPADDED.trailing_zeros(),
+        }
+}

@@ -1,0 +1,57 @@
+//! A value as text has it, before its column gives it a type.
+
+use super::Kind;
+use crate::types::{Type, Types, value};
+
+/// The value of a column in one record, without quotes or escapes.
+#[derive(Clone, Copy)]
+pub enum Written<'a> {
+    Null,
+    /// An object or an array.
+    Nested,
+    /// A field, a line or a folder's value. An empty one is null, except among text.
+    Field(&'a [u8]),
+    /// A number or a boolean of JSON.
+    Bare(&'a [u8]),
+    /// A string of JSON or Parquet, which is a number only if the user says so.
+    String(&'a [u8]),
+}
+
+impl<'a> Written<'a> {
+    #[inline]
+    pub fn text(self) -> &'a [u8] {
+        match self {
+            Self::Null | Self::Nested => &[],
+            Self::Field(text) | Self::Bare(text) | Self::String(text) => text,
+        }
+    }
+
+    /// Whether it is a null among figures, and itself among text.
+    #[inline]
+    pub fn is_vacant(self) -> bool {
+        matches!(self, Self::Field([])) || value::is_null_word(self.text())
+    }
+
+    /// The types that could store it, if it is a single value.
+    #[inline]
+    pub fn types(self) -> Types {
+        match self {
+            Self::Null | Self::Nested => Types::NONE,
+            Self::Field(text) => Types::OF_COLUMN.fitting(text.trim_ascii()),
+            Self::Bare(text) => Types::OF_COLUMN.fitting_literal(text),
+            Self::String(text) => Types::OF_COLUMN.fitting_string(text),
+        }
+    }
+}
+
+/// The kind of the values that fit these `types`, unless they are text.
+#[inline]
+pub fn figure(types: Types) -> Option<Kind> {
+    match types.best() {
+        Type::Text | Type::Json => None,
+        Type::Boolean => Some(Kind::Boolean),
+        _ if types.has(Type::Double) => Some(Kind::Double),
+        Type::Signed | Type::Unsigned | Type::Decimal => Some(Kind::Number),
+        _ => Some(Kind::Instant),
+    }
+}
