@@ -7,6 +7,7 @@ use skysort_core::table::{
 };
 
 use crate::text::{self, Head};
+use crate::transform::Projection;
 use crate::{Error, Listing, parquet, partitions, spellings};
 
 /// The ends of one input file.
@@ -234,6 +235,22 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
         ..own
     };
     partitions::settle(&mut table, request);
+    (table.edits.select, table.edits.drop) =
+        (request.edits.select.clone(), request.edits.drop.clone());
+    for name in request
+        .edits
+        .select
+        .iter()
+        .filter(|it| find_columns(&names, it).is_empty())
+    {
+        table
+            .paths
+            .insert(name.clone(), name.split('.').map(str::to_owned).collect());
+    }
+    text::project_dialect(&mut table);
+    let (projection, all) = (Projection::of(&table), &table.columns_of_no_rows);
+    let kept = projection.arrange(all.iter().map(|it| it.name.as_str()));
+    table.columns_of_no_rows = Vec::from_iter(kept.iter().map(|it| all[it.0].clone()));
     request.names(&table).then(|| Inferred {
         table,
         rows: Vec::new(),
@@ -310,12 +327,24 @@ fn infer_text(request: &Request, listing: &Listing, samples: &[Sample]) -> Resul
             .iter()
             .find(|head| head.apparent_format() == Some(format))
     };
+    let is_delimited = request.separator.is_some()
+        || request.quote.is_some()
+        || request.header.is_some()
+        || !request.names.is_empty();
     let format = match (request.format, seems(Format::Jsonl), seems(Format::Csv)) {
         (Some(format), ..) => format,
         _ if text::are_lines(request, listing) => Format::Lines,
         (None, Some(json), Some(other)) => return Err(mixed(json.name(), "JSON", other.name())),
         (None, Some(_), None) => Format::Jsonl,
         (None, None, Some(_)) => Format::Csv,
+        // No rows need no header, if a table has the columns.
+        (None, None, None)
+            if request.target.iter().any(|it| it.columns.is_some())
+                && text::is_whole(listing, &heads)
+                && !is_delimited =>
+        {
+            Format::Jsonl
+        }
         (None, None, None) => heads
             .iter()
             .find_map(Head::named_format)

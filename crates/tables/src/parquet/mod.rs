@@ -41,5 +41,7 @@ pub use profile::{columns, merge_files, merge_profiles};
 pub(crate) use read::{
     Decoder, align, bounding_seconds, domain_in_target, infer, wanted_tail_bytes,
 };
+pub(crate) use target::paths_in_target;
 pub use target::{Fitted, decimal_storage, target};
+pub(crate) use twins::check_twins;
 pub(crate) use write::Encoder;

@@ -49,6 +49,16 @@ pub(super) fn members(field: &Type) -> Option<&[TypePtr]> {
     (is_struct && repetition(field) != Repetition::REPEATED).then(|| field.get_fields())
 }
 
+/// The paths of `fields`, and of the fields of the structs among them.
+pub(super) fn paths_in(fields: &[TypePtr]) -> Vec<Vec<String>> {
+    let paths = fields.iter().flat_map(|field| {
+        let inner = paths_in(members(field).unwrap_or_default());
+        let rests = [Vec::new()].into_iter().chain(inner);
+        rests.map(|rest| [vec![field.name().to_owned()], rest].concat())
+    });
+    paths.collect()
+}
+
 impl Schema {
     pub fn new(columns: Vec<TypePtr>, notes: Vec<KeyValue>) -> Result<Self> {
         let root = Type::group_type_builder("schema").with_fields(columns);

@@ -21,7 +21,7 @@ use super::meaning::{Meaning, describe, logical};
 use super::notes::{arrow_fields, has_legacy_calendar};
 use super::profile::{Seen, of_input};
 use super::projection::project;
-use super::schema::{Schema, physical, repetition, stored_bytes};
+use super::schema::{Schema, paths_in, physical, repetition, stored_bytes};
 use super::union::{Pairing, Union, rebuild, rebuild_as};
 use crate::Error;
 use crate::transform::Projection;
@@ -117,6 +117,14 @@ pub(super) fn columns_of(target: &Target) -> Result<Vec<TypePtr>> {
     Ok((schema.transpose()?).map_or(Vec::new(), |it| it.columns().to_vec()))
 }
 
+/// The paths of those of `target`, if there is one, and of the fields of their structs.
+pub(crate) fn paths_in_target(
+    target: Option<&Target>,
+) -> std::result::Result<Vec<Vec<String>>, Error> {
+    let columns = target.map(columns_of).transpose().map_err(of_input)?;
+    Ok(paths_in(&columns.unwrap_or_default()))
+}
+
 /// The schema in which the rows of `union`, which are those of `table`, join `target`.
 pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schema> {
     let is_time = |it| {
@@ -147,7 +155,7 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
         columns = project(&columns, 0, &Projection::of(table), &mut Vec::new())?;
     }
     let mut spellings = union.spellings.clone();
-    spellings.add(&columns)?;
+    spellings.add_of_table(&columns, target.last_id)?;
     let root = Type::group_type_builder("schema").with_fields(columns);
     let input = Input {
         field: union.schema.descriptor.root_schema(),

@@ -6,7 +6,21 @@ use std::collections::{BTreeMap, HashSet};
 
 use parquet::schema::types::TypePtr;
 
+use skysort_core::table::Target;
+
 use super::fault::{Fault, Result};
+use super::profile::of_input;
+use super::target::columns_of;
+use crate::Error;
+
+/// Fails if one of these `names`, which headers of text have, would join its twin in `target`.
+pub(crate) fn check_twins(target: &Target, names: Vec<String>) -> std::result::Result<(), Error> {
+    let mut spellings = Spellings::default();
+    let known = columns_of(target).and_then(|it| spellings.add_of_table(&it, target.last_id));
+    known
+        .and_then(|()| spellings.add_names(names))
+        .map_err(of_input)
+}
 
 /// How some files spell the names of their columns.
 #[derive(Clone, Default)]
@@ -19,18 +33,37 @@ pub(super) struct Spellings {
 impl Spellings {
     /// Adds the `columns` of one more. Fails if a column would now join its twin.
     pub fn add(&mut self, columns: &[TypePtr]) -> Result<()> {
+        self.add_of_table(columns, 0)
+    }
+
+    /// The same for those of a table, which may have had as many as its `last_id`.
+    pub fn add_of_table(&mut self, columns: &[TypePtr], last_id: i32) -> Result<()> {
         let own = HashSet::<_>::from_iter(columns.iter().map(|it| it.name().to_owned()));
         let folded = HashSet::<_>::from_iter(own.iter().map(|it| it.to_lowercase()));
         for name in columns.iter().map(|it| it.name()) {
             if let Some((stem, number)) = name.trim_end_matches('_').rsplit_once('_')
-                && number.parse().is_ok_and(|it: usize| it <= columns.len())
+                && number
+                    .parse()
+                    .is_ok_and(|it: usize| it <= columns.len().max(last_id as usize))
                 && !own.contains(stem)
                 && folded.contains(&stem.to_lowercase())
             {
-                self.numbered.insert(stem.to_owned(), name.to_owned());
+                let known = self
+                    .numbered
+                    .entry(stem.to_owned())
+                    .or_insert_with(|| name.to_owned());
+                // Under another number it would become a second column.
+                if !own.contains(known) {
+                    self.all.insert(stem.to_owned());
+                }
             }
         }
-        self.all.extend(own);
+        self.add_names(own)
+    }
+
+    /// Adds the `names` that some file has.
+    fn add_names(&mut self, names: impl IntoIterator<Item = String>) -> Result<()> {
+        self.all.extend(names);
         match self.numbered.iter().find(|it| self.all.contains(it.0)) {
             Some((name, numbered)) => Err(Fault::Refused(format!(
                 "some rows have `{name}`, and others have it as `{numbered}`, beside a column that differs \

@@ -22,6 +22,7 @@ use super::{json, lines};
 use crate::census::Counter;
 use crate::listing::job_of;
 use crate::parquet::Profiler;
+use crate::transform::names::Rival;
 use crate::transform::{Account, BadRow, SET_ASIDE};
 use crate::{Error, File, MAX_RECORD_BYTES, Rows};
 
@@ -136,9 +137,15 @@ impl Decoder {
             offset,
             prefix,
         };
-        let mut open = |own: &Table| {
-            let names = own.dialect.iter().flat_map(|it| &it.names);
+        let mut open = |own: &Table, has_rows: bool| {
+            // A blank file fits any header.
+            let names = own
+                .dialect
+                .iter()
+                .filter(|_| has_rows)
+                .flat_map(|it| &it.names);
             account.look_for_unseen(table, |path| names.clone().any(|name| *name == path[0]));
+            Rival::check(table, names.map(String::as_str)).map_err(|what| Stop::fault(0, what))?;
             Scanner::of_file(table, own, path)
         };
         maker.start_file(path);
@@ -147,7 +154,7 @@ impl Decoder {
         let (mut scanner, mut start) = loop {
             window.advance(0, &mut source, allows_cut)?;
             if let Some(own) = &own {
-                let mut scanner = open(own)?;
+                let mut scanner = open(own, true)?;
                 // Only a blank line can belong to the record before it.
                 if own.dialect.is_some() && matches!(window.text(), [b'\r' | b'\n', ..]) {
                     scanner.follow(&file.read(offset.saturating_sub(LOOKBACK_BYTES)..offset)?);
@@ -157,7 +164,7 @@ impl Decoder {
             if let Some((own, start)) = top(table, path, window.text(), window.is_last)? {
                 *notes = title::notes(&own, window.text(), window.is_last);
                 notes.retain(|note| !table.guesses.notes.contains(note));
-                let mut scanner = open(&own)?;
+                let mut scanner = open(&own, start < window.text().len())?;
                 if job_of(path).is_none() {
                     scanner.doubt_start(table);
                 }

@@ -12,7 +12,7 @@ use super::folders::add_to_header;
 use super::head::Head;
 use super::lines;
 use crate::listing::job_of;
-use crate::{Error, Listing};
+use crate::{Error, Listing, parquet};
 
 /// `table` with the header of the file that starts with `text`, if it has one that is like the table's.
 /// That is the first line that has the most of the table's names.
@@ -44,7 +44,8 @@ pub fn with_own_header(table: &Table, text: &[u8], is_last: bool) -> Option<Tabl
     }
     (are_names && is_like && are_distinct(&names) && are_distinct(&dialect.names)).then_some(())?;
     let mut own = table.clone();
-    own.keys.retain(|key| names.contains(&key.name));
+    own.keys
+        .retain(|key| names.contains(&key.name) || !dialect.names.contains(&key.name));
     let header = Some(str::from_utf8(header.bytes).ok()?.to_owned());
     own.dialect = Some(Dialect {
         header,
@@ -71,18 +72,29 @@ pub fn add_columns(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) -> 
     );
     // An earlier result keeps the order of its columns.
     all.sort_by_key(|head| (job_of(head.path).is_none(), head.name()));
-    let mut each = Vec::new();
+    let (mut each, mut spelt) = (Vec::new(), HashSet::new());
     for head in all {
-        let names = head
-            .own_table(table)
-            .dialect
-            .clone()
-            .map(|it| it.names)
-            .unwrap_or_default();
+        let own = head.own_table(table).dialect.clone();
+        if let Some((header, syntax)) = own
+            .as_ref()
+            .and_then(|it| it.header.as_ref())
+            .zip(Syntax::of(table))
+        {
+            spelt.extend(
+                Candidate::at(header.as_bytes(), 0, true, syntax)
+                    .iter()
+                    .flat_map(Candidate::names),
+            );
+        }
+        let names = own.map(|it| it.names).unwrap_or_default();
         for name in names.iter().filter(|name| !listing.folders.has(name)) {
             add_column(table, name)?;
         }
         each.push(names);
+    }
+    if let Some(target) = listing.request.target.as_deref() {
+        spelt.retain(|name| !listing.request.edits.drop.contains(name));
+        parquet::check_twins(target, Vec::from_iter(spelt))?;
     }
     each.dedup();
     let names = table.dialect.iter().flat_map(|it| &it.names);

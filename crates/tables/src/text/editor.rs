@@ -86,7 +86,7 @@ impl Place {
             (table.dialect.as_ref()).map_or_else(|| lines::names(table), |it| it.names.clone());
         let index = names
             .iter()
-            .position(|it| *it == path[0])
+            .position(|it| path == std::slice::from_ref(it))
             .unwrap_or(usize::MAX);
         let is_key = table.keys.iter().any(|it| table.path(&it.name) == path);
         Self {

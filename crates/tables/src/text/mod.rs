@@ -36,6 +36,8 @@ pub(crate) use decoder::Decoder;
 pub use duplicates::Duplicates;
 pub(crate) use earlier::are_lines;
 pub(crate) use encoder::Encoder;
+pub(crate) use guess::is_whole;
 pub(crate) use head::Head;
 pub(crate) use infer::{ALL_EMPTY, infer};
+pub(crate) use names::project_dialect;
 pub(crate) use source::compression;

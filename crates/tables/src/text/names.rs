@@ -44,11 +44,12 @@ pub fn known_columns(
         None if table.format == Format::Jsonl => has_all_rows && !paths.is_empty(),
         None => true,
     };
-    Ok(Known {
+    let known = Known {
         is_whole,
         trusts_keys: listing.is_mixed || paths.is_empty(),
         paths,
-    })
+    };
+    known.with_others(request, listing).map_err(Error::Input)
 }
 
 fn member_paths(
@@ -130,18 +131,27 @@ pub fn name_edits(
     }
     let file = heads.first().map_or("the input", Head::name);
     (known.name_edits(table, request)).map_err(|what| Error::Input(format!("{file}: {what}")))?;
-    for name in table.guesses.unseen.clone() {
-        add_column(table, &name)?;
-        table
-            .guesses
-            .sparse_columns
-            .extend(table.dialect.is_some().then_some(name));
+    let keys = table.keys.iter().map(|it| it.name.clone());
+    for name in Vec::from_iter(keys.chain(names::edited(request).map_err(Error::Input)?)) {
+        // A header that has not been read may have it.
+        if let Some(dialect) = table.dialect.as_ref().filter(|it| it.header.is_some())
+            && let [column] = &table.path(&name).to_vec()[..]
+            && !dialect.names.contains(column)
+        {
+            add_column(table, column)?;
+            table.guesses.sparse_columns.push(column.clone());
+        }
     }
+    project_dialect(table);
+    Ok(())
+}
 
+/// Leaves in the dialect of `table` the fields that it keeps.
+pub fn project_dialect(table: &mut Table) {
     let projection = Projection::of(table);
     if let Some((syntax, dialect)) = Syntax::of(table)
         .zip(table.dialect.as_mut())
-        .filter(|_| edits.projects())
+        .filter(|_| table.edits.projects())
     {
         let all = Box::new(dialect.clone());
         let order = projection.arrange(all.names.iter().map(String::as_str));
@@ -162,7 +172,6 @@ pub fn name_edits(
         });
         table.input_dialect = Some(all);
     }
-    Ok(())
 }
 
 /// Refuses a key of `table` that is a folder's column but for case. JSON records can have both.
@@ -206,7 +215,11 @@ pub fn name_types(
 /// The names of the given types of `table` that are paths, such as `cart.price`. The name of a
 /// `known` top-level column is no path.
 pub fn nested_types(table: &Table, known: &Known) -> Vec<String> {
-    let given = table.types.iter().map(|given| &given.name);
+    let given = table
+        .types
+        .iter()
+        .map(|given| &given.name)
+        .filter(|_| table.format == Format::Jsonl);
     let paths =
         given.filter(|name| name.contains('.') && !known.paths.contains(&vec![name.to_string()]));
     paths.cloned().collect()

@@ -1,10 +1,11 @@
 //! Finding the columns that options name, among those that a sample has.
 
-use skysort_core::table::{KeyRequest, Request, Table, find_columns};
+use skysort_core::table::{KeyRequest, Request, Table, find_columns, is_same_name};
 use skysort_core::word;
 
 use super::{Condition, Projection};
 use crate::text::fault::list;
+use crate::{Listing, parquet};
 
 /// A split tells with one word which unseen columns it has found. At least two bits are left for kinds of values.
 const MAX_UNSEEN: usize = u64::BITS as usize - 2;
@@ -40,7 +41,95 @@ pub fn all(request: &Request) -> Result<Vec<String>, String> {
     Ok(keys.chain(typed).chain(edited(request)?).collect())
 }
 
+/// A name that no top-level column may have, since the sample lacked it and it would have changed the job.
+#[derive(Clone)]
+pub struct Rival {
+    name: String,
+    /// Whether it is that of a period's folders, and not a nested field's.
+    is_partition: bool,
+}
+
+impl Rival {
+    /// Those of `table`.
+    pub fn all(table: &Table) -> Vec<Self> {
+        let kept = Projection::of(table);
+        let nested = table
+            .paths
+            .iter()
+            .filter(|(name, path)| path.len() > 1 && !table.guesses.excused.contains(name));
+        let periods = table
+            .asked_partitions()
+            .filter(|it| it.period.is_some() && kept.member(it.name.as_bytes()).is_some());
+        let all = nested
+            .map(|it| (it.0, false))
+            .chain(periods.map(|it| (&it.name, true)));
+        let all = all.filter(|_| !table.is_result);
+        Vec::from_iter(all.map(|(name, is_partition)| Self {
+            name: name.clone(),
+            is_partition,
+        }))
+    }
+
+    /// Whether a top-level `column` is it.
+    pub fn is(&self, column: &str) -> bool {
+        self.name == column || self.is_partition && is_same_name(&self.name, column)
+    }
+
+    /// Fails if any of `table` is among the top-level `columns` of a file.
+    pub fn check<'a>(
+        table: &Table,
+        mut columns: impl Iterator<Item = &'a str>,
+    ) -> Result<(), String> {
+        let all = Self::all(table);
+        let found = columns.find_map(|column| all.iter().find(|it| it.is(column)));
+        found.map_or(Ok(()), |it| Err(it.fault()))
+    }
+
+    #[cold]
+    pub fn fault(&self) -> String {
+        let name = &self.name;
+        match self.is_partition {
+            true => format!(
+                "the input has a column `{name}`, which folders of that name would hide. Give \
+                 --partition-by another name, or pass --drop {}",
+                word!("{name}")
+            ),
+            false => format!(
+                "`{name}` was taken for a nested field, since the sample had no column of that very name, and \
+                 here is one. Rename it, or name a file that starts with such a row as the first INPUT"
+            ),
+        }
+    }
+}
+
 impl Known {
+    /// Adds the columns that `request` names, and that its target or the other kind of file in `listing` has.
+    pub fn with_others(mut self, request: &Request, listing: &Listing) -> Result<Self, String> {
+        let wanted = all(request)?;
+        let mut others =
+            parquet::paths_in_target(request.target.as_deref()).map_err(|it| it.to_string())?;
+        if let Some(table) = &listing.beside {
+            let named = table
+                .keys
+                .iter()
+                .map(|it| it.name.clone())
+                .chain(edited(request)?);
+            let seen = named.filter(|name| !table.guesses.unseen.contains(name));
+            others.extend(seen.map(|name| table.path(&name).to_vec()));
+        }
+        for path in others {
+            let is_it = |own: &Vec<String>| {
+                own.len() == path.len() && own.iter().zip(&path).all(|(a, b)| is_same_name(a, b))
+            };
+            if wanted.iter().any(|it| is_same_name(it, &path.join(".")))
+                && !self.paths.iter().any(is_it)
+            {
+                self.paths.push(path);
+            }
+        }
+        Ok(self)
+    }
+
     /// The one that is `wanted`. A column of that very name wins over a path, and the exact spelling over
     /// another case.
     pub fn find(&self, wanted: &str) -> Result<Option<&Vec<String>>, String> {
@@ -110,16 +199,7 @@ impl Known {
                 ));
             }
         }
-        for partition in request.partitions.iter().filter(|it| it.period.is_some()) {
-            let name = &partition.name;
-            if self.find(name)?.is_some() && kept.member(name.as_bytes()).is_some() {
-                return Err(format!(
-                    "the input has a column `{name}`, which folders of that name would hide. Give \
-                     --partition-by another name, or pass --drop {value}",
-                    value = word!("{name}")
-                ));
-            }
-        }
+        Rival::check(table, self.paths.iter().map(|it| it[0].as_str()))?;
         self.check_twins(table)
     }
 

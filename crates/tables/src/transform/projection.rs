@@ -28,6 +28,13 @@ impl Projection {
         let mut root = Self::new(table.edits.select.is_empty());
         (table.edits.select.iter()).for_each(|name| root.select(table.path(name)));
         (table.edits.drop.iter()).for_each(|name| root.leave_out(table.path(name)));
+        // No row has told whether these are nested.
+        let unseen = table
+            .guesses
+            .excused
+            .iter()
+            .filter(|it| table.guesses.unseen.contains(it));
+        unseen.for_each(|name| root.leave_out(std::slice::from_ref(name)));
         root
     }
 

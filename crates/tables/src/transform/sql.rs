@@ -8,7 +8,7 @@ use sqlparser::ast::{
 };
 use sqlparser::dialect::GenericDialect;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, Tokenizer};
 
 use super::condition::{Condition, Test, Values};
 use super::{Cell, Kind};
@@ -24,23 +24,34 @@ pub(super) fn parse(text: &str) -> Result<Condition, String> {
         }
         ParserError::RecursionLimitExceeded => "is nested too deep".to_owned(),
     };
-    let mut parser = Parser::new(&GenericDialect {})
-        .try_with_sql(text)
-        .map_err(unreadable)?;
-    let tokens = (0..)
-        .map(|at| &parser.token_at(at).token)
-        .take_while(|it| **it != Token::EOF);
+    let tokens = Tokenizer::new(&GenericDialect {}, text).tokenize_with_location();
+    let mut tokens = tokens.map_err(|error| unreadable(error.into()))?;
+    // Before a dot, a word such as `user` can only be a name.
+    for at in 1..tokens.len() {
+        if tokens[at].token == Token::Period
+            && let Token::Word(word) = &tokens[at - 1].token
+        {
+            tokens[at - 1].token = Token::make_word(&word.value, Some('"'));
+        }
+    }
     let is_listed = |it: &&Token| {
         matches!(
             it,
             Token::Whitespace(_) | Token::Comma | Token::Number(..) | Token::SingleQuotedString(_)
         )
     };
-    if tokens.filter(|it| !is_listed(it)).count() > MAX_OPERATORS {
+    if tokens
+        .iter()
+        .map(|it| &it.token)
+        .filter(|it| !is_listed(it))
+        .count()
+        > MAX_OPERATORS
+    {
         return Err(format!(
             "has more than {MAX_OPERATORS} names and operators. List values with IN"
         ));
     }
+    let mut parser = Parser::new(&GenericDialect {}).with_tokens_with_locations(tokens);
     let whole = parser.parse_expr().map_err(unreadable)?;
     parser.expect_token(&Token::EOF).map_err(unreadable)?;
     let mut values = Values::default();

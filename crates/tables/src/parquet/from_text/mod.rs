@@ -13,7 +13,7 @@ mod settled;
 mod shape;
 mod shredder;
 
-use skysort_core::table::{Format, GivenType, KeyType, Table};
+use skysort_core::table::{Format, GivenType, Key, KeyType, Table};
 use skysort_core::word;
 
 pub(super) use self::causes::Causes;
@@ -23,7 +23,9 @@ use self::shape::Shape;
 pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
+use super::target::paths_in_target;
 use crate::text::lines;
+use crate::transform::Projection;
 use crate::types::Types;
 
 /// Each leaf costs a writer memory whether or not it has values.
@@ -49,17 +51,27 @@ pub(super) fn least_fields(table: &Table) -> Fields {
     fields
 }
 
+/// The keys that the text of `table` can have. Delimited text may lack one that other files or a table have.
+fn own_keys(table: &Table) -> impl Iterator<Item = &Key> {
+    let is_own = |key: &&Key| table.dialect.iter().all(|it| it.names.contains(&key.name));
+    table.keys.iter().filter(is_own)
+}
+
 /// Makes sure that `fields` has the columns that the user named, with the types that were given.
 /// Keys that sort as text stay text, unless they are booleans.
 fn add_named(table: &Table, fields: &mut Fields) {
-    let is_column = |given: &&GivenType| !table.guesses.nested_types.contains(&given.name);
+    let kept = Projection::of(table);
+    let is_column = |given: &&GivenType| {
+        !table.guesses.nested_types.contains(&given.name)
+            && kept.member(given.name.as_bytes()).is_some()
+    };
     for given in (table.types.iter().filter(is_column)).filter(|_| table.dialect.is_none()) {
         let index = fields.find_or_add(&given.name, 0);
         if fields.0[index].1 == Shape::Null {
             fields.0[index].1 = Shape::given(given.column_type);
         }
     }
-    for key in &table.keys {
+    for key in own_keys(table) {
         let Some(shape) = fields.reach(table.path(&key.name)) else {
             continue;
         };
@@ -92,7 +104,7 @@ pub(super) fn schema(fields: &Fields) -> Result<Schema> {
 /// Refuses `fields` if a key of `table` would not read back as it was sorted: it is sorted as doubles and
 /// cannot be stored as those, or lies in an object that stays JSON.
 pub(super) fn check_keys(table: &Table, fields: &mut Fields) -> Result<()> {
-    for name in table.keys.iter().map(|key| &key.name) {
+    for name in own_keys(table).map(|key| &key.name) {
         match fields.reach(table.path(name)) {
             Some(shape) if shape.is_wrongly_rounded() => {
                 return Err(Fault::Refused(no_doubles(table, name, OTHER_NUMBERS)));
@@ -113,7 +125,14 @@ pub(super) fn check_keys(table: &Table, fields: &mut Fields) -> Result<()> {
 /// Refuses `fields`, which are those of all the records of `table`, if a nested `--type` names none.
 pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
     let mut paths = table.guesses.nested_types.iter();
-    match paths.find(|path| !fields.has_given(path)) {
+    let known = Vec::from_iter(
+        paths_in_target(table.target.as_deref())?
+            .iter()
+            .map(|it| it.join(".")),
+    );
+    match paths.find(|path| {
+        !fields.has_given(path) && !known.contains(path) && table.binding(path).is_none()
+    }) {
         Some(path) => Err(Fault::Refused(format!(
             "--type names `{path}`, but no record has that field, or the object that has it is kept \
              as JSON. Spell it as the records do, or leave that --type out"

@@ -25,7 +25,7 @@ use crate::parquet::guessed::guess_strings;
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::profile::of_input;
-use crate::parquet::schema::{Schema, members, physical};
+use crate::parquet::schema::{Schema, paths_in, physical};
 use crate::parquet::target::fit;
 use crate::parquet::union::{Member, Union};
 use crate::transform::{self, Account, Evidence, Pruner, names};
@@ -263,7 +263,8 @@ fn name_columns(
         paths,
         is_whole: listing.files <= files.len(),
         trusts_keys: listing.is_mixed,
-    };
+    }
+    .with_others(request, listing)?;
     table.guesses.partitions.clone_from(&request.partitions);
     for key in &request.keys {
         let name = known.name_key(table, key)?;
@@ -276,16 +277,6 @@ fn name_columns(
         });
     }
     known.name_edits(table, request)
-}
-
-/// The paths of `fields`, and of the fields of the structs among them.
-fn paths_in(fields: &[TypePtr]) -> Vec<Vec<String>> {
-    let paths = fields.iter().flat_map(|field| {
-        let inner = paths_in(members(field).unwrap_or_default());
-        let rests = [Vec::new()].into_iter().chain(inner);
-        rests.map(|rest| [vec![field.name().to_owned()], rest].concat())
-    });
-    paths.collect()
 }
 
 /// Gives the keys of `table` the types that they have in `all`, which is the union of `files`, unless

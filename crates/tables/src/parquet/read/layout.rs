@@ -11,6 +11,7 @@ use crate::parquet::keys::KeyColumn;
 use crate::parquet::notes;
 use crate::parquet::projection::project;
 use crate::parquet::schema::Schema;
+use crate::transform::names::Rival;
 use crate::transform::{Condition, Projection};
 
 /// What follows from a file's schema.
@@ -29,6 +30,7 @@ pub(super) struct Layout {
 impl Layout {
     pub fn new(table: &Table, own: Schema) -> Result<Self> {
         let own = renamed(own, table.target.as_deref())?;
+        Rival::check(table, own.columns().iter().map(|it| it.name())).map_err(Fault::Refused)?;
         let (projection, mut sources) = (Projection::of(table), Vec::new());
         let columns = project(own.columns(), 0, &projection, &mut sources)?;
         let kept = if projection.is_whole() && columns.len() == own.columns().len() {

@@ -30,19 +30,22 @@ pub struct Scanner {
     follows_escape: bool,
     /// Whether a quote in the middle of a field that has none around it is a character like any other.
     takes_bare_quotes: bool,
-    /// The column of each key.
-    columns: Vec<usize>,
+    /// The place and the column of each key that the records have.
+    columns: Vec<(usize, usize)>,
     /// Where the fields of the current record start, up to the one after the last key.
     starts: Vec<usize>,
     values: Vec<Range<usize>>,
 }
 
 impl Scanner {
-    /// For records whose columns have these `names`, among which are those of the `keys`.
+    /// For records whose columns have these `names`. Any of the `keys` that they lack is null.
     pub fn new(syntax: Syntax, names: &[String], keys: &[Key]) -> Self {
         let column = |key: &Key| names.iter().position(|name| *name == key.name);
-        let columns: Vec<usize> = keys.iter().filter_map(column).collect();
-        assert_eq!(columns.len(), keys.len(), "every key is a column");
+        let columns = Vec::from_iter(
+            keys.iter()
+                .enumerate()
+                .filter_map(|(at, key)| Some((at, column(key)?))),
+        );
         Self {
             syntax,
             width: names.len(),
@@ -50,8 +53,8 @@ impl Scanner {
             doubts_escapes: false,
             follows_escape: false,
             takes_bare_quotes: false,
-            starts: vec![0; columns.iter().max().map_or(1, |last| last + 2)],
-            values: vec![0..0; columns.len()],
+            starts: vec![0; columns.iter().map(|it| it.1 + 2).max().unwrap_or(1)],
+            values: vec![0..0; keys.len()],
             columns,
         }
     }
@@ -191,8 +194,8 @@ impl Scanner {
         if let Some(after_last) = self.starts.get_mut(fields) {
             *after_last = end + 1;
         }
-        for (value, &column) in self.values.iter_mut().zip(&self.columns) {
-            *value = self.starts[column]..self.starts[column + 1] - 1;
+        for &(key, column) in &self.columns {
+            self.values[key] = self.starts[column]..self.starts[column + 1] - 1;
         }
         visit(Record::new(text, start..end, &self.values))
     }

@@ -13,6 +13,7 @@ use super::grammar::{Skipped, is_space, padded, skip_byte, skip_name, skip_space
 use super::{find, is_spelling_of, repeated, unescape};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::scanner::{Record, Visit};
+use crate::transform::names::Rival;
 
 /// How many members of a record are remembered, which bounds the memory for that.
 const REMEMBERED_MEMBERS: usize = 4096;
@@ -24,6 +25,8 @@ enum Role {
     Key(usize),
     /// The name of this key, but for case.
     Misspelt(usize),
+    /// That of the rival with this number.
+    Rival(usize),
 }
 
 /// The bytes from the end of one value to the start of the next, like `,"user_id":`.
@@ -60,6 +63,9 @@ pub struct Scanner {
     names: Vec<String>,
     /// The place of each key that lies in one, and its path from there.
     nested: Vec<(usize, Vec<String>)>,
+    rivals: Vec<Rival>,
+    /// For each key, whether it only stands for a folder, so that a member in any case will do.
+    are_folders: Vec<bool>,
     /// For each key, the first that has the same name.
     firsts: Vec<usize>,
     /// What led to each member, the last time that there was one in its place.
@@ -74,7 +80,13 @@ impl Scanner {
         let keys = Vec::from_iter(table.keys.iter().map(|key| table.path(&key.name)));
         let first = |path: &&[String]| keys.iter().position(|other| other[0] == path[0]);
         let nested = keys.iter().map(|path| path[1..].to_vec()).enumerate();
+        let is_folder = |path: &&[String]| {
+            table.folders.iter().any(|it| it.name == path[0])
+                && keys.iter().filter(|it| it[0] == path[0]).count() == 1
+        };
         Self {
+            rivals: Rival::all(table),
+            are_folders: keys.iter().map(is_folder).collect(),
             names: keys.iter().map(|path| path[0].clone()).collect(),
             nested: nested.filter(|(_, rest)| !rest.is_empty()).collect(),
             firsts: keys.iter().filter_map(first).collect(),
@@ -100,8 +112,7 @@ impl Scanner {
                 Err(at) => return Err(malformed(text, start, at)),
             };
             if !self.doubts.is_empty() {
-                self.settle_doubts(&text[start..end])
-                    .map_err(|what| Stop::row(start, what))?;
+                self.settle_doubts(text, start..end)?;
             }
             for (key, &first) in self.firsts.iter().enumerate().filter(|(k, f)| k != *f) {
                 self.values[key] = self.values[first].clone();
@@ -186,23 +197,37 @@ impl Scanner {
         let exact = self.names.iter().position(|key| key.as_bytes() == name);
         (exact.map(Role::Key))
             .or_else(|| self.names.iter().position(is_misspelt).map(Role::Misspelt))
+            .or_else(|| {
+                self.rivals
+                    .iter()
+                    .position(|it| it.is(&String::from_utf8_lossy(name)))
+                    .map(Role::Rival)
+            })
             .unwrap_or(Role::Other)
     }
 
-    /// Refuses a `record` that leaves open what a key's value is.
+    /// Refuses the record in `range` of `text` if it leaves open what a key's value is, or has a rival.
     #[cold]
-    fn settle_doubts(&self, record: &[u8]) -> Result<(), String> {
-        self.doubts.iter().try_for_each(|&doubt| match doubt {
-            Role::Key(key) => Err(format!(
-                "{} has the key `{}` twice. Keep one of them",
-                excerpt(record),
-                self.names[key]
-            )),
-            Role::Misspelt(key) if self.values[key].is_empty() => {
-                Err(respelt(record, &self.names[key]))
+    fn settle_doubts(&mut self, text: &[u8], range: Range<usize>) -> Result<(), Stop> {
+        let (start, record) = (range.start, &text[range.clone()]);
+        for &doubt in &self.doubts {
+            match doubt {
+                Role::Key(key) => {
+                    let (record, name) = (excerpt(record), &self.names[key]);
+                    return Err(Stop::row(
+                        start,
+                        format!("{record} has the key `{name}` twice. Keep one of them"),
+                    ));
+                }
+                Role::Misspelt(key) if self.values[key].is_empty() => match self.are_folders[key] {
+                    true => self.values[key] = range.clone(),
+                    false => return Err(Stop::row(start, respelt(record, &self.names[key]))),
+                },
+                Role::Rival(rival) => return Err(Stop::fault(start, self.rivals[rival].fault())),
+                Role::Misspelt(_) | Role::Other => {}
             }
-            _ => Ok(()),
-        })
+        }
+        Ok(())
     }
 }
 
