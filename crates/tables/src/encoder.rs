@@ -27,6 +27,15 @@ impl Converter {
             None => Ok(None),
         }
     }
+
+    /// The same for a row that was sorted by `key`. It fails unless that is the key of what is stored.
+    #[inline]
+    pub fn convert_sorted(&mut self, key: &[u8], payload: &[u8]) -> Result<Option<&[u8]>, Error> {
+        match &mut self.0 {
+            Some(converter) => converter.convert_sorted(Some(key), payload),
+            None => Ok(None),
+        }
+    }
 }
 
 /// Writes one file of a result. Its bytes depend only on its rows and the arguments of `new`.

@@ -275,6 +275,7 @@ fn infer_mixed(
     let stored = parquet::infer(request, listing, &of_parquet)?;
     let listing = &Listing {
         beside: Some(Box::new(stored.table.clone())),
+        stored_keys: parquet::key_domains(&stored.table, &of_parquet)?,
         ..listing.clone()
     };
     let guessed = infer_text(request, listing, &of_text).ok();

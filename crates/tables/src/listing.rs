@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use skysort_core::input::{InputFile, Results, job_of_part};
-use skysort_core::table::{Column, FolderValues, KeyType, Profile, Request, Table, is_same_name};
+use skysort_core::table::{
+    Column, Domain, FolderValues, KeyType, Profile, Request, Table, is_same_name,
+};
 
 use crate::transform::names;
 use crate::{Error, Folders, Sample};
@@ -26,6 +28,8 @@ pub struct Listing {
     pub(crate) is_mixed: bool,
     /// The table of the files of the other kind, if that is known.
     pub(crate) beside: Option<Box<Table>>,
+    /// The type that each key has in those files, if it has values there.
+    pub(crate) stored_keys: Vec<Option<Domain>>,
     /// The first bytes of some files besides the samples, for their headers.
     pub starts: Vec<Sample>,
 }

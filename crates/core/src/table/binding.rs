@@ -75,6 +75,15 @@ pub struct EarlierBindings {
 }
 
 impl Domain {
+    /// How a key of text in it is ordered.
+    pub fn key_type(self) -> KeyType {
+        match self {
+            Self::Strings | Self::Text | Self::Boolean => KeyType::Text,
+            Self::Decimal | Self::Double | Self::Float => KeyType::Number,
+            Self::Instant => KeyType::Timestamp,
+        }
+    }
+
     /// Whether `NA` and `""` are values in it, and `007` is not `7`.
     #[inline]
     pub fn is_text(self) -> bool {

@@ -93,7 +93,10 @@ impl PartWriter {
         let table = self.form.table();
         let converter = table.map(|table| Converter::new(table, self.profile.as_ref()));
         let mut converter = converter.transpose().map_err(table_stop)?;
-        let mut duplicates = table.filter(|_| ties.unique).and_then(Duplicates::new);
+        let duplicates = table
+            .filter(|_| ties.unique)
+            .map(|it| Duplicates::new(it, self.profile.as_ref()));
+        let mut duplicates = duplicates.transpose().map_err(table_stop)?.flatten();
         // No key is empty, so the first record of all is not taken for a duplicate.
         let mut last_key = Vec::new();
         let cuts = &cuts[usize::from(cells.start == 0)..];
@@ -162,7 +165,9 @@ impl PartWriter {
                     None => {}
                 }
                 let converted = match &mut converter {
-                    Some(converter) => converter.convert(payload).map_err(table_stop)?,
+                    Some(converter) => {
+                        converter.convert_sorted(key, payload).map_err(table_stop)?
+                    }
                     None => None,
                 };
                 part.take(key, payload, converted, is_dropped)

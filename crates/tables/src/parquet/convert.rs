@@ -7,12 +7,14 @@ use super::datum::{ID_BYTES, Leaf, NULL_DATUM};
 use super::from_text::{Shredder, check_nested_types};
 use super::keys::KeyColumn;
 use super::profile::{Seen, of_input};
+use super::stored_keys::StoredKeys;
 use super::trim::{Trimmer, check_guesses};
 use super::widen::Widener;
 use crate::Error;
 
 /// Gives payloads the form that the result's files have.
 pub(crate) struct Converter {
+    keys: StoredKeys,
     whole: Unifier,
     trimmer: Option<Trimmer>,
 }
@@ -42,17 +44,38 @@ impl Converter {
             || Trimmer::new(table, &Seen::of(table, profile)?.schema()?).map_err(of_input);
         Ok(Self {
             whole: Unifier::new(table, profile)?,
+            keys: StoredKeys::new(table, &Seen::of(table, profile)?.schema()?),
             trimmer: table.trims_files().then(trimmer).transpose()?,
         })
     }
 
     #[inline]
     pub fn convert(&mut self, payload: &[u8]) -> Result<Option<&[u8]>, Error> {
+        self.convert_sorted(None, payload)
+    }
+
+    /// The same, but it fails unless the row reads back with the `key` that it was sorted by, if that is given.
+    #[inline]
+    pub fn convert_sorted(
+        &mut self,
+        key: Option<&[u8]>,
+        payload: &[u8],
+    ) -> Result<Option<&[u8]>, Error> {
         let whole = self.whole.convert(payload)?;
+        if let Some((row, key)) = whole.zip(key) {
+            self.keys.check(row, key).map_err(of_input)?;
+        }
         match &mut self.trimmer {
             Some(trimmer) => (trimmer.trim(whole.unwrap_or(payload)).map(Some)).map_err(of_input),
             None => Ok(whole),
         }
+    }
+
+    /// The value of each key in the row with this `payload`, if the result has it as a string.
+    pub fn key_strings(&mut self, payload: &[u8]) -> Result<Vec<Option<Vec<u8>>>, Error> {
+        Ok(self
+            .keys
+            .strings(self.whole.convert(payload)?.unwrap_or(payload)))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use skysort_core::table::{Format, KeyType, Quote, Table};
+use skysort_core::table::{Format, KeyType, Profile, Quote, Table};
 
 use super::csv::quoting;
 use super::fault::excerpt;
@@ -10,8 +10,9 @@ use super::keys::Value;
 use super::lines;
 use super::scanner::{Record, Scanner};
 use crate::Error;
-use crate::parquet::AMONG_TEXT;
+use crate::parquet::{AMONG_TEXT, Converter};
 use crate::typed::Typer;
+use crate::types::value::is_null_word;
 
 /// Watches rows in their sorted order, of which only the first of each key is kept.
 ///
@@ -23,6 +24,8 @@ pub struct Duplicates {
     scanner: Scanner,
     /// What gives back the text of a row, if the result is Parquet.
     typer: Option<Typer>,
+    /// What tells the stored keys of a row, if some rows are from Parquet files.
+    converter: Option<Converter>,
     /// The places of the keys whose types may have made different values equal.
     watched: Vec<usize>,
     /// Those of the keys that folders give to fields, where an empty value is read as a null.
@@ -34,8 +37,13 @@ pub struct Duplicates {
 }
 
 impl Duplicates {
-    /// For the rows of `table`, unless no guess can make any of them equal.
-    pub fn new(table: &Table) -> Option<Self> {
+    /// For the rows of `table`, which have this `profile` if the result is Parquet, unless no guess can make any of
+    /// them equal.
+    pub fn new(table: &Table, profile: Option<&Profile>) -> Result<Option<Self>, Error> {
+        let converter = profile
+            .filter(|_| table.has_parquet)
+            .map(|it| Converter::new(table, it))
+            .transpose()?;
         let is_watched = |&index: &usize| {
             let key = &table.keys[index];
             table.guesses.key_types.contains(&key.name)
@@ -55,17 +63,20 @@ impl Duplicates {
         let folders: Vec<usize> = (0..table.identifying_keys().len())
             .filter(is_folder)
             .collect();
-        (!watched.is_empty() || !folders.is_empty() || table.guesses.assume_quotes()).then(|| {
-            Self {
-                table: table.clone(),
-                scanner: Scanner::new(table),
-                typer: (table.output == Format::Parquet).then(|| Typer::new(table)),
-                watched,
-                folders,
-                kept: Vec::new(),
-                kept_keys: Vec::new(),
-            }
-        })
+        Ok(
+            (!watched.is_empty() || !folders.is_empty() || table.guesses.assume_quotes()).then(
+                || Self {
+                    table: table.clone(),
+                    scanner: Scanner::new(table),
+                    typer: (table.output == Format::Parquet).then(|| Typer::new(table)),
+                    converter,
+                    watched,
+                    folders,
+                    kept: Vec::new(),
+                    kept_keys: Vec::new(),
+                },
+            ),
+        )
     }
 
     /// Notes that the row with this `payload` is kept.
@@ -75,13 +86,35 @@ impl Duplicates {
         self.kept_keys.clear();
     }
 
+    /// As [`check`](Self::check), if either row is from a Parquet file. Only its strings have a spelling.
+    fn check_stored(&mut self, payload: &[u8]) -> Result<(), Error> {
+        let Some(converter) = &mut self.converter else {
+            return Ok(());
+        };
+        let (kept, dropped) = (
+            converter.key_strings(&self.kept)?,
+            converter.key_strings(payload)?,
+        );
+        for &index in &self.watched {
+            if let (Some(kept), Some(dropped)) = (&kept[index], &dropped[index])
+                && kept != dropped
+                && !is_null_word(kept)
+            {
+                return Err(refusal(&self.table, index, kept, dropped));
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses to drop the row with this `payload` unless its key is written as the kept one's is.
     pub fn check(&mut self, payload: &[u8]) -> Result<(), Error> {
-        // A row of Parquet has its types, and no spelling.
         let is_parquet =
             |payload: &[u8]| self.table.has_parquet && payload.first() == Some(&AMONG_TEXT);
-        if payload == self.kept || is_parquet(payload) || is_parquet(&self.kept) {
+        if payload == self.kept {
             return Ok(());
+        }
+        if is_parquet(payload) || is_parquet(&self.kept) {
+            return self.check_stored(payload);
         }
         let text = |payload| match &self.typer {
             Some(typer) => typer.text(payload),

@@ -12,6 +12,7 @@ use super::head::Head;
 use super::infer::unfiltered;
 use super::keys::Value;
 use super::scanner::Record;
+use super::stored::stored_domain;
 use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::Typed;
 use crate::types::{Types, lookalike};
@@ -90,6 +91,12 @@ pub fn guess_types(
         }
         table.keys[index].key_type = match was_text {
             true => KeyType::Text,
+            false
+                if column.types.is_none()
+                    && let Some(stored) = stored_domain(table, listing, index)? =>
+            {
+                stored.key_type()
+            }
             false => column.key_type(is_whole(listing, heads)),
         };
         table.guesses.key_types.push(name);

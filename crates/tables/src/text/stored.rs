@@ -3,11 +3,12 @@
 //! A key must read back from the result as it was sorted. So workers must know from the start that
 //! `True` is sorted as `true`, and `9.0999999999999996` as 9.1. Every row is then held to the guess.
 
-use skysort_core::table::{Format, KeyType, Table};
+use skysort_core::table::{Domain, Format, KeyType, Table};
 
 use super::head::Head;
 use super::keys::Value;
 use super::scanner::Record;
+use crate::parquet::domain_in_target;
 use crate::parquet::folders::Typed;
 use crate::types::fractions::Fractions;
 use crate::types::{Type, Types, value};
@@ -42,6 +43,16 @@ impl Stored {
     }
 }
 
+/// The type that the key of `table` at `index` has in the table that it joins, or in the Parquet files of `listing`.
+pub fn stored_domain(
+    table: &Table,
+    listing: &Listing,
+    index: usize,
+) -> Result<Option<Domain>, Error> {
+    let in_target = domain_in_target(table, table.path(&table.keys[index].name))?;
+    Ok(in_target.or(listing.stored_keys.get(index).copied().flatten()))
+}
+
 /// Notes the keys of `table` that its `heads` show to be booleans, or that doubles would keep so far.
 /// A key that the user gave a type is sorted as it is written.
 pub fn guess_stored_keys(
@@ -67,7 +78,10 @@ pub fn guess_stored_keys(
             Ok(())
         })?;
     }
-    for (key, mut stored) in table.keys.iter().zip(all) {
+    for (index, (key, mut stored)) in table.keys.iter().zip(all).enumerate() {
+        if stored_domain(table, listing, index)?.is_some_and(Domain::is_text) {
+            continue;
+        }
         if let Some(folder) = table.folders.iter().find(|it| it.name == key.name) {
             let values = listing.folders.get(&key.name).map(|it| &it.values);
             // Only text keeps the folders `true` and `True` apart.

@@ -11,7 +11,7 @@ use skysort_core::table::{
     ColumnType, Compression, Domain, FolderColumn, Format, GivenType, Key, KeyType, Request, Table,
 };
 
-use super::compared::Compared;
+use super::compared::{Compared, domain_in_target};
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
 use super::group::{GroupReader, Outlet};
 use super::layout::Layout;
@@ -194,7 +194,25 @@ pub(crate) fn infer(
     })
 }
 
-/// What `files` show of the column that the condition of `table` calls `name`.
+/// The type that each key of `table` has in the files with these `samples`, if it has values there.
+pub(crate) fn key_domains(
+    table: &Table,
+    samples: &[Sample],
+) -> std::result::Result<Vec<Option<Domain>>, Error> {
+    let files: Vec<_> = samples
+        .iter()
+        .map(Known::new)
+        .collect::<Result<_>>()
+        .map_err(of_input)?;
+    Ok(Vec::from_iter(
+        table
+            .keys
+            .iter()
+            .map(|key| evidence(table, &key.name, &files).stored),
+    ))
+}
+
+/// What `files` show of the column that `table` calls `name`.
 fn evidence(table: &Table, name: &String, files: &[Known<'_>]) -> Evidence {
     use Domain::{Boolean, Decimal, Double, Float, Instant, Strings, Text};
     let (mut evidence, mut all) = (Evidence::default(), Vec::new());
@@ -298,7 +316,13 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
             Some(Physical::BOOLEAN) if index < request.partitions.len() => Some(KeyType::Text),
             _ => natural_type(Meaning::of(it.field)),
         });
-        table.keys[index].key_type = asked.key_type.or(natural).unwrap_or(KeyType::Text);
+        let in_target =
+            domain_in_target(table, table.path(&table.keys[index].name))?.map(Domain::key_type);
+        table.keys[index].key_type = asked
+            .key_type
+            .or(natural)
+            .or(in_target)
+            .unwrap_or(KeyType::Text);
     }
     let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;
     for wide in KeyColumn::all(table, &needed) {

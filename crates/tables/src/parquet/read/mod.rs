@@ -27,7 +27,7 @@ use skysort_core::table::{Profile, Table};
 pub(crate) use self::compared::domain_in_target;
 use self::footer::Footer;
 use self::group::{GroupReader, Outlet};
-pub(crate) use self::infer::{bounding_seconds, infer, wanted_tail_bytes};
+pub(crate) use self::infer::{bounding_seconds, infer, key_domains, wanted_tail_bytes};
 use self::layout::Layout;
 use self::needed::Screen;
 use self::source::{GroupBytes, pass, take};
