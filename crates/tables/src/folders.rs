@@ -39,6 +39,10 @@ pub(crate) struct Folder {
     pub has_null_word: bool,
     /// Whether a result has left a column of strings to them.
     pub is_text: bool,
+    /// The type of the column that a result has left to them.
+    pub stored: Option<ColumnType>,
+    /// Those of the `values` that are no result's own spelling of earlier folders.
+    pub spelt: BTreeSet<String>,
     /// Whether it is the one folder of that name that all files are in, at or above the root.
     is_in_root: bool,
 }
@@ -52,6 +56,8 @@ impl Folder {
             has_null: false,
             has_null_word: false,
             is_text: false,
+            stored: None,
+            spelt: BTreeSet::new(),
             is_in_root: false,
         }
     }
@@ -123,6 +129,7 @@ impl Folders {
             if named.iter().any(|it| is_same_name(it, &name)) && !self.has(&name) {
                 let (has_null, values) = (value.is_none(), BTreeSet::from_iter(value));
                 self.all.push(Folder {
+                    spelt: values.clone(),
                     values,
                     has_null,
                     is_in_root: true,
@@ -180,6 +187,7 @@ impl Folders {
                 || are_typed(&Vec::from_iter(own.chain(earlier)));
             if !is_told_text && !folder.is_text && is_typed {
                 folder.values.retain(|it| !is_null_word(it));
+                folder.spelt.retain(|it| !is_null_word(it));
                 (folder.has_null, folder.has_null_word) = (true, true);
             }
         }
@@ -298,7 +306,7 @@ fn is_digit(value: &str) -> bool {
     matches!(value.as_bytes(), [b'0'..=b'9'])
 }
 
-fn parent(path: &str) -> &str {
+pub(crate) fn parent(path: &str) -> &str {
     path.rsplit_once('/').unwrap_or_default().0
 }
 

@@ -231,6 +231,7 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
             _ => Vec::new(),
         },
         is_result: false,
+        keeps_partition_columns: false,
         unique_keys: request.unique_keys,
         ..own
     };
@@ -300,6 +301,15 @@ fn infer_mixed(
     let mut text = infer_text(&typed, listing, &of_text)?;
     let table = &mut text.table;
     table.has_parquet = true;
+    table.keeps_partition_columns = stored.table.keeps_partition_columns;
+    for (own, stored) in table
+        .guesses
+        .partitions
+        .iter_mut()
+        .zip(&stored.table.guesses.partitions)
+    {
+        own.clock = stored.clock.or(own.clock);
+    }
 
     table
         .guesses

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use skysort_core::input::{InputFile, Results, job_of_part};
 use skysort_core::table::{
-    Column, Domain, FolderValues, KeyType, Profile, Request, Table, is_same_name,
+    Column, ColumnType, Domain, FolderValues, KeyType, Profile, Request, Table, is_same_name,
 };
 
+use crate::folders::{Values, parent};
 use crate::transform::names;
 use crate::{Error, Folders, Sample};
 
@@ -85,6 +86,7 @@ impl Listing {
                 }
             }
         }
+        let mut last = None;
         for file in files {
             let path = file.table_path();
             if path != file.path {
@@ -93,13 +95,16 @@ impl Listing {
             let manifest = results.of(file);
             let table = manifest.and_then(|it| it.form.table());
             listing.files += 1;
+            if last.replace(parent(&file.path)) != last {
+                listing.note_spellings(&file.path, table);
+            }
             listing.has_new_files |= table.is_none();
             if let Some(job) = job_of(&path)
                 && listing.jobs.insert(job.to_owned())
                 && let Some(table) = table
             {
                 listing.folders.mark_unpadded(&table.folder_values);
-                listing.keep_strings(table, manifest.map_or(&[], |it| &it.schema));
+                listing.keep_types(table, manifest.map_or(&[], |it| &it.schema))?;
                 listing.results.push(Earlier {
                     job: job.to_owned(),
                     name: format!("{root}{}", file.path),
@@ -147,13 +152,63 @@ impl Listing {
         own.map(|(_, key)| key.key_type)
     }
 
-    /// Has the folders of the result `table` give strings, where its `schema` has strings.
-    fn keep_strings(&mut self, table: &Table, schema: &[Column]) {
+    /// Notes how the folders in `path` are spelt, unless its `result` remembers how its own input spelt them.
+    fn note_spellings(&mut self, path: &str, result: Option<&Table>) {
+        let values = Values::in_path(path).unwrap_or_default();
         for folder in &mut self.folders.all {
-            let is_text = |it: &Column| it.name == folder.name && it.column_type.contains("Utf8");
-            folder.is_text |= table.partitions.iter().any(|it| it.name == folder.name)
-                && schema.iter().any(is_text);
+            let is_it = |name: &String| is_same_name(name, &folder.name);
+            let is_respelt = result.is_some_and(|it| {
+                it.partitions
+                    .iter()
+                    .any(|it| it.period.is_none() && is_it(&it.name))
+                    && it.folder_values.iter().any(|it| is_it(&it.name))
+            });
+            folder.spelt.extend(
+                values
+                    .get(&folder.name)
+                    .filter(|_| !is_respelt)
+                    .map(str::to_owned),
+            );
         }
+    }
+
+    /// Has the folders of the result `table` give the types that its `schema` has.
+    fn keep_types(&mut self, table: &Table, schema: &[Column]) -> Result<(), Error> {
+        for folder in &mut self.folders.all {
+            let name = &folder.name;
+            let own = schema.iter().find(|it| it.name == *name);
+            let Some(own) = own.filter(|_| table.partitions.iter().any(|it| it.name == *name))
+            else {
+                continue;
+            };
+            let twin = schema
+                .iter()
+                .find(|it| it.name != *name && is_same_name(&it.name, name));
+            if let Some(twin) = twin.filter(|_| table.trims_files()) {
+                return Err(Error::Input(format!(
+                    "a result in the input has left `{name}` to its folders, and its column `{}` would hide those. \
+                 Print it with `skysort cat`, and sort that",
+                    twin.name
+                )));
+            }
+            let types = [
+                ("Utf8", ColumnType::Text),
+                ("Boolean", ColumnType::Boolean),
+                ("Date", ColumnType::Date),
+                ("Int", ColumnType::Int64),
+            ];
+            let stored = types
+                .iter()
+                .find(|it| own.column_type.contains(it.0))
+                .map(|it| it.1);
+            folder.is_text |= stored == Some(ColumnType::Text);
+            folder.stored = if folder.is_text {
+                Some(ColumnType::Text)
+            } else {
+                folder.stored.or(stored)
+            };
+        }
+        Ok(())
     }
 }
 

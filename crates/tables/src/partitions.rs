@@ -133,9 +133,12 @@ impl Level {
 
 /// Gives `table`, which has its keys, the partitions of `request`.
 pub(crate) fn settle(table: &mut Table, request: &Request) {
-    table.keeps_partition_columns = request.keeps_partition_columns;
-    table.partitions.clone_from(&request.partitions);
-    table.guesses.partitions.clear();
+    table.keeps_partition_columns |= request.keeps_partition_columns;
+    table.partitions = std::mem::take(&mut table.guesses.partitions);
+    // No engine reads the folders of an Iceberg table.
+    if table.partitions.is_empty() || request.target.is_some() {
+        table.partitions.clone_from(&request.partitions);
+    }
     for (partition, key) in table.partitions.iter_mut().zip(&table.keys) {
         if partition.period.is_none() {
             partition.name.clone_from(&key.name);

@@ -175,7 +175,7 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
             let theirs = spans(result.parsed(&column.name));
             let at_risk = |it: &&String| !theirs.is_empty() && (!are_strings || is_integer(it));
             for span in folder
-                .values
+                .spelt
                 .iter()
                 .filter(at_risk)
                 .flat_map(|it| spans([it]))

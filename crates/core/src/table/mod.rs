@@ -24,7 +24,7 @@ pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::edits::{BadRowLimit, Edits};
 pub use self::folders::{FolderColumn, FolderValues};
-pub use self::partition::{NULL_FOLDER, Partition, PartitionRequest, Period};
+pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -42,6 +42,30 @@ pub struct Partition {
     /// What each folder covers, unless that is one value of the column.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub period: Option<Period>,
+    /// That of the column, if it has timestamps and not only dates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock: Option<Clock>,
+}
+
+/// What the timestamps of a column are counted by. Engines know the type of folders only if all are spelt alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Clock {
+    /// No zone. A folder has `2026-12-21 09:00:00`.
+    Local,
+    /// UTC. A folder has `2026-12-21 09:00:00Z`.
+    Utc,
+}
+
+impl Clock {
+    /// A folder's value, from one that [`Table::partition_values`] gives.
+    fn spell(self, value: &str) -> String {
+        let (day, time) = value.split_once('T').unwrap_or((value, "00:00:00Z"));
+        match self {
+            Self::Local => format!("{day} {}", time.trim_end_matches('Z')),
+            Self::Utc => format!("{day} {time}"),
+        }
+    }
 }
 
 /// A level of folders as the user asks for it: `COLUMN[:TYPE]` or `NAME=PERIOD(COLUMN)`.
@@ -148,6 +172,7 @@ impl Table {
     pub fn folder(&self, encoded: &[u8]) -> Result<String, String> {
         let levels = self.partitions.iter().zip(self.partition_values(encoded));
         let folder = String::from_iter(levels.map(|(level, value)| {
+            let value = value.map(|it| level.clock.map(|clock| clock.spell(&it)).unwrap_or(it));
             level.prefix() + &value.map_or(NULL_FOLDER.to_owned(), |it| escape_value(&it)) + "/"
         }));
         let key = self.partition_key(encoded);
@@ -196,6 +221,7 @@ impl Table {
                 Some(Partition {
                     name,
                     period: Some(period),
+                    ..
                 }) if key_type == KeyType::Timestamp => {
                     format!("{name}={period}({})", key.name)
                 }
@@ -280,7 +306,11 @@ impl FromStr for PartitionRequest {
             }
             _ => return Err("a period needs a name and a column, as in dt=day(ts)".to_owned()),
         };
-        let partition = Partition { name, period };
+        let partition = Partition {
+            name,
+            period,
+            clock: None,
+        };
         Ok(Self { partition, key })
     }
 }

@@ -137,6 +137,17 @@ pub(super) fn columns<'a>(
 /// The column that `folder` gives, beside files that have it as their `own`.
 fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderColumn, Error> {
     let (name, values) = (own.name(), &folder.values);
+    // A result's partitions keep their values, so that its files and the others widen or disagree as any do.
+    let is_like = |stored: &ColumnType| match column_type(own) {
+        Some(ColumnType::Boolean) => *stored == ColumnType::Boolean,
+        _ => *stored != ColumnType::Boolean && stored.key_type() == natural_type(Meaning::of(own)),
+    };
+    if let Some(stored) = folder
+        .stored
+        .filter(|it| !values.is_empty() && !is_like(it))
+    {
+        return column(name, values, Some(stored));
+    }
     let is_single = Meaning::of(own) == Meaning::Float { bytes: 4 };
     if integers(own).is_some() && folder.may_be(ColumnType::Int64)
         || is_single && folder.may_be(ColumnType::Double)

@@ -15,11 +15,13 @@ use super::hints::Hints;
 use super::keys::check_widened;
 use super::layouts::Layouts;
 use super::meaning::logical;
-use super::notes::{arrow_fields, for_file};
+use super::notes::{arrow_fields, for_file, with_columns};
+use super::projection::arranged;
 use super::schema::Schema;
 use super::target::{check_doubles, columns_of, fit};
 use super::union::{self, Member, Union};
 use crate::Error;
+use crate::transform::Projection;
 
 /// What some rows have shown.
 #[derive(Debug, Serialize, Deserialize)]
@@ -334,6 +336,16 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
         union.schema = fit(table, target, &union)?;
     } else if !union.is_mixed {
         return Ok(Seen::Schemas(vec![first.schema.clone()]));
+    } else if !table.edits.select.is_empty() {
+        let bare = Schema::new(
+            arranged(union.schema.columns(), &Projection::of(table))?,
+            Vec::new(),
+        )?;
+        union.layouts.has(&bare)?;
+        union.schema = Schema {
+            notes: with_columns(&union.schema, &bare)?,
+            ..bare
+        };
     }
     for kind in kinds {
         let hollow = kind.hints.hollow(&kind.member()?.schema)?;

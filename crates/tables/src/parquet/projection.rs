@@ -38,3 +38,22 @@ pub(super) fn project(
     }
     Ok(kept)
 }
+
+/// `fields`, which are those of several files, in the order of `projection`.
+pub(super) fn arranged(fields: &[TypePtr], projection: &Projection) -> Result<Vec<TypePtr>> {
+    let mut all = Vec::new();
+    for field in fields {
+        let kept = projection.member(field.name().as_bytes());
+        let own = match kept.zip(members(field)) {
+            Some(((_, inner), members)) if !inner.is_whole() => {
+                rebuild(field, repetition(field), Some(arranged(members, inner)?))?
+            }
+            _ => field.clone(),
+        };
+        // A column that has been renamed stays after its neighbour.
+        let rank = kept.map(|it| it.0).or(all.last().map(|&(rank, _)| rank));
+        all.push((rank.unwrap_or(0), own));
+    }
+    all.sort_by_key(|it| it.0);
+    Ok(all.into_iter().map(|it| it.1).collect())
+}

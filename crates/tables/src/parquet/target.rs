@@ -182,7 +182,7 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
 
 /// Refuses the partitions of `table` unless Iceberg would divide rows of this `schema` in the same way.
 fn check_partitions(table: &Table, schema: &Schema, needed: &Schema) -> Result<()> {
-    for (Partition { name, period }, key) in table.partitions.iter().zip(&table.keys) {
+    for (Partition { name, period, .. }, key) in table.partitions.iter().zip(&table.keys) {
         // Other rows may yet give a type to a column that has only nulls in these.
         let has_values = needed
             .find(table.path(&key.name))
@@ -222,7 +222,7 @@ fn check_partitions(table: &Table, schema: &Schema, needed: &Schema) -> Result<(
 }
 
 /// Whether `field` has integers whose unit only Arrow's note gives.
-fn has_unit(field: &Field) -> bool {
+pub(super) fn has_unit(field: &Field) -> bool {
     use DataType::{Duration, FixedSizeList, LargeList, List, Map, Struct};
     match field.data_type() {
         Duration(_) => true,
@@ -344,6 +344,13 @@ impl Fitter {
             && Cast::new(input.field, own).is_some();
         if fits || input.needed.is_none() && repetition(own) == Repetition::OPTIONAL {
             return Ok(own.clone());
+        }
+        if own.is_group() && is_json(input.field) {
+            return Err(Fault::Refused(format!(
+                "column `{0}` has fields of its own in the table, but the input's values are of mixed kinds, or have \
+         over 200 names in all. Name the fields to keep in --select, or leave `{0}` out with --drop",
+                input.path
+            )));
         }
         Err(Fault::Refused(format!(
             "column `{}` is `{}` in the table, which cannot hold the input's `{}`. For text, --type \

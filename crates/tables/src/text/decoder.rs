@@ -1,6 +1,5 @@
 //! Turning a stretch of a file of text into rows.
 
-use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -269,9 +268,7 @@ impl Decoder {
 /// fault. Any other reason depends on the rows before it.
 #[cold]
 fn unconvertible(table: &Table, record: &Record<'_>, what: String) -> Stop {
-    let mut names = HashSet::new();
-    let mut members = json::members(record.bytes());
-    match table.format == Format::Jsonl && members.any(|(name, _)| !names.insert(name)) {
+    match table.format == Format::Jsonl && json::repeated_name(record.bytes()).is_some() {
         true => Stop::row(record.start(), what),
         false => Stop::fault(record.start(), what),
     }

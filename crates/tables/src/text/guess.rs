@@ -4,7 +4,8 @@
 //! [census](skysort_core::facts::Census).
 
 use skysort_core::facts::Census;
-use skysort_core::table::{Format, Key, KeyRequest, KeyType, Table};
+use skysort_core::table::key::Timestamp;
+use skysort_core::table::{Clock, Format, Key, KeyRequest, KeyType, Table};
 
 use super::csv::header::repeats_header;
 use super::folders::is_own_column;
@@ -25,10 +26,19 @@ struct Column {
     types: Option<Types>,
     has_placeholder: bool,
     has_null_word: bool,
+    /// That of its timestamps, unless they are all dates.
+    clock: Option<Clock>,
 }
 
 impl Column {
     fn add(&mut self, value: &Value<'_>) {
+        if let Value::Untyped(text) | Value::String(text) = value
+            && let Some(time) = Timestamp::parse(text).filter(|it| it.has_time)
+        {
+            self.clock = self.clock.max(Some(
+                time.offset_seconds.map_or(Clock::Local, |_| Clock::Utc),
+            ));
+        }
         match value {
             Value::Null | Value::Nested => {}
             _ if value.is_null_word() => self.has_null_word = true,
@@ -68,6 +78,7 @@ pub fn guess_types(
             column.types = column.types.or(of_all.types);
         }
     }
+    let clocks = Vec::from_iter(columns.iter().map(|it| it.clock));
     let untyped = columns.into_iter().enumerate();
     for (index, mut column) in untyped.filter(|(index, _)| asked[*index].key_type.is_none()) {
         let name = table.keys[index].name.clone();
@@ -100,6 +111,16 @@ pub fn guess_types(
             false => column.key_type(is_whole(listing, heads)),
         };
         table.guesses.key_types.push(name);
+    }
+    for ((level, key), clock) in table
+        .guesses
+        .partitions
+        .iter_mut()
+        .zip(&table.keys)
+        .zip(clocks)
+    {
+        level.clock =
+            clock.filter(|_| level.period.is_none() && key.key_type == KeyType::Timestamp);
     }
     Ok(())
 }

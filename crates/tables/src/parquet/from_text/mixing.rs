@@ -2,7 +2,7 @@
 
 use parquet::basic::{LogicalType, Type as Physical};
 use parquet::schema::types::{Type as Field, TypePtr};
-use skysort_core::table::{Table, find_columns};
+use skysort_core::table::{ColumnType, Table, find_columns};
 
 use super::shape::{Fields, Shape};
 use crate::parquet::cast::is_utc;
@@ -11,6 +11,8 @@ use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::schema::{members, physical};
 use crate::parquet::target::columns_of;
 use crate::types::{Type, Types};
+
+const NANOS: Types = Types::of(&[Type::LocalNanos, Type::UtcNanos]);
 
 impl Fields {
     /// Takes the type of each of the `stored` fields where all its values fit that. They cannot widen if they
@@ -52,6 +54,20 @@ impl Fields {
 
 fn conform(shape: &mut Shape, stored: &Field, is_fixed: bool) {
     match (&mut *shape, logical(stored)) {
+        // Under a given type, a time without an offset is in UTC.
+        (
+            Shape::Given(ColumnType::Timestamp | ColumnType::TimestampMicros, types),
+            Some(LogicalType::Timestamp(_)),
+        ) => {
+            let units = [
+                [Type::LocalMicros, Type::UtcMicros],
+                [Type::LocalNanos, Type::UtcNanos],
+            ];
+            let fitting = units.into_iter().filter(|[_, utc]| types.has(*utc));
+            *types = Types::of(&Vec::from_iter(
+                fitting.map(|it| it[usize::from(is_utc(stored))]),
+            ));
+        }
         (Shape::Null | Shape::Given(..) | Shape::Rounded(_), _) => {}
         (_, Some(LogicalType::Json)) => *shape = Shape::JSON,
         (Shape::Struct(fields), _) => fields.conform(members(stored).unwrap_or_default(), is_fixed),
@@ -81,7 +97,14 @@ fn conform(shape: &mut Shape, stored: &Field, is_fixed: bool) {
         }
         (Shape::Scalar(types) | Shape::Fractions(types, _), _) => {
             if let Some(one) = type_of(stored).filter(|&it| types.has(it)) {
-                *shape = Shape::Scalar(Types::of(&[one]));
+                *shape = Shape::Scalar(
+                    Types::of(&[one])
+                        | if Types::TIMES.has(one) {
+                            *types & NANOS
+                        } else {
+                            Types::NONE
+                        },
+                );
             }
         }
     }
@@ -110,6 +133,11 @@ fn add_hints(shape: &Shape, all: &mut Vec<Option<Hint>>) {
         (Shape::Struct(fields), _) if fields.0.is_empty() => all.push(Some(Hint::EmptyObjects)),
         (Shape::Struct(fields), None) => fields.0.iter().for_each(|(_, it)| add_hints(it, all)),
         (Shape::List(element), None) => add_hints(element, all),
+        (&(Shape::Scalar(types) | Shape::Given(ColumnType::Timestamp, types)), _)
+            if Types::TIMES.has(types.best()) && types & NANOS == Types::NONE =>
+        {
+            all.push(Some(Hint::Far))
+        }
         _ => all.push(None),
     }
 }

@@ -103,6 +103,14 @@ impl Profiler {
     pub fn add(&mut self, record: &[u8]) -> Result<(), String> {
         match self.typer.take(record, &self.settled.held) && self.twins.is_empty() {
             true => Ok(()),
+            // A record that is set aside must leave no trace in the types.
+            false
+                if self.table.edits.sets_aside
+                    && self.table.format == Format::Jsonl
+                    && let Some(name) = json::repeated_name(record) =>
+            {
+                Err(twice(&name))
+            }
             false => self.add_last(),
         }
     }
@@ -154,7 +162,7 @@ impl Profiler {
         }
         let seen = outcome.map_err(|why| match why {
             Unfit::TooManyFields => too_many_columns(),
-            Unfit::Repeats(name) => unfit(&format!("the record has `{name}` twice")),
+            Unfit::Repeats(name) => twice(&name),
         })?;
         for name in self.twins.together(&self.fields, |it| seen.has(it)) {
             if !self.apart.contains(name) {
@@ -251,9 +259,11 @@ fn keep_order_of_key(
     })
 }
 
-/// The fault of a record with `what` in it.
-fn unfit(what: &str) -> String {
-    format!("{what}, which Parquet cannot hold. Correct it, or sort without --to parquet")
+/// The fault of a record that repeats a `name`.
+fn twice(name: &str) -> String {
+    format!(
+        "the record has `{name}` twice, which Parquet cannot hold. Correct it, or sort without --to parquet"
+    )
 }
 
 /// Narrows the `types` that may store the column `name` of `table`, which has a `given` type, to

@@ -149,9 +149,17 @@ impl Flat {
         let field = Field::new(written, quote);
         // An empty key sorts as a null, quoted or not, so it must read back as one.
         let can_be_empty = self.is_line || field.is_quoted && !self.is_key;
-        if field.text.is_empty() && !(can_be_empty && self.scalar.stored_as == Type::Text) {
+        // Other files or a table have the column as JSON.
+        let joins_json = self.scalar.stored_as == Type::Json && self.scalar.given.is_none();
+        if field.text.is_empty()
+            && !(can_be_empty && (self.scalar.stored_as == Type::Text || joins_json))
+        {
             out.push(0);
             return Some(());
+        }
+        if joins_json && serde_json::from_slice::<serde::de::IgnoredAny>(&field.text).is_err() {
+            let string = serde_json::to_vec(str::from_utf8(&field.text).ok()?).ok()?;
+            return self.scalar.put(&string, Leaf::TOP_LEVEL, out);
         }
         self.scalar.put(&field.text, Leaf::TOP_LEVEL, out)
     }

@@ -51,17 +51,20 @@ impl Claims {
         modern: &[Path],
     ) -> Result<()> {
         let file = Rc::from(file);
-        for (index, node) in nodes.iter().enumerate() {
-            let meaning = (node.leaf.map(Meaning::of)).filter(|_| !modern.contains(&node.path));
+        for node in nodes {
+            let meaning = (node.leaf.map(Meaning::of)).filter(|_| !modern.contains(&node.own_path));
             let rebasing = meaning.and_then(|meaning| spark.calendar.rebasing(meaning));
             let claims = [
                 (Aspect::Extension, extension(node)),
                 (Aspect::Unit, unit(node)),
-                (Aspect::Zone, zone(node)),
-                (Aspect::Shredding, shredding(node, &nodes[index + 1..])),
-                (Aspect::SparkType, Some(spark.own_type(&node.path))),
+                (Aspect::Zone, zone(node, spark)),
+                (Aspect::Shredding, shredding(node)),
+                (Aspect::SparkType, Some(spark.own_type(&node.own_path))),
                 (Aspect::Calendar, rebasing.map(|it| it.to_string())),
-                (Aspect::Coordinates, coordinates.of(&node.path.to_string())),
+                (
+                    Aspect::Coordinates,
+                    coordinates.of(&node.own_path.to_string()),
+                ),
             ];
             for (aspect, said) in claims {
                 let Some(said) = said else { continue };
@@ -149,25 +152,20 @@ fn unit(node: &Node<'_>) -> Option<String> {
 }
 
 /// Whether a timestamp is an instant. Only a note can say so of INT96.
-fn zone(node: &Node<'_>) -> Option<String> {
+fn zone(node: &Node<'_>, spark: &spark::Note) -> Option<String> {
     let has_zone = match (logical(node.leaf?), value_type(node.field.data_type())) {
         (Some(LogicalType::Timestamp(timestamp)), _) => timestamp.is_adjusted_to_u_t_c,
         (_, DataType::Timestamp(_, Some(_))) => true,
+        (_, DataType::Timestamp(..)) if spark.has_instants(&node.own_path) => true,
         _ => return None,
     };
     let with = if has_zone { "with" } else { "without" };
     Some(format!("a timestamp {with} a zone"))
 }
 
-/// Which parts of a variant have columns of their own. A value is stored by that choice.
-fn shredding(node: &Node<'_>, later: &[Node<'_>]) -> Option<String> {
-    is_variant(node).then(|| {
-        let inner = later.iter().take_while(|it| it.path.is_inside(&node.path));
-        let leaves = inner.filter(|it| it.leaf.is_some());
-        let mut paths: Vec<_> = leaves.map(|it| it.path.to_string()).collect();
-        paths.sort();
-        format!("a variant that is stored as {}", paths.join(", "))
-    })
+/// Which parts of a variant have columns of their own, by which names and types. A value is stored by that choice.
+fn shredding(node: &Node<'_>) -> Option<String> {
+    is_variant(node).then(|| format!("a variant that is stored as {}", node.storage().join(", ")))
 }
 
 /// Whether `node` has the fields of a variant. Not every writer annotates one.

@@ -68,6 +68,15 @@ pub(super) fn with_columns(schema: &Schema, wider: &Schema) -> Result<Vec<KeyVal
     notes.of(wider)
 }
 
+/// Whether only a note tells what the integers in the top-level column `name` of `schema` count.
+pub(super) fn has_noted_unit(schema: &Schema, name: &str) -> Result<bool> {
+    let is_interval = spark::Note::find(&schema.notes).has_own_type(&Path::default().member(name));
+    Ok(is_interval
+        || arrow_fields(schema)?
+            .find(name)
+            .is_some_and(|it| super::target::has_unit(it.1)))
+}
+
 /// What the notes of some files say.
 #[derive(Default)]
 pub(super) struct Notes {
@@ -92,12 +101,9 @@ impl Notes {
     /// Adds those of `file`, which has this `schema` and this [`hollow`](super::hints::Hints::hollow)
     /// root, unless they contradict an earlier file's.
     pub fn add(&mut self, file: &str, schema: &Schema, hollow: &TypePtr) -> Result<()> {
-        let fields = arrow::adapted(
-            &arrow_fields(schema)?,
-            &arrow::fields_of_root(hollow)?,
-            &self.needed,
-        );
-        let nodes = nodes::of(&fields, schema);
+        let own = arrow_fields(schema)?;
+        let fields = arrow::adapted(&own, &arrow::fields_of_root(hollow)?, &self.needed);
+        let nodes = nodes::of(&own, &fields, schema);
         let spark = spark::Note::find(&schema.notes);
         let names = value(&schema.notes, EITHER_CALENDAR).unwrap_or_default();
         let names: Vec<String> = serde_json::from_str(names).unwrap_or_default();
@@ -116,8 +122,10 @@ impl Notes {
     pub fn of(&self, union: &Schema) -> Result<Vec<KeyValue>> {
         let plain = arrow::plain_fields(union)?;
         let fields = self.arrow.common(&plain);
-        let calendar = self.claims.calendar(&nodes::of(&plain, union))?;
-        let spark = self.spark.common(&plain, calendar)?;
+        let nodes = nodes::of(&plain, &plain, union);
+        let spark = self
+            .spark
+            .common(&plain, &nodes, self.claims.calendar(&nodes)?)?;
         let pandas = self.pandas.common(&fields);
         let mut notes = notes(spark, self.arrow.is_noted.then_some(fields), pandas);
         notes.extend(self.coordinates.pair());

@@ -3,9 +3,9 @@
 use std::fmt::{self, Display};
 
 use arrow_schema::{DataType, Field, FieldRef, Fields};
-use parquet::schema::types::Type;
+use parquet::schema::types::{ColumnDescPtr, Type};
 
-use crate::parquet::meaning::Meaning;
+use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::schema::Schema;
 
 /// Where a field is. Each step starts with a character that names do not have.
@@ -26,10 +26,6 @@ impl Path {
     pub fn entry(&self) -> [Self; 2] {
         [self.member("[key]"), self.member("[value]")]
     }
-
-    pub fn is_inside(&self, outer: &Self) -> bool {
-        (self.0.strip_prefix(&outer.0)).is_some_and(|rest| rest.starts_with('\0'))
-    }
 }
 
 impl Display for Path {
@@ -40,26 +36,85 @@ impl Display for Path {
 }
 
 pub(super) struct Node<'a> {
+    /// Where the union has it, and where the file does, which may spell it otherwise.
     pub path: Path,
+    pub own_path: Path,
     pub field: &'a Field,
     /// How it is stored, unless it has fields inside.
     pub leaf: Option<&'a Type>,
+    /// All the leaves that store it.
+    leaves: &'a [ColumnDescPtr],
 }
 
-/// The `fields` of `schema`, each followed by those inside it. A field of the null type says
-/// nothing of other files' values, and is left out.
-pub(super) fn of<'a>(fields: &'a Fields, schema: &'a Schema) -> Vec<Node<'a>> {
-    let mut leaves = schema.descriptor.columns().iter();
-    let mut nodes = Vec::new();
-    let mut left = members(&Path::default(), fields);
-    left.reverse();
-    while let Some((path, field)) = left.pop() {
-        let inner = inside(&path, field.data_type());
-        let leaf = inner.is_empty().then(|| leaves.next()).flatten();
-        let leaf = leaf.map(|column| column.self_type());
-        left.extend(inner.into_iter().rev());
-        if leaf.is_none_or(|leaf| Meaning::of(leaf) != Meaning::Null) {
-            nodes.push(Node { path, field, leaf });
+impl Node<'_> {
+    /// The name below it and the type of each of its leaves, in any order of theirs.
+    pub fn storage(&self) -> Vec<String> {
+        let leaves = self
+            .leaves
+            .iter()
+            .zip(leaf_paths(Path::default(), self.field));
+        let mut all = Vec::from_iter(leaves.map(|(leaf, path)| {
+            let logical = logical(leaf.self_type()).map(|it| format!(" ({it:?})"));
+            format!(
+                "{path} {}{}",
+                leaf.physical_type(),
+                logical.unwrap_or_default()
+            )
+        }));
+        all.sort();
+        all
+    }
+}
+
+/// The paths of the leaves of the `field` at `path`.
+fn leaf_paths(path: Path, field: &Field) -> Vec<Path> {
+    match inside(&path, field.data_type()) {
+        inner if inner.is_empty() => vec![path],
+        inner => Vec::from_iter(
+            inner
+                .into_iter()
+                .flat_map(|(path, field)| leaf_paths(path, field)),
+        ),
+    }
+}
+
+/// The `own` fields of `schema`, each followed by those inside it. One that has the null type once they are
+/// [`adapted`](super::arrow::adapted) says nothing of other files' values, and is left out.
+pub(super) fn of<'a>(own: &'a Fields, adapted: &Fields, schema: &'a Schema) -> Vec<Node<'a>> {
+    let (mut rest, mut nodes) = (schema.descriptor.columns(), Vec::new());
+    let root = Path::default();
+    let mut left = Vec::from_iter(
+        members(&root, own)
+            .into_iter()
+            .zip(members(&root, adapted))
+            .rev(),
+    );
+    while let Some(((own_path, field), (path, adapted))) = left.pop() {
+        let leaves = &rest[..rest.len().min(leaf_paths(Path::default(), field).len())];
+        let inner = inside(&own_path, field.data_type());
+        let leaf = leaves
+            .first()
+            .filter(|_| inner.is_empty())
+            .map(|it| it.self_type());
+        let is_hollow = *adapted.data_type() == DataType::Null
+            || leaf.is_some_and(|it| Meaning::of(it) == Meaning::Null);
+        if is_hollow || inner.is_empty() {
+            rest = &rest[leaves.len()..];
+        }
+        if !is_hollow {
+            left.extend(
+                inner
+                    .into_iter()
+                    .zip(inside(&path, adapted.data_type()))
+                    .rev(),
+            );
+            nodes.push(Node {
+                path,
+                own_path,
+                field,
+                leaf,
+                leaves,
+            });
         }
     }
     nodes

@@ -160,6 +160,16 @@ impl Note {
         }
     }
 
+    /// Whether the timestamps at `path` are instants.
+    pub fn has_instants(&self, path: &Path) -> bool {
+        self.types.get(path).is_some_and(|it| it == "timestamp")
+    }
+
+    /// Whether only the note tells the type of the field at `path`.
+    pub fn has_own_type(&self, path: &Path) -> bool {
+        self.types.get(path).is_some_and(needs_note)
+    }
+
     /// The type of the field at `path`, for a message, if only the note tells it.
     pub fn own_type(&self, path: &Path) -> String {
         match self.types.get(path).filter(|json| needs_note(json)) {
@@ -188,7 +198,8 @@ pub(super) struct Versions {
     calendar: Vote<Vec<KeyValue>>,
     latest: Option<String>,
     lacks_schema: bool,
-    types: HashMap<Path, Vote<Value>>,
+    /// The type of each field, and the [storage](Node::storage) that it is true of.
+    types: HashMap<Path, Vote<(Value, Vec<String>)>>,
     details: HashMap<Path, Vote<Value>>,
     /// A field whose type only a note tells.
     needy: Option<Path>,
@@ -204,14 +215,17 @@ impl Versions {
         let version = value(&note.pairs, VERSION).map(str::to_owned);
         self.latest = self.latest.take().max(version);
         self.lacks_schema |= note.details.is_empty();
-        for Node { path, .. } in nodes {
-            if let Some(json) = note.types.remove(path) {
+        for node @ Node { path, own_path, .. } in nodes {
+            if let Some(json) = note.types.remove(own_path) {
                 if needs_note(&json) {
                     self.needy.get_or_insert(path.clone());
                 }
-                self.types.entry(path.clone()).or_default().add(json);
+                self.types
+                    .entry(path.clone())
+                    .or_default()
+                    .add((json, node.storage()));
             }
-            if let Some(json) = note.details.remove(path) {
+            if let Some(json) = note.details.remove(own_path) {
                 self.details.entry(path.clone()).or_default().add(json);
             }
         }
@@ -222,8 +236,13 @@ impl Versions {
         self.shared = Some(others);
     }
 
-    /// The pairs that are true of the union, which has these `plain` fields and this `calendar`.
-    pub fn common(&self, plain: &Fields, calendar: Calendar) -> Result<Vec<KeyValue>> {
+    /// The pairs that are true of the union, which has these `plain` fields, these `nodes` and this `calendar`.
+    pub fn common(
+        &self,
+        plain: &Fields,
+        nodes: &[Node<'_>],
+        calendar: Calendar,
+    ) -> Result<Vec<KeyValue>> {
         let mut pairs = self.shared.clone().unwrap_or_default();
         // Files that agree may still store in one way what the union stores in another.
         let agreed = self.calendar.agreed().filter(|pairs| {
@@ -240,7 +259,11 @@ impl Versions {
         }
         // Spark reads only the columns that the note lists.
         let root = Field::new_struct("", plain.clone(), false);
-        match (self.json(&Path::default(), &root), &self.needy) {
+        let noted = HashMap::from_iter(nodes.iter().filter_map(|node| {
+            let (json, storage) = self.types.get(&node.path)?.agreed()?;
+            (*storage == node.storage()).then_some((&node.path, json))
+        }));
+        match (self.json(&noted, &Path::default(), &root), &self.needy) {
             (Ok(schema), _) => pairs.push(KeyValue::new(SCHEMA.to_owned(), schema.to_string())),
             (Err(_), None) => {}
             (Err(odd), Some(needy)) => {
@@ -253,13 +276,19 @@ impl Versions {
         Ok(pairs)
     }
 
-    /// Spark's type for the `plain` field at `path`, or the path of a field that has none.
-    fn json(&self, path: &Path, plain: &Field) -> std::result::Result<Value, Path> {
-        if let Some(noted) = self.types.get(path).and_then(Vote::agreed) {
+    /// Spark's type for the `plain` field at `path`, or the path of a field that has none. The types that
+    /// files have `noted` come first.
+    fn json(
+        &self,
+        noted: &HashMap<&Path, &Value>,
+        path: &Path,
+        plain: &Field,
+    ) -> std::result::Result<Value, Path> {
+        if let Some(&noted) = noted.get(path) {
             return Ok(noted.clone());
         }
         let inner = inside(path, plain.data_type());
-        let json = |(path, field): &(Path, &Field)| self.json(path, field);
+        let json = |(path, field): &(Path, &Field)| self.json(noted, path, field);
         Ok(match (plain.data_type(), &inner[..]) {
             (DataType::Struct(_), members) => {
                 let fields = members.iter().map(|member @ (path, field)| {

@@ -8,7 +8,8 @@ use parquet::file::statistics::Statistics;
 use parquet::schema::types::TypePtr;
 use skysort_core::records::Row;
 use skysort_core::table::{
-    ColumnType, Compression, Domain, FolderColumn, Format, GivenType, Key, KeyType, Request, Table,
+    Clock, ColumnType, Compression, Domain, FolderColumn, Format, GivenType, Key, KeyType, Request,
+    Table,
 };
 
 use super::compared::{Compared, domain_in_target};
@@ -18,12 +19,14 @@ use super::layout::Layout;
 use super::source::GroupBytes;
 use crate::census::Counter;
 use crate::parquet::by_id::renamed;
+use crate::parquet::cast::is_utc;
 use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
 use crate::parquet::guessed::guess_strings;
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::{Meaning, logical};
+use crate::parquet::notes::has_noted_unit;
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, paths_in, physical};
 use crate::parquet::target::fit;
@@ -310,6 +313,21 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
                 "column `{}` has UUIDs, which cannot be partitions. Give --partition-by another column",
                 asked.name
             )));
+        }
+        if let Some(found) = found.as_ref().filter(|_| {
+            request
+                .partitions
+                .get(index)
+                .is_some_and(|it| it.period.is_none())
+        }) {
+            // No folder would give such a column back.
+            table.keeps_partition_columns |=
+                found.has_twin || has_noted_unit(&all.schema, found.field.name())?;
+            if let Meaning::Timestamp { .. } | Meaning::Int96 = Meaning::of(found.field) {
+                let is_local = Meaning::of(found.field) != Meaning::Int96 && !is_utc(found.field);
+                table.guesses.partitions[index].clock =
+                    Some(if is_local { Clock::Local } else { Clock::Utc });
+            }
         }
         let natural = found.and_then(|it| match physical(it.field) {
             // Folders have `false` and `true`, and not 0 and 1.

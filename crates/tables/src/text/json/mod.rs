@@ -6,6 +6,7 @@ mod outline;
 mod scanner;
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 
 use grammar::{skip_name, skip_space, skip_value};
 pub(super) use outline::Outline;
@@ -31,6 +32,13 @@ pub fn written_members(object: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
         at = skip_space(object, end);
         Some((&object[name], &object[start..end]))
     })
+}
+
+/// The first name that a well-formed `object` has twice.
+pub fn repeated_name(object: &[u8]) -> Option<String> {
+    let mut seen = HashSet::with_hasher(foldhash::fast::RandomState::default());
+    let (name, _) = members(object).find(|(name, _)| !seen.insert(name.clone()))?;
+    Some(String::from_utf8_lossy(&name).into_owned())
 }
 
 /// The values in a well-formed `array`, as they are written.
