@@ -21,6 +21,9 @@ pub struct FolderColumn {
     /// Whether the value `NULL` is a null, as it is among numbers, times or booleans.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_null_word: bool,
+    /// Whether files without a header have it as a field of their own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_field: bool,
     /// Its value in every file, if its folder is INPUT itself or lies above that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub constant: Option<String>,
@@ -99,6 +102,7 @@ mod tests {
             is_literal: false,
             is_early: false,
             constant: None,
+            is_field: false,
             has_null_word,
         };
         assert!(column("shop", false).reads_as(&column("shop", true)));

@@ -85,6 +85,7 @@ pub(crate) fn column_of_type(
         is_early: values.iter().any(|value| is_early(value)),
         has_null_word: false,
         constant: None,
+        is_field: false,
     })
 }
 
@@ -161,6 +162,7 @@ fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderCo
             is_early: false,
             has_null_word: false,
             constant: None,
+            is_field: false,
         };
         if keeps_apart(&column, values).unwrap_or(false) {
             return Ok(column);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use skysort_core::plan::MAX_COUNTED_BYTES;
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Profile, Table};
+use skysort_core::table::{Format, Profile, Table, find_columns};
 
 use super::align::own_table_of;
 use super::csv::{Syntax, header, title};
@@ -204,6 +204,9 @@ impl Decoder {
             };
             let rest =
                 scanner.scan_counting(window.text(), start, window.is_last, account, visit)?;
+            if window.is_cut {
+                scanner.check_cut(window.text(), rest)?;
+            }
             aside.note(window, &scanner.bad, window.is_cut.then_some(rest), account)?;
             if window.is_last || window.is_cut {
                 account.sifted.shown = account.sifted.shown.with(maker.shown);
@@ -364,11 +367,45 @@ pub fn rows_start(table: &Table, text: &[u8], is_last: bool) -> Result<Option<us
     let Some(skipped) = lines::skipped_end(table.skip_lines, text, is_last)? else {
         return Ok(None);
     };
+    if is_last && text[skipped..].trim_ascii().is_empty() {
+        check_skipped(table, text)?;
+    }
     let start = skipped + after_bom(&text[skipped..]);
     match Syntax::of(table).zip(table.dialect.as_ref()) {
         Some((syntax, dialect)) => header::skip(text, start, is_last, syntax, dialect),
         None => Ok(Some(start)),
     }
+}
+
+/// Refuses to leave out all the `text` of a file, unless that can be the title of no rows.
+fn check_skipped(table: &Table, text: &[u8]) -> Result<(), Stop> {
+    let start = after_bom(text);
+    let Some(lines) = table
+        .skip_lines
+        .filter(|_| !text[start..].trim_ascii().is_empty())
+    else {
+        return Ok(());
+    };
+    let has_header = Syntax::of(table)
+        .zip(table.dialect.as_ref().filter(|it| it.header.is_some()))
+        .is_some_and(|(syntax, dialect)| {
+            let mut records = header::line_starts(text, start)
+                .filter_map(|at| header::Candidate::at(text, at, true, syntax));
+            records.any(|it| {
+                it.names()
+                    .all(|name| !find_columns(&dialect.names, &name).is_empty())
+            })
+        });
+    if !has_header && count_lines(text) + u64::from(!text.ends_with(b"\n")) >= lines.get().into() {
+        return Ok(());
+    }
+    Err(Stop::fault(
+        0,
+        format!(
+            "--skip-lines {lines} would leave out the whole file, which lacks such a title. Sort it separately, or leave \
+         it out with --exclude"
+        ),
+    ))
 }
 
 /// Where `text` starts, after any byte order mark.

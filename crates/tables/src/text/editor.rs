@@ -6,13 +6,14 @@ use std::ops::Range;
 use skysort_core::facts::signs;
 use skysort_core::table::{ColumnType, Format, KeyType, Table};
 
-use super::csv::Syntax;
 use super::csv::header::repeats_header;
+use super::csv::{Syntax, quoting};
 use super::json::{Found, Outline};
 use super::keys::{REPEATED_HEADER, Value};
 use super::scanner::Record;
 use super::{json, lines};
 use crate::MAX_RECORD_BYTES;
+use crate::listing::job_of;
 use crate::transform::{Account, Filter, Projection, Written};
 use crate::types::{Types, given};
 
@@ -26,6 +27,8 @@ pub struct Editor {
     filter: Option<Filter>,
     /// Where each of its columns is.
     compared: Vec<Compared>,
+    /// The quoting of the result that the file is part of, if it is not the table's.
+    own_quote: Option<Quote>,
     /// Where each column with a given type is, unless the conversion checks those. A row that is set aside must
     /// leave no trace in the types of the others.
     typed: Vec<Place>,
@@ -153,6 +156,7 @@ impl Editor {
         let names = table.dialect.iter().flat_map(|it| &it.names);
         let mut editor = Self {
             width: 0,
+            own_quote: job_of(path).and_then(|job| table.parts.get(job)?.quote),
             compared: compared.collect(),
             filter,
             typed: typed.map(|given| Place::new(&table, &given.name)).collect(),
@@ -172,6 +176,14 @@ impl Editor {
         let used = kept.chain(editor.compared.iter().map(|it| &it.place.index));
         editor.width = used.max().map_or(0, |last| last.saturating_add(1));
         Ok(Some(editor))
+    }
+
+    /// Why the condition cannot be sure of the values in `record`, or that it is one row.
+    #[inline]
+    pub fn doubt(&self, record: &[u8]) -> Option<String> {
+        let is_compared = |name: &String| self.compared.iter().any(|it| it.place.path[0] == *name);
+        self.filter.as_ref()?;
+        quoting::any_doubt(&self.table, self.own_quote, record, is_compared)
     }
 
     /// What becomes of `record`. The error says why it is a bad row.

@@ -64,6 +64,9 @@ pub fn with_columns(
         let mut column = column(&name, &folder.values, known)?;
         column.has_null_word = folder.has_null_word;
         column.constant = folder.constant();
+        let mut earlier = listing.results.iter().flat_map(|it| &it.table.folders);
+        column.is_field = listing.request.names.contains(&name)
+            || earlier.any(|it| it.is_field && it.name == name);
         let typed = Typed::new(&column)?;
         let wants_literals = match own_type {
             Some(own_type) => own_type != ColumnType::Text,
@@ -166,10 +169,15 @@ pub fn needs_start(table: &Table) -> bool {
 
 /// How many fields a file of `table`, which is not JSON, may have.
 pub fn widths(table: &Table) -> RangeInclusive<usize> {
-    let Some(Dialect { names, .. }) = &table.dialect else {
+    let Some(Dialect { names, header, .. }) = &table.dialect else {
         return 1..=1 + table.folders.len();
     };
-    let is_folder = |name: &&String| table.folders.iter().any(|it| it.name == **name);
+    let is_folder = |name: &&String| {
+        table
+            .folders
+            .iter()
+            .any(|it| it.name == **name && !(it.is_field && header.is_none()))
+    };
     let optional = names.iter().skip(1).rev().take_while(is_folder).count();
     names.len() - optional..=names.len()
 }
@@ -520,13 +528,9 @@ fn field(syntax: Syntax, value: Option<&str>) -> Result<String, String> {
     };
     let ends_field = value.contains([char::from(syntax.separator), '\n', '\r']);
     let needs_quotes = ends_field || value.is_empty() || value.contains('"');
-    match syntax.quote {
-        Quote::Standard if needs_quotes => Ok(format!("\"{}\"", value.replace('"', "\"\""))),
-        Quote::Backslash if needs_quotes => Ok(format!(
-            "\"{}\"",
-            value.replace('\\', "\\\\").replace('"', "\\\"")
-        )),
-        Quote::None if ends_field => Err(format!(
+    match syntax.in_quotes(value.as_bytes()) {
+        Some(quoted) if needs_quotes => Ok(String::from_utf8_lossy(&quoted).into_owned()),
+        None if ends_field => Err(format!(
             "a folder has {value:?} in its name, which a field without quotes cannot hold. Rename \
              it, or {ADVICE}"
         )),

@@ -8,7 +8,7 @@ use skysort_core::table::{ColumnType, Format, Key, KeyType, Quote, Table, key};
 use skysort_core::word;
 
 use super::csv::header::repeats_header;
-use super::csv::{Field, escapes, quoting};
+use super::csv::{Field, quoting};
 use super::fault::{Stop, excerpt};
 use super::json::grammar::skip_value;
 use super::json::unescape;
@@ -238,17 +238,11 @@ impl RowMaker {
         {
             return Err(Stop::row(record.start(), REPEATED_HEADER));
         }
-        let guesses = &self.table.guesses;
-        if (guesses.no_quoting || guesses.assume_quotes() || self.own_quote.is_some())
-            && memchr::memchr(b'"', payload).is_some()
-            && let Some(what) = quoting::doubt(&self.table, self.own_quote, payload)
-        {
-            return Err(Stop::fault(record.start(), what));
-        }
-        if guesses.no_escapes
-            && memchr::memchr(b'\\', payload).is_some()
-            && let Some(what) = escapes::doubt(&self.table, payload)
-        {
+        let is_parsed = |name: &String| {
+            self.table.output == Format::Parquet
+                || self.table.keys.iter().any(|key| key.name == *name)
+        };
+        if let Some(what) = quoting::any_doubt(&self.table, self.own_quote, payload, is_parsed) {
             return Err(Stop::fault(record.start(), what));
         }
         if payload.starts_with(BOM)

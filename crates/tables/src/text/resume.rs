@@ -1,6 +1,7 @@
 //! Where a malformed record ends, and reading goes on.
 //!
-//! That is at the end of its first line. JSON also goes on where one object follows another in a line,
+//! That is at the end of its first line, unless it is CSV whose quotes are sound.
+//! JSON also goes on where one object follows another in a line,
 //! even one that is cut short, and passes over the indented lines of an object that is printed on several.
 //!
 //! No malformed record passes a place where [a file is divided](super::align), so the same rows are bad
@@ -8,11 +9,24 @@
 
 use skysort_core::table::Format;
 
+use super::csv::{Scanner, Syntax};
+use super::fault::Stop;
 use super::json::boundary::find_seam;
 use super::json::grammar::{skip_space, skip_value};
+use super::scanner::{MAX_REST_BYTES, Record};
+use crate::MAX_RECORD_BYTES;
 
 /// Where the malformed record ends that starts `text`, or nothing if more is needed to tell.
-pub fn end_of_malformed(format: Format, text: &[u8], is_last: bool) -> Option<usize> {
+pub fn end_of_malformed(
+    format: Format,
+    syntax: Option<Syntax>,
+    text: &[u8],
+    is_last: bool,
+) -> Option<usize> {
+    if let Some(syntax) = syntax.filter(|it| it.has_quotes()) {
+        let sound = quoted_bytes(syntax, text, is_last)?;
+        return Some(sound + end_of_malformed(format, None, &text[sound..], is_last)?);
+    }
     let mut endings = memchr::memchr_iter(b'\n', text).map(|at| at + 1).peekable();
     let last = is_last.then_some(text.len());
     if format != Format::Jsonl {
@@ -27,6 +41,19 @@ pub fn end_of_malformed(format: Format, text: &[u8], is_last: bool) -> Option<us
         .or(last);
     let end = find_seam(text, end.unwrap_or(text.len())).or(end)?;
     Some(start_after_cut(&text[..end]).unwrap_or(end))
+}
+
+/// The size of the record that starts `text` if its quotes are sound, whatever its fields are, and otherwise 0.
+fn quoted_bytes(syntax: Syntax, text: &[u8], is_last: bool) -> Option<usize> {
+    let mut bytes = None;
+    let visit = &mut |record: Record<'_>| {
+        bytes = Some(record.bytes().len());
+        Err(Stop::fault(0, ""))
+    };
+    let mut scanner = Scanner::starting_in_record(syntax, &[String::new()]);
+    let is_open =
+        scanner.scan(text, 0, is_last, visit).is_ok() && !is_last && text.len() <= MAX_REST_BYTES;
+    (!is_open).then(|| bytes.filter(|&it| it <= MAX_RECORD_BYTES).unwrap_or(0))
 }
 
 /// Where the object starts that ends `text`, if only cut ones precede it. Its `{"` must be what breaks

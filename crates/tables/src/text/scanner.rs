@@ -78,6 +78,7 @@ pub struct Scanner {
     doubts_start: Option<Box<Table>>,
     format: Format,
     sets_aside: bool,
+    syntax: Option<csv::Syntax>,
     /// The records that the last scan has set aside.
     pub bad: Vec<Bad>,
 }
@@ -108,7 +109,7 @@ impl Scanner {
                 let scanner = csv::Scanner::new(syntax, &dialect.names, &table.keys);
                 // Between tabs, a bare quote is rather a sign that there is no quoting.
                 let is_sure_of_quotes =
-                    table.is_quoted || table.is_result || !syntax.separator.is_ascii_control();
+                    table.is_quoted || !is_new || !syntax.separator.is_ascii_control();
                 let scanner = scanner.taking_bare_quotes(is_sure_of_quotes);
                 Kind::Csv(scanner.doubting_escapes(is_new && !table.is_quoted))
             }
@@ -124,6 +125,7 @@ impl Scanner {
             editor: None,
             doubts_start: None,
             format: table.format,
+            syntax: csv::Syntax::of(table),
             sets_aside: table.edits.sets_aside,
             bad: Vec::new(),
         }
@@ -182,7 +184,7 @@ impl Scanner {
                     rest => break rest,
                 };
             start = self.first_record(text, start).min(at);
-            match end_of_malformed(self.format, &text[start..], is_last) {
+            match end_of_malformed(self.format, self.syntax, &text[start..], is_last) {
                 Some(bytes) if bytes <= MAX_REST_BYTES + 1 => {
                     let range =
                         start..start + lines::without_line_feed(&text[start..start + bytes]).len();
@@ -200,6 +202,25 @@ impl Scanner {
         let mut later = Vec::from_iter(self.bad.drain(..).map(|bad| (bad.at, bad.what)));
         let (at, what) = later.remove(0);
         Err(Stop::Row { at, what, later })
+    }
+
+    /// Refuses `text`, which is cut short, if the quote that is open in its `rest` may hide whole rows.
+    pub fn check_cut(&self, text: &[u8], rest: usize) -> Result<(), Stop> {
+        let (Kind::Csv(scanner), Some(syntax)) = (&self.kind, self.syntax) else {
+            return Ok(());
+        };
+        let mut starts = memchr::memchr_iter(b'\n', &text[rest..]).map(|at| rest + at + 1);
+        if !starts.any(|at| csv::title::resembles_row(text, at, false, syntax, scanner.width())) {
+            return Ok(());
+        }
+        Err(Stop::fault(
+            rest,
+            format!(
+                "{} opens a quote that is not closed before the file is cut short, so the lines after it may be rows \
+         or one value. Decompress the file, and correct or remove that line",
+                excerpt(&text[rest..])
+            ),
+        ))
     }
 
     /// Where the first record starts that follows the `end` of another in `text`.
@@ -246,13 +267,22 @@ impl Scanner {
                 first_line::check_start(&table, record.bytes())
                     .map_err(|what| Stop::fault(at, what))?;
             }
+            if let Some(what) = self.editor.as_ref().and_then(|it| it.doubt(record.bytes())) {
+                return Err(Stop::fault(at, what));
+            }
             let edited = match &mut self.editor {
                 Some(editor) => editor
                     .edit(record, account)
                     .map_err(|what| Stop::row(at, what)),
                 None => Ok(Some(record)),
             };
-            match edited.and_then(|kept| kept.map(&mut *visit).transpose()) {
+            let keep = |kept: Record<'_>| match self.syntax {
+                Some(syntax) if kept.bytes().ends_with(b"\r") && !self.needs_utf8 => {
+                    visit_in_quotes(syntax, &kept, visit)
+                }
+                _ => visit(kept),
+            };
+            match edited.and_then(|kept| kept.map(keep).transpose()) {
                 Err(Stop::Row { at, what, .. }) => self.bad.push(Bad { range, at, what }),
                 Ok(Some(())) => self
                     .editor
@@ -276,6 +306,39 @@ impl Scanner {
             (None, None) => Ok(rest),
         }
     }
+}
+
+/// Visits `record` with quotes around its last field, which has been moved there and ends in CR. A reader would
+/// take that for a part of the line's ending.
+#[cold]
+fn visit_in_quotes(
+    syntax: csv::Syntax,
+    record: &Record<'_>,
+    visit: &mut impl Visit,
+) -> Result<(), Stop> {
+    let last = syntax
+        .written_fields(record.bytes())
+        .last()
+        .unwrap_or_default();
+    let Some(quoted) = syntax.in_quotes(last) else {
+        let what = format!(
+            "{} ends in CR, so it cannot become the last field of a row without quotes. Remove the CR, or \
+             name another column last in --select",
+            excerpt(last)
+        );
+        return Err(Stop::row(record.start(), what));
+    };
+    let mut text = [
+        &record.bytes()[..record.bytes().len() - last.len()],
+        &quoted,
+    ]
+    .concat();
+    let end = text.len();
+    let values = Vec::from_iter(record.values().map(|value| {
+        text.extend_from_slice(value);
+        text.len() - value.len()..text.len()
+    }));
+    visit(Record::new(&text, 0..end, &values).starting_at(record.start()))
 }
 
 /// Where `text` stops being UTF-8. Unless it `is_last`, its last character may be cut short.

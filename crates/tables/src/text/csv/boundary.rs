@@ -1,7 +1,7 @@
 //! Proving where a record of CSV starts, from the bytes that follow an offset.
 //!
 //! A line ending is inside quotes only if the last quote before it can leave a field open, and the text
-//! after it can be the rest of a well-formed record. Otherwise a record starts there, whatever came before.
+//! after it can be the rest of a record whose quotes are sound. Otherwise a record starts there, whatever came before.
 
 use std::io;
 

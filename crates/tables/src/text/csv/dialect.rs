@@ -180,7 +180,13 @@ impl<'a> Detector<'a> {
             self.candidates(syntax)
                 .filter(|record| missing(record, keys).is_empty() && !self.shows_quoting(record))
         };
-        let sound = headers().find(|record| !is_padded_title(record) && self.is_even(record));
+        // Nothing shows that a last line is even, so it does not win over a wider one.
+        let is_shown = |record: &Candidate<'a>| {
+            self.records_after(record).next().is_some()
+                || headers().all(|it| it.width() <= record.width())
+        };
+        let sound = headers()
+            .find(|record| !is_padded_title(record) && self.is_even(record) && is_shown(record));
         sound.or_else(|| headers().next())
     }
 

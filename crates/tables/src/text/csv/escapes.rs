@@ -5,7 +5,7 @@
 
 use skysort_core::table::{Quote, Table};
 
-use super::quoting::{fits, is_parsed};
+use super::quoting::fits;
 use super::{Field, Syntax};
 use crate::text::fault::excerpt;
 use crate::text::head::Head;
@@ -23,14 +23,13 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
     table.guesses.no_escapes = !is_shown;
 }
 
-/// Why Spark may have meant other values in `record`, if that would change the result.
+/// Why Spark may have meant other values in `record`, if that would change a column that `is_parsed`.
 #[cold]
-pub fn doubt(table: &Table, record: &[u8]) -> Option<String> {
+pub fn doubt(table: &Table, record: &[u8], is_parsed: impl Fn(&String) -> bool) -> Option<String> {
     let syntax = Syntax::of(table)?;
     let mut fields = syntax.fields(record).zip(&table.dialect.as_ref()?.names);
-    let (field, name) = fields.find(|(field, name)| {
-        field.is_quoted && field.text.contains(&b'\\') && is_parsed(table, name)
-    })?;
+    let (field, name) = fields
+        .find(|(field, name)| field.is_quoted && field.text.contains(&b'\\') && is_parsed(name))?;
     let mut lines = field.text.split(|&byte| byte == b'\n');
     let shown = excerpt(lines.find(|line| line.contains(&b'\\'))?);
     (!syntax.fields(record).any(|it| shows_none(&it))).then(|| {

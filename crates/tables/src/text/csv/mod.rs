@@ -41,6 +41,22 @@ impl Syntax {
         self.quote != Quote::None
     }
 
+    /// The field that has `value` in quotes, if there are any.
+    pub fn in_quotes(self, value: &[u8]) -> Option<Vec<u8>> {
+        let escape = match self.quote {
+            Quote::Standard => b'"',
+            Quote::Backslash => b'\\',
+            Quote::None => return None,
+        };
+        let mut field = vec![b'"'];
+        for &byte in value {
+            field.extend((byte == b'"' || byte == escape).then_some(escape));
+            field.push(byte);
+        }
+        field.push(b'"');
+        Some(field)
+    }
+
     /// The fields of a well-formed `record`.
     #[inline]
     pub fn fields(self, record: &[u8]) -> impl Iterator<Item = Field<'_>> {

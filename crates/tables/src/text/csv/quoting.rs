@@ -5,7 +5,7 @@
 
 use skysort_core::table::{Format, Quote, Table};
 
-use super::{Field, Syntax};
+use super::{Field, Syntax, escapes};
 use crate::text::fault::excerpt;
 use crate::text::folders::widths;
 use crate::text::head::Head;
@@ -91,9 +91,14 @@ pub fn set(table: &mut Table, quote: Quote) {
 }
 
 /// Why the quoting of `table` may be wrong for `record`, if that would change the result. A result's
-/// record comes with its `own` quoting.
+/// record comes with its `own` quoting. The values of a column matter if it `is_parsed`.
 #[cold]
-pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String> {
+fn doubt(
+    table: &Table,
+    own: Option<Quote>,
+    record: &[u8],
+    is_parsed: impl Fn(&String) -> bool,
+) -> Option<String> {
     let syntax = Syntax::of(table)?;
     if let Some(quote) = own.filter(|&quote| is_read_otherwise(syntax, quote, record)) {
         return Some(format!(
@@ -107,7 +112,7 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
     let mut fields = syntax.fields(record).zip(&table.dialect.as_ref()?.names);
     let shown = if table.guesses.no_quoting {
         let (field, _) = fields.find(|(field, name)| match is_closed(&field.text) {
-            Some(true) => is_parsed(table, name),
+            Some(true) => is_parsed(name),
             // It would take in the next field or line.
             Some(false) => true,
             None => false,
@@ -126,7 +131,7 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
         let (_, (field, _)) = fields.enumerate().find(|(index, (field, name))| {
             table.guesses.quoting
                 && !(may_be_sparks && *index == 0)
-                && is_parsed(table, name)
+                && is_parsed(name)
                 && is_needlessly_quoted(syntax, field, is_special)
                 || joins_rows && field.text.contains(&b'\n')
         })?;
@@ -137,9 +142,23 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
     Some(either(&shown))
 }
 
-/// Whether the values of the column `name` matter to the result of `table`, and not just its bytes.
-pub fn is_parsed(table: &Table, name: &str) -> bool {
-    table.output == Format::Parquet || table.keys.iter().any(|key| key.name == name)
+/// Why any guess about the quotes or the escapes of `table` may be wrong for `record`, as in [`doubt`].
+#[inline(always)]
+pub fn any_doubt(
+    table: &Table,
+    own: Option<Quote>,
+    record: &[u8],
+    is_parsed: impl Fn(&String) -> bool,
+) -> Option<String> {
+    let guesses = &table.guesses;
+    if (guesses.no_quoting || guesses.assume_quotes() || own.is_some())
+        && memchr::memchr(b'"', record).is_some()
+        && let Some(what) = doubt(table, own, record, &is_parsed)
+    {
+        return Some(what);
+    }
+    (guesses.no_escapes && memchr::memchr(b'\\', record).is_some())
+        .then(|| escapes::doubt(table, record, is_parsed))?
 }
 
 /// The doubt about a field that is `shown` so.

@@ -22,7 +22,7 @@ pub struct Scanner {
     syntax: Syntax,
     /// How many fields a record has.
     width: usize,
-    /// Whether the next record may have fewer, because its start is unknown.
+    /// Whether the next record may have any number, because its start is unknown.
     starts_in_record: bool,
     /// Whether a line that may go on after a backslash is a fault.
     doubts_escapes: bool,
@@ -187,7 +187,7 @@ impl Scanner {
                     false => Ok(()),
                 };
             }
-            if !is_partial || fields > self.width {
+            if !is_partial {
                 return Err(self.wrong_width(record, fields));
             }
         }
