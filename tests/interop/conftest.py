@@ -10,6 +10,7 @@ import subprocess
 import uuid
 
 import pytest
+from places import place as place
 from support import REGION, client, free_port, running, serving
 
 COMMAND_SECONDS = 600

@@ -15,47 +15,6 @@ import pytest
 from support import client
 
 
-@pytest.fixture
-def place(skysort, isolated, tmp_path, monkeypatch):
-    """Writes files to the folder `in`, and sorts them."""
-    monkeypatch.chdir(tmp_path)
-
-    class Place:
-        def put(self, name, content, **options):
-            path = tmp_path / "in" / name
-            path.parent.mkdir(parents=True, exist_ok=True)
-            if isinstance(content, dict):
-                return pq.write_table(pa.table(content), path, **options)
-            if isinstance(content, list):
-                content = "".join(json.dumps(record) + "\n" for record in content)
-            return path.write_bytes(content if isinstance(content, bytes) else content.encode())
-
-        def run(self, *arguments, status=0):
-            done = skysort(isolated, *arguments, status=status)
-            return done.stderr + done.stdout
-
-        def sort(self, options, *more, inputs=("in",), output="out"):
-            """The files of the result, which has been verified."""
-            self.said = self.run("sort", *inputs, output, "--workers", 2, *options.split(), *more)
-            self.run("verify", output, "--workers", 2, *(f"--input={it}" for it in inputs))
-            self.manifest = json.loads((tmp_path / output / "_manifest.json").read_text())
-            return [f"{output}/{file['path']}" for file in self.manifest["files"]]
-
-        def table(self, *arguments, **places):
-            return pq.read_table(self.sort(*arguments, **places))
-
-        def text(self, *arguments, **places):
-            return "".join((tmp_path / file).read_text() for file in self.sort(*arguments, **places))
-
-        def refusal(self, options, *more, status=1):
-            return self.run("sort", "in", "out", "--workers", 2, *options.split(), *more, status=status)
-
-        def rejected(self, columns):
-            return duckdb.sql(f"SELECT {columns} FROM 'out/_rejected/*.jsonl' ORDER BY file, line").fetchall()
-
-    return Place()
-
-
 @pytest.mark.parametrize(
     ("a", "b", "wide"),
     [
@@ -272,8 +231,9 @@ def test_a_folder_called_na_is_text_among_others_that_are_not_read(place, condit
 def test_a_word_in_a_column_that_the_sample_leaves_open_is_not_guessed_to_be_null(place):
     for name in range(9):
         place.put(f"{name}.csv", "id,area\n" + ("10,EU\n11,NA\n" if name == 1 else f"{name},\n"))
-    assert "--null 'NA'" in place.refusal("--by id --where", "area IS NULL")
-    assert place.text("--by id --restart --where", "area <> 'EU'") == "id,area\n11,NA\n"
+    assert "NA" not in place.text("--by id --where", "area IS NULL", output="nulls")
+    assert place.manifest["records"] == 8
+    assert place.text("--by id --where", "area <> 'EU'") == "id,area\n11,NA\n"
 
 
 def test_a_quoted_literal_is_read_as_its_columns_type(place):

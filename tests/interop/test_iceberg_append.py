@@ -500,10 +500,11 @@ def test_a_folder_at_or_above_the_input_or_an_empty_one_keeps_its_files_new(lake
     assert lake.append()["records"] == 1
 
 
-def test_an_empty_folder_is_null_among_the_strings_of_csv(lake):
+def test_an_empty_folder_is_the_empty_string_among_the_strings_of_csv(lake):
     for number, value in enumerate(["a", ""]):
         lake.put(f"k={value}/1.csv", one_row(number, "csv"))
-    assert [lake.append("--where", "k IS NOT NULL")["records"], lake.append()["records"]] == [1, 1]
+    assert [lake.append("--where", "k = ''")["records"], lake.append()["records"]] == [1, 1]
+    assert [row["k"] for row in lake.rows()] == ["a", ""]
 
 
 @pytest.mark.parametrize("target", ["week", "week/1.jsonl"])

@@ -148,14 +148,6 @@ def test_a_job_that_lacks_a_part_can_be_cancelled_without_its_scratch_bucket(sta
     expect_cancelled(stand_in)
 
 
-@known_issue
-def test_a_partition_may_have_only_words_for_null(skysort, isolated, tmp_path):
-    (source := tmp_path / "in.csv").write_text("id,k\n1,NA\n2,\n3,NULL\n")
-    options = ["--by=id", "--to=parquet"]
-    skysort(isolated, "sort", source, tmp_path / "a", *options, "--partition-by=k:text")
-    expect(succeeds(isolated, "sort", source, tmp_path / "b", *options, "--partition-by=k"))
-
-
 def test_clean_stores_the_lost_manifest_of_a_result_with_an_empty_cell(skysort, stand_in, s3):
     s3.put_object(Bucket="job", Key="in/a.csv", Body=b"id,k\n1,a\n")
     sort = [*SORT, "--by=id", "--partition-by=k", "--where=id=3"]

@@ -103,7 +103,7 @@ fn partitions_of(table: &TableMetadata) -> Result<Vec<PartitionRequest>> {
         }
         let name = if period.is_some() { &field.name } else { column }.to_owned();
         Ok(PartitionRequest {
-            partition: Partition { name, period },
+            partition: Partition { clock: None, name, period },
             key: KeyRequest { name: column.to_owned(), key_type: None, descending: false },
         })
     });
@@ -223,7 +223,7 @@ impl Layout {
     pub fn of(spec: &JobSpec, job: &Table, schema: &Schema, json_ids: &[i32]) -> Result<Self> {
         let field = |key: &Key| column(schema, &job.path(&key.name).join("."));
         let mut partitions = UnboundPartitionSpec::builder();
-        for (Partition { name, period }, key) in job.partitions.iter().zip(&job.keys) {
+        for (Partition { name, period, .. }, key) in job.partitions.iter().zip(&job.keys) {
             let source = field(key).ok_or_else(|| unfit(format!("no row has `{}`", key.name)))?;
             let (transform, _) = TRANSFORMS
                 .iter()

@@ -186,13 +186,13 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
         }
         let known = entry(&mut all, &column.name);
         known.is_in_doubt |=
-            !are_strings && may_meet_unknown(&column.name, &folder.values, listing.results.iter());
+            !are_strings && may_meet_unknown(&column.name, &folder.spelt, listing.results.iter());
         known.is_empty_null = !are_strings && folder.has_null && folder.values.contains("");
         let values = match are_strings {
             true => &mut known.strings,
             false => &mut known.parsed,
         };
-        *values = ends(values.iter().chain(&folder.values));
+        *values = ends(values.iter().chain(&folder.spelt));
     }
     Ok(all)
 }

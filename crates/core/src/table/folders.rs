@@ -21,7 +21,7 @@ pub struct FolderColumn {
     /// Whether the value `NULL` is a null, as it is among numbers, times or booleans.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_null_word: bool,
-    /// Whether files without a header have it as a field of their own.
+    /// Whether a sampled file has it as a column of its own. Without a header, all then have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_field: bool,
     /// Its value in every file, if its folder is INPUT itself or lies above that.
@@ -37,6 +37,7 @@ impl FolderColumn {
             == Self {
                 profile: self.profile.clone(),
                 has_null_word: self.has_null_word,
+                is_field: self.is_field,
                 ..other.clone()
             }
     }

@@ -129,6 +129,7 @@ pub(super) fn columns<'a>(
         Ok(FolderColumn {
             has_null_word: folder.has_null_word,
             constant: folder.constant(),
+            is_field: own.is_some(),
             ..column?
         })
     });

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use skysort_core::facts::signs;
-use skysort_core::table::{ColumnType, Format, KeyType, Table};
+use skysort_core::table::{ColumnType, Format, KeyType, Quote, Table};
 
 use super::csv::header::repeats_header;
 use super::csv::{Syntax, quoting};

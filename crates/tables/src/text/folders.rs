@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use skysort_core::table::{
-    ColumnType, Dialect, Format, Key, KeyType, Quote, Table, find_columns, is_same_name, key,
+    ColumnType, Dialect, Format, Key, KeyType, Table, find_columns, is_same_name, key,
 };
 
 use super::csv::Syntax;
@@ -66,7 +66,8 @@ pub fn with_columns(
         column.constant = folder.constant();
         let mut earlier = listing.results.iter().flat_map(|it| &it.table.folders);
         column.is_field = listing.request.names.contains(&name)
-            || earlier.any(|it| it.is_field && it.name == name);
+            || earlier.any(|it| it.is_field && it.name == name)
+            || is_own_column(&bare, &name, heads)?;
         let typed = Typed::new(&column)?;
         let wants_literals = match own_type {
             Some(own_type) => own_type != ColumnType::Text,

@@ -197,9 +197,11 @@ fn delimited_table(
     let is_told =
         request.separator.is_some() || request.quote.is_some() || detector.header.is_some();
     let may_be_lines = named.is_none() && !is_told && own_keys.iter().all(means_lines);
-    // The first file may lack a key that later ones have.
+    // The first file may lack a key that later ones, or a table, have.
     let without_some = |stop| {
-        let has_others = listing.files > 1 && !may_be_lines;
+        let has_others = (listing.files > 1
+            || request.target.iter().any(|it| it.columns.is_some()))
+            && !may_be_lines;
         let fewer = own_keys.chunks(1).chain([&[][..]]).filter(|_| has_others);
         let mut found = fewer.filter_map(|keys| detector.detect(keys).ok());
         found

@@ -134,7 +134,7 @@ impl Pruner {
         }
         let values = Values::in_path(path).unwrap_or_default();
         let skips = match self.exact.as_deref() {
-            Some((table, root)) => rules_out(table, condition, values.under(root, &table.folders)),
+            Some((table, root)) => rules_out(table, condition, values, root),
             None => {
                 let of_cell = |cell| {
                     self.readings
@@ -210,18 +210,31 @@ impl Readings {
     }
 }
 
-/// Whether the decoders of `table`, which has this `condition`, keep no row that has these `values` of folders.
-fn rules_out(table: &Table, condition: &Condition, values: Values) -> bool {
+/// Whether the decoders of `table`, which has this `condition`, keep no row that has these `values` of folders
+/// below its `root`.
+fn rules_out(table: &Table, condition: &Condition, values: Values, root: &str) -> bool {
     let Ok(Some(mut filter)) = Filter::of_file(table, "") else {
         return false;
     };
-    let values = values.with_nulls(&table.folders);
+    // A row's own value must agree only with these.
+    let mut binding = table.guesses.pruning.clone();
+    binding.retain(|name| values.has(name));
+    let values = values
+        .under(root, &table.folders)
+        .with_nulls(&table.folders);
     let is_among = |names: &[String], name| names.iter().any(|it| is_same_name(it, name));
-    let folders = Vec::from_iter(table.folders.iter().map(|it| it.name.clone()));
+    let folders = Vec::from_iter(
+        table
+            .folders
+            .iter()
+            .filter(|it| !it.is_field)
+            .map(|it| it.name.clone()),
+    );
     let names = Vec::from_iter(filter.bindings().map(|it| it.name.clone()));
     for (index, name) in names.iter().enumerate().filter(|it| values.has(it.1)) {
-        let counts = is_among(&table.guesses.pruning, name)
-            || is_among(&folders, name) && !condition.has_pattern_for(name);
+        let counts = is_among(&binding, name)
+            || is_among(&folders, name)
+                && (is_among(&table.guesses.pruning, name) || !condition.has_pattern_for(name));
         let is_key = table.keys.iter().any(|it| is_same_name(&it.name, name));
         let has_no_empty = matches!(table.format, Format::Csv | Format::Tsv)
             && (is_key || table.quote() == Quote::None);

@@ -175,14 +175,12 @@ impl Scalar {
     }
 
     /// The `written` timestamp, if it has an offset just when the column has a zone. Under a given
-    /// type, one that has none may be in UTC.
+    /// type, a time or a column that has none is in UTC.
     #[inline]
     fn time(self, written: &[u8]) -> Option<Timestamp> {
         let is_utc = matches!(self.stored_as, UtcMicros | UtcNanos);
-        let fits = |time: &Timestamp| match time.offset_seconds {
-            Some(_) => is_utc,
-            None => !is_utc || self.given.is_some(),
-        };
+        let fits =
+            |time: &Timestamp| time.offset_seconds.is_some() == is_utc || self.given.is_some();
         Timestamp::parse(written).filter(fits)
     }
 

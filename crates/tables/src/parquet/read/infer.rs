@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use parquet::basic::{LogicalType, Type as Physical};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::statistics::Statistics;
-use parquet::schema::types::TypePtr;
+
 use skysort_core::records::Row;
 use skysort_core::table::{
     Clock, ColumnType, Compression, Domain, FolderColumn, Format, GivenType, Key, KeyType, Request,

@@ -1,0 +1,62 @@
+"""Text that is odd or damaged gives no row that was not written, and hides none that was."""
+
+import gzip
+import random
+
+import pytest
+
+
+def compressed(rows):
+    draw = random.Random(1)
+    return gzip.compress("".join(f"{row},{draw.randrange(999)}\n" for row in rows).encode(), mtime=0)
+
+
+@pytest.mark.parametrize("tail", [bytes(4096), compressed(range(20))], ids=["zeros", "member"])
+def test_bytes_after_a_cut_give_no_rows(place, tail):
+    for cut in range(3000, 9000, 1000):
+        place.put("a.csv.gz", compressed(range(3000))[:cut] + tail)
+        assert "is damaged" in place.refusal("--names id,n --by id:number --allow-cut-files --max-bad-rows 100%")
+
+
+def test_an_open_quote_hides_no_rows_before_a_cut(place):
+    place.put("a.csv.gz", compressed([1, '"2', *range(3, 300)])[:-30])
+    assert "line 2" in place.refusal("--names id,n --by id --allow-cut-files --max-bad-rows 5")
+
+
+@pytest.mark.parametrize("record", [b'2,"caf\xe9\n77,Main\nOslo"', b'2,"cafe\n77,Main\nOslo",x,y,z'])
+def test_a_line_inside_the_quotes_of_a_bad_record_is_no_row(place, record):
+    place.put("a.csv", b"id,note\n1,a\n" + record + b"\n3,c\n")
+    assert place.ids("--by id:number --to parquet --max-bad-rows 9") == [1, 3]
+    assert place.rejected("line") == [(3,)]
+
+
+@pytest.mark.parametrize("untitled", ["id,v\n2,b\n3,c\n", "id,v\n2,b\n"])
+def test_a_file_that_lacks_the_title_is_not_skipped_whole(place, untitled):
+    title = "Sales\nof Monday\nby the shop\n"
+    place.put("a.csv", title + "id,v\n1,a\n")
+    place.put("b.csv", title)
+    assert place.ids("--by id --skip-lines 3", output="titled") == [1]
+    place.put("c.csv", untitled)
+    assert "c.csv, line 1: --skip-lines 3" in place.refusal("--by id --skip-lines 3")
+
+
+def test_a_last_line_that_has_the_keys_name_makes_no_title_of_the_header(place):
+    place.put("a.csv", 'a,b\n"\ra"')
+    assert "has 1 field, and a row has 2" in place.refusal("--by a")
+
+
+def test_a_field_that_ends_in_cr_gets_quotes_when_it_becomes_the_last(place, tmp_path):
+    place.put("a.csv", "id,name,source\n1,bob\r,web\n")
+    (file,) = place.sort("--by name --drop source")
+    assert (tmp_path / file).read_bytes() == b'id,name\n1,"bob\r"\n'
+
+
+def test_a_result_with_a_bare_quote_between_tabs_is_an_input(place):
+    place.put("a.tsv", text := 'id\tname\n1\t27" screen\n2\t"a\tb"\n')
+    place.sort("--by id --quote standard", output="first")
+    assert place.text("--by name", inputs=["first"]) == text
+
+
+def test_selected_fields_that_have_their_columns_names_are_a_row(place):
+    place.put("a.csv", "key,value,count\nkey,value,3\n")
+    assert place.text("--by key --select key,value") == "key,value\nkey,value\n"

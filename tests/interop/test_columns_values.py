@@ -1,0 +1,181 @@
+"""A key is stored as it was sorted, and no value changes where files, weeks or folders differ."""
+
+import io
+import json
+from datetime import UTC, datetime
+
+import duckdb
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from lakes import Lake
+
+MERGE = {"inputs": ["week", "in/2"]}
+SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata"
+PAIR = pa.struct({"a": pa.string(), "at": pa.timestamp("us")})
+
+
+def weeks(place, first, second, options="--by id"):
+    """Converts the `first` file into the result `week`, and stores the `second` in `in/2`."""
+    for folder, content in enumerate([first, second], 1):
+        place.put(f"{folder}/a.{ {str: 'csv', list: 'jsonl', dict: 'parquet'}[type(content)] }", content)
+    place.sort(f"{options} --to parquet", inputs=["in/1"], output="week")
+
+
+def test_a_key_of_true_and_false_beside_strings_is_sorted_as_it_is_written(place):
+    weeks(place, "id,k\n1,True\n2,Unknown\n", "id,k\n3,True\n4,False\n")
+    assert place.ids("--by k --to parquet", **MERGE) == [4, 1, 3, 2]
+
+
+def test_a_key_that_would_be_stored_otherwise_than_it_was_sorted_does_not_commit(place):
+    weeks(place, [{"id": 1, "k": 7}, {"id": 2, "k": "bob"}], [{"id": 3, "k": "ann"}])
+    assert "would be out of order" in place.refusal("--by k --to parquet", **MERGE)
+
+
+@pytest.mark.parametrize(("first", "second"), [("1,4.1\n2,4.10\n", "3,4.3\n"), ("1,007\n", "3,7\n")])
+def test_a_merge_drops_no_distinct_string_of_a_result(place, first, second):
+    weeks(place, f"id,k\n{first}", f"id,k\n{second}")
+    assert "--unique would drop one" in place.refusal("--by k --unique --to parquet", **MERGE)
+
+
+def test_a_key_of_only_words_for_null_is_text(place):
+    place.put("a.csv", "id,k\n1,NA\n2,N/A\n3,\n")
+    assert place.ids("--by k --unique --to parquet") == [2, 1, 3]
+    assert "/k=NA/" in place.sort("--by id --partition-by k --to parquet", output="divided")[1]
+
+
+@pytest.mark.parametrize("options", ["--by k --unique", "--by id --partition-by k"])
+def test_such_words_are_not_left_as_nulls_if_no_number_follows_the_sample(place, options):
+    place.put_unsampled("csv", "id,k\n1,NA\n", "id,k\n2,\n")
+    assert "k:text" in place.refusal(options)
+
+
+def test_a_week_of_only_such_words_merges_with_numbers_as_text_too(place):
+    place.put("1/a.csv", "id,k\n1,NA\n")
+    place.put("2/a.csv", "id,k\n2,10\n3,9\n")
+    place.sort("--by k", inputs=["in/1"], output="week")
+    assert place.ids("--by k", **MERGE) == [3, 2, 1]
+
+
+def test_a_struct_of_nulls_shifts_no_check(place):
+    for n, unit in enumerate(["s", "ms"]):
+        first = {"id": [n], "s": pa.array([{"a": "x", "at": datetime(2026, 1, 1)} if n else None], PAIR)}
+        place.put(f"units/{n}.parquet", first | {"wait": pa.array([5], pa.duration(unit))})
+        place.put(f"alike/{n}.parquet", first | {"ts": pa.array([0], pa.timestamp("us", "UTC"))})
+    assert "column `wait`" in place.refusal("--by id", inputs=["in/units"])
+    assert place.ids("--by id", inputs=["in/alike"], output="alike") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["""'{"userId":1}'::json""", """'{"userid":2}'::json"""],
+        ["{'a': date '2026-01-05'}", "{'a': timestamp '2026-01-05 09:30:00'}"],
+        ["""'{"a":1}'::json""", "'{}'::json"],
+    ],
+)
+def test_variants_that_duckdb_has_shredded_differently_are_refused(place, tmp_path, values):
+    (tmp_path / "in").mkdir()
+    for n, value in enumerate(values):
+        duckdb.sql(f"COPY (SELECT {n} id, ({value})::variant v) TO 'in/{n}.parquet'")
+    assert "a variant that is stored as" in place.refusal("--by id")
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (["07"], [7]),
+        (["F"], [True]),
+        ([0], [True]),
+        (pa.array([5], pa.duration("s")), pa.array([5], pa.duration("ms"))),
+    ],
+)
+def test_a_partition_keeps_its_type_in_a_merge(place, first, second):
+    weeks(place, {"id": [1], "k": first}, {"id": [2], "k": second}, "--by id --partition-by k")
+    place.sort("--by id" + " --partition-by k" * isinstance(first, pa.Array), inputs=["in/2"], output="next")
+    assert "in one file and" in place.refusal("--by id", inputs=["week", "next"])
+
+
+@pytest.mark.parametrize("values", [["2026-03-02 09%3A00%3A00Z"], ["True", "False"], ["1.0", "2.5"]])
+def test_a_result_that_has_respelt_its_folders_is_an_input(place, values):
+    for n, value in enumerate(values):
+        place.put(f"p={value}/a.parquet", {"id": [n]})
+    place.sort("--by id --partition-by p", output="divided")
+    assert place.ids("--by id", inputs=["divided"]) == list(range(len(values)))
+
+
+def test_a_field_enters_a_column_of_json_as_json(place):
+    weeks(place, [{"id": 1, "x": 1}, {"id": 2, "x": "pro"}], 'id,x\n3,pro\n4,""\n5,2\n6,\n')
+    assert place.table("--by id --to parquet", **MERGE)["x"].to_pylist() == ["1", '"pro"', '"pro"', '""', "2", None]
+
+
+def test_a_record_with_a_name_twice_changes_no_type(place):
+    place.put("a.jsonl", '{"id":1,"n":5}\n{"id":2,"n":"five","x":1,"x":2}\n')
+    assert place.rows("--by id --to parquet --max-bad-rows 1") == [{"id": 1, "n": 5}]
+
+
+@pytest.mark.parametrize("far", ["9999-12-31 00:00:00", "9999-12-31"])
+def test_a_far_time_in_text_widens_nanoseconds(place, far):
+    place.put("a.parquet", {"id": [1], "end": pa.array([0], pa.timestamp("ns"))})
+    place.put("b.csv", f"id,end\n2,{far}\n")
+    assert place.table("--by id --to parquet")["end"][1].as_py() == datetime(9999, 12, 31)
+
+
+def test_engines_read_partitions_of_timestamps(place):
+    place.put("a.csv", "id,hour\n1,2026-01-01 00:00:00\n2,2026-01-01 09:00:00\n")
+    place.sort("--by id --partition-by hour --to parquet")
+    assert duckdb.sql("SELECT id FROM 'out/*/*.parquet' WHERE hour = '2026-01-01 09:00:00'").fetchall() == [(2,)]
+    assert [it.hour for it in pl.read_parquet("out/*/*.parquet", hive_partitioning=True)["hour"]] == [0, 9]
+
+
+@pytest.mark.parametrize("times", [["10:00Z", "10:00"], [None, "10:00Z"], ["10:00Z", None]])
+def test_a_given_timestamp_takes_the_zone_of_the_table(isolated, tmp_path, times):
+    lake = Lake(isolated, tmp_path)
+    for n, time in enumerate(times):
+        lake.put(f"{n}.jsonl", [{"id": n, "ts": time and f"2026-01-01T{time}"}])
+        lake.append("--type=ts=timestamp")
+    found = [row["ts"] and row["ts"].replace(tzinfo=UTC) for row in lake.rows()]
+    assert found == [time and datetime(2026, 1, 1, 10, tzinfo=UTC) for time in times]
+
+
+def spark_file(columns, types, **options):
+    """Parquet with the note in which Spark lists these `types`."""
+    fields = [{"name": name, "type": it, "nullable": True, "metadata": {}} for name, it in types.items()]
+    table = pa.table(columns)
+    with pq.ParquetWriter(file := io.BytesIO(), table.schema, store_schema=False, **options) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({SPARK_SCHEMA: json.dumps({"type": "struct", "fields": fields})})
+    return file.getvalue()
+
+
+def spark_fields(path):
+    note = json.loads(pq.read_metadata(path).metadata[SPARK_SCHEMA.encode()])
+    return {field["name"]: field["type"] for field in note["fields"]}
+
+
+def test_sparks_note_has_the_types_that_are_stored(place):
+    nulls = pa.array([None], pa.string())
+    types = {"id": "integer", "wait": "interval day", "u": "string"}
+    place.put("a.parquet", spark_file({"id": pa.array([1], pa.int32()), "wait": [5], "u": nulls}, types))
+    place.put("b.jsonl", [{"id": 2, "u": {"a": 1}}])
+    fields = spark_fields(place.sort("--by id --to parquet")[0])
+    assert (fields["id"], fields["wait"], fields["u"]["type"]) == ("long", "interval day", "struct")
+
+
+def test_an_interval_is_known_in_another_case(place):
+    place.put("a.parquet", spark_file({"id": [1], "wait": [5]}, {"id": "long", "wait": "long"}))
+    place.put("b.parquet", spark_file({"id": [2], "Wait": [5]}, {"id": "long", "Wait": "interval day"}))
+    assert "interval day" in place.refusal("--by id")
+
+
+def test_a_partition_of_intervals_stays_in_the_files(place):
+    place.put("a.parquet", spark_file({"id": [2], "wait": [5]}, {"id": "long", "wait": "interval day"}))
+    assert spark_fields(place.sort("--by id --partition-by wait")[0])["wait"] == "interval day"
+
+
+def test_sparks_int96_does_not_merge_with_times_that_have_no_zone(place):
+    columns = {"ts": [datetime(2026, 1, 1)]}
+    place.put("a.parquet", spark_file(columns, {"ts": "timestamp"}, use_deprecated_int96_timestamps=True))
+    place.put("b.parquet", spark_file(columns, {"ts": "timestamp_ntz"}))
+    assert "without a zone" in place.refusal("--by ts")

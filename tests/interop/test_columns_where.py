@@ -1,0 +1,146 @@
+"""`--where` compares a column as the one type that it has in the job."""
+
+from datetime import date
+
+import pytest
+from lakes import Lake
+
+CODES = "id,x\n1,7\n2,007\n3,12\n4,A7\n5,100\n6,NA\n7,55\n"
+
+
+def column(*values):
+    return "id,x\n" + "".join(f"{n},{value}\n" for n, value in enumerate(values, 1))
+
+
+@pytest.mark.parametrize(
+    ("values", "given", "condition", "ids"),
+    [
+        (["t", "f", "yes"], "boolean", "x = 'true'", [1, 3]),
+        (["2026-01-05T00:00:00+01:00", "2026-01-06"], "date", "x = DATE '2026-01-05'", [1]),
+        (["2026-01-05 09:00:00.0000005"], "timestamp[us]", "x = '2026-01-05 09:00'", [1]),
+        (["9.0999999999999996", "5.5"], "double", "x >= 9.1", [1]),
+        (["9.0999999999999996", "5.5"], None, "x >= 9.1", [1]),
+        (["9.1", "41.5"], None, "x <= 9.0999999999999996", [1]),
+        (["Oslo", '""', ""], None, "x <> 'Oslo'", [2]),
+        (["Oslo", '""', ""], None, "x IS NULL", [3]),
+        (["3.1", "3.10", "3.9"], None, "x <> '3.1'", [2, 3]),
+        (["NA", "NA", ""], None, "x IS NULL", [3]),
+        (["2026-01-05T08:00:00", "2026-01-05T10:00:00", "-"], None, "x > '2026-01-05 09:00'", [2]),
+    ],
+)
+def test_to_filter_while_converting_is_to_convert_and_then_filter(place, values, given, condition, ids):
+    place.put("a.csv", column(*values))
+    options = "--by id --to parquet" + f" --type x={given}" * bool(given)
+    assert place.ids(options, "--where", condition) == ids
+    place.sort(options, output="all")
+    assert place.ids("--by id --where", condition, inputs=["all"], output="again") == ids
+
+
+def test_a_stored_column_of_json_is_compared_as_its_records_were(place):
+    place.put("a.jsonl", [{"id": 1, "x": 7}, {"id": 2, "x": "pro"}])
+    place.sort("--by id --to parquet", output="all")
+    assert place.ids("--by id --where", "x = 'pro'", inputs=["all"]) == [2]
+
+
+@pytest.mark.parametrize(("values", "condition"), [(["3.1", "3.10"], "x <> '3.1'"), (["Oslo", ""], "x <> 'Oslo'")])
+def test_folders_are_compared_as_they_are_stored(place, values, condition):
+    for n, value in enumerate(values):
+        place.put(f"x={value}/a.csv", f"id\n{n}\n")
+    assert place.ids("--by id --where", condition) == [1]
+
+
+def test_a_late_value_that_is_no_timestamp_is_a_bad_row(place):
+    place.put_unsampled("csv", column("2026-01-01"), column("03/15/2026 10:00", "never", "2026-03-15"))
+    assert place.ids("--by id --max-bad-rows 2 --where", "x >= '2026-03-01'") == [3]
+    assert place.rejected("line") == [(2,), (3,)]
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd", "condition", "kept"),
+    [
+        ("5", ["NA", "abc"], "x <> '5'", 2),
+        ("3.1", ["3.10"], "x <> '3.1'", 1),
+        ("10", ["total"], "x < '5'", 8),
+        ("2026-01-01", ["NA", "soon"], "x IS NOT NULL", 10),
+    ],
+)
+def test_late_text_that_changes_the_answer_stops_the_job(place, usual, odd, condition, kept):
+    place.put_unsampled("csv", column(usual), column(*odd))
+    assert "x=text" in place.refusal("--by id --where", condition)
+    assert len(place.ids("--by id --restart --type x=text --where", condition)) == kept
+
+
+def test_late_text_that_changes_nothing_stops_nothing(place):
+    place.put_unsampled("csv", column("5"), column("abc", "7", "007"))
+    assert place.ids("--by id --where", "x = '7' AND x IS NOT NULL") == [2]
+
+
+@pytest.mark.parametrize(("condition", "ids"), [("x = '007'", [2]), ("x IS NOT NULL", [1, 2, 3, 4, 5, 6, 7])])
+def test_a_limit_on_bad_rows_changes_no_comparison(place, condition, ids):
+    place.put("a.csv", CODES)
+    assert place.ids("--by id --max-bad-rows 9 --where", condition) == ids
+
+
+def test_a_bad_row_makes_no_text_of_a_compared_column(place):
+    place.put("a.csv", "id,x\n1,5\n2,NA\ntotal,many\n")
+    assert place.rows("--by id:number --to parquet --max-bad-rows 1 --where", "x IS NOT NULL") == [{"id": 1, "x": 5}]
+
+
+def test_a_dropped_column_has_the_type_of_the_parquet_beside_it(place):
+    place.put("a.parquet", {"id": [8, 9], "x": ["007", "A7"]})
+    place.put("b.csv", column(7))
+    assert place.ids("--by id --to parquet --drop x --where", "x <> '007'") == [1, 9]
+
+
+def test_a_late_quote_between_tabs_is_doubted_before_it_is_compared(place):
+    place.put_unsampled("tsv", "id\tx\n1\tarm\n", 'id\tx\n2\t"27"" screen"\n')
+    assert "--quote standard" in place.refusal("--by id --where", "x LIKE '27%'")
+
+
+@pytest.mark.parametrize(
+    ("text", "condition", "stored"),
+    [(column("NA", "EU", 5), "x <> 'EU'", ["NA", "5"]), ("id,x,y\n1,10,9\n2,-,-\n", "x < y", ["10"])],
+)
+def test_a_value_that_is_kept_as_text_is_stored_as_text(place, text, condition, stored):
+    place.put("a.csv", text)
+    assert place.table("--by id --to parquet --where", condition)["x"].to_pylist() == stored
+
+
+def test_numbers_stay_numbers_once_a_word_among_them_is_filtered(place):
+    place.put("a.csv", column(10, 9, "total"))
+    assert place.table("--by x --to parquet --where", "x <> 'total'")["x"].to_pylist() == [9, 10]
+
+
+def test_filtered_rows_show_the_type_of_a_key(place):
+    place.put_unsampled("csv", "id,x\n1,\n5,2026-01-01\n", "id,x\n2,2026-03-01\n")
+    assert place.ids("--by x --where id<5") == [2] + [1] * 8
+
+
+@pytest.mark.parametrize("odd", ["total", "1e3"])
+def test_a_week_is_compared_as_the_tables_numbers(isolated, tmp_path, odd):
+    lake = Lake(isolated, tmp_path)
+    for week, rows in enumerate(["1,10\n2,3\n", f"3,10\n100,{odd}\n"]):
+        lake.put(f"{week}.csv", f"id,n\n{rows}")
+        lake.append("--where", "n > '5' AND id < 100")
+    assert lake.ids() == [1, 3]
+
+
+def test_a_file_that_its_sixth_folder_rules_out_stays_new(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    for n in (1, 2):
+        lake.put(f"a=1/b=1/c=1/d=1/e=1/f={n}/x.csv", f"id\n{n}\n")
+    lake.append("--where", " AND ".join(f"{name} = 1" for name in "abcdef"))
+    assert lake.append()["records"] == 1
+
+
+@pytest.mark.parametrize("statistics", [False, True])
+def test_a_bound_that_is_a_word_for_null_skips_no_rows(place, statistics):
+    place.put("a.csv", column(5))
+    place.put("b.parquet", {"id": [3, 4], "x": ["NA", "US"]}, write_statistics=statistics)
+    assert place.ids("--by id --to parquet --drop x --where", "x IS NOT NULL") == [1, 3, 4]
+
+
+def test_a_bound_that_cannot_be_compared_says_nothing(place):
+    place.put("a.parquet", {"id": [1, 2], "day": ["", "2026-03-01"], "n": ["NA", "70"], "at": [date(2026, 1, 1)] * 2})
+    assert place.ids("--by id --where", "day >= DATE '2026-02-01' OR n > 10") == [2]
+    assert "is a timestamp" in place.refusal("--by id --where", "\"at\" >= '2026-02'", output="other")
