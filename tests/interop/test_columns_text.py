@@ -11,9 +11,9 @@ def compressed(rows):
     return gzip.compress("".join(f"{row},{draw.randrange(999)}\n" for row in rows).encode(), mtime=0)
 
 
-@pytest.mark.parametrize("tail", [bytes(4096), compressed(range(20))], ids=["zeros", "member"])
+@pytest.mark.parametrize("tail", [bytes(4096), compressed([0])], ids=["zeros", "member"])
 def test_bytes_after_a_cut_give_no_rows(place, tail):
-    for cut in range(3000, 9000, 1000):
+    for cut in range(3000, 9000, 500):
         place.put("a.csv.gz", compressed(range(3000))[:cut] + tail)
         assert "is damaged" in place.refusal("--names id,n --by id:number --allow-cut-files --max-bad-rows 100%")
 

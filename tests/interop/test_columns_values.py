@@ -2,7 +2,7 @@
 
 import io
 import json
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 
 import duckdb
 import polars as pl
@@ -172,6 +172,15 @@ def test_an_interval_is_known_in_another_case(place):
 def test_a_partition_of_intervals_stays_in_the_files(place):
     place.put("a.parquet", spark_file({"id": [2], "wait": [5]}, {"id": "long", "wait": "interval day"}))
     assert spark_fields(place.sort("--by id --partition-by wait")[0])["wait"] == "interval day"
+
+
+def test_an_early_day_of_sparks_legacy_calendar_is_not_taken_for_another(place):
+    table = pa.table({"id": [1, 2], "d": [date(1500, 3, 11), date(2026, 1, 1)]})
+    pq.write_table(table.replace_schema_metadata({"org.apache.spark.version": "2.4.8"}), file := io.BytesIO())
+    place.put("a.parquet", file.getvalue())
+    for option in ("--partition-by=d", "--where=d<='1500-03-01'"):
+        assert "legacy calendar" in place.refusal("--by id --restart", option)
+    assert place.ids("--by id --restart --partition-by d --where d>'1582-10-15'") == [2]
 
 
 def test_sparks_int96_does_not_merge_with_times_that_have_no_zone(place):

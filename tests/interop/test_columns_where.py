@@ -144,3 +144,11 @@ def test_a_bound_that_cannot_be_compared_says_nothing(place):
     place.put("a.parquet", {"id": [1, 2], "day": ["", "2026-03-01"], "n": ["NA", "70"], "at": [date(2026, 1, 1)] * 2})
     assert place.ids("--by id --where", "day >= DATE '2026-02-01' OR n > 10") == [2]
     assert "is a timestamp" in place.refusal("--by id --where", "\"at\" >= '2026-02'", output="other")
+
+
+def test_a_folder_above_the_input_rules_out_no_row_that_has_its_own_value(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.raw += "land=all/"
+    lake.put("1.csv", "id,land\n1,DE\n2,FR\n")
+    lake.append("--where", "land = 'DE'")
+    assert lake.ids() == [1]

@@ -371,11 +371,15 @@ fn split_seal(bytes: &[u8]) -> Option<(&[u8], u64)> {
     Some((sealed.as_bytes(), digits.strip_suffix('}')?.parse().ok()?))
 }
 
-/// Whether each key of `table` is one of its columns, if it names those.
+/// Whether each key of `table` is one of its columns, if it names them all.
 fn has_its_keys(table: &Table) -> bool {
-    table.dialect.as_ref().is_none_or(|dialect| {
-        let folders = table.folders.iter().map(|column| &column.name);
-        let names = Vec::from_iter(dialect.names.iter().chain(folders));
-        table.keys.iter().all(|key| names.contains(&&key.name))
-    })
+    table
+        .dialect
+        .as_ref()
+        .filter(|_| !table.has_parquet && table.target.is_none())
+        .is_none_or(|dialect| {
+            let folders = table.folders.iter().map(|column| &column.name);
+            let names = Vec::from_iter(dialect.names.iter().chain(folders));
+            table.keys.iter().all(|key| names.contains(&&key.name))
+        })
 }

@@ -67,7 +67,8 @@ pub fn with_columns(
         let mut earlier = listing.results.iter().flat_map(|it| &it.table.folders);
         column.is_field = listing.request.names.contains(&name)
             || earlier.any(|it| it.is_field && it.name == name)
-            || is_own_column(&bare, &name, heads)?;
+            || bare.dialect.iter().all(|it| it.header.is_some())
+                && is_own_column(&bare, &name, heads)?;
         let typed = Typed::new(&column)?;
         let wants_literals = match own_type {
             Some(own_type) => own_type != ColumnType::Text,

@@ -135,6 +135,19 @@ impl Condition {
         Vec::from_iter(all.into_iter().map(|it| (&cells[it], names[it].is_none())))
     }
 
+    /// The name of each column, and the text of the literals that it is compared with.
+    pub fn literals(&self) -> impl Iterator<Item = (&String, Vec<&[u8]>)> {
+        self.values
+            .names
+            .iter()
+            .enumerate()
+            .filter_map(|(cell, name)| {
+                let name = name.as_ref()?;
+                let literals = self.partners(cell).into_iter().filter(|it| it.1);
+                Some((name, literals.map(|it| &it.0.text[..]).collect()))
+            })
+    }
+
     /// Whether it holds the column `name` to a pattern.
     pub fn has_pattern_for(&self, name: &str) -> bool {
         let is_it = |cell: usize| {

@@ -36,6 +36,14 @@ pub(in crate::parquet) fn has_legacy_calendar(pairs: &[KeyValue]) -> bool {
     Calendar::of(pairs).has_legacy_dates
 }
 
+/// Whether it moves the early values that have this `meaning`.
+pub(in crate::parquet) fn is_rebased(pairs: &[KeyValue], meaning: Meaning) -> bool {
+    matches!(
+        Calendar::of(pairs).rebasing(meaning),
+        Some(Rebasing::Legacy(_))
+    )
+}
+
 /// Which of a file's values are counted by the Julian calendar before 1582, and by Java's old
 /// rules for zones before 1900. Spark *rebases* those as it reads them.
 #[derive(Debug, Default, PartialEq)]

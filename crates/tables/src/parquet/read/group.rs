@@ -227,6 +227,9 @@ impl GroupReader<'_> {
             for column in self.layout.keys.iter().filter(|_| is_kept) {
                 column.encode(datum_of(column, index), key)?;
             }
+            for legacy in self.layout.legacy.iter().filter(|_| is_kept) {
+                legacy.check(datum_of(&legacy.column, index))?;
+            }
             filter
                 .iter_mut()
                 .for_each(|it| it.report(is_kept, &mut account.sifted.shown));

@@ -379,7 +379,9 @@ impl<'a> Known<'a> {
     /// About how many bytes of rows the whole file gives. If the sample has its first row group,
     /// the first few rows are added to `rows`.
     fn measure(&self, table: &Table, rows: &mut Vec<u8>) -> Result<f64> {
-        let layout = Layout::new(table, self.schema.clone())?;
+        let mut layout = Layout::new(table, self.schema.clone())?;
+        // The condition may leave out the rows that these refuse.
+        layout.legacy.clear();
         let (head, row_count) = (&self.sample.head, self.footer.file.num_rows() as f64);
         let estimate = self.estimate(&layout);
         let Some(group) = self

@@ -63,14 +63,22 @@ fn fill(mut decoder: impl Read, plain: &mut [u8]) -> io::Result<()> {
     has_stated_size(decoder.read(&mut [0])? == 0)
 }
 
-/// Blocks, each after its plain size and its stored size.
+/// Blocks, each after its plain size. A block is one or more chunks, each after its stored size.
 fn hadoop_lz4(mut stored: &[u8], mut plain: &mut [u8]) -> io::Result<()> {
     while !stored.is_empty() {
-        let [plain_bytes, stored_bytes] = [stored.try_get_u32()?, stored.try_get_u32()?];
-        let block = stored.split_off(..stored_bytes as usize);
-        let both = block.zip(plain.split_off_mut(..plain_bytes as usize));
-        let (block, room) = both.ok_or(io::ErrorKind::UnexpectedEof)?;
-        lz4_block(block, room)?;
+        let room = plain.split_off_mut(..stored.try_get_u32()? as usize);
+        let mut room = room.ok_or(io::ErrorKind::UnexpectedEof)?;
+        loop {
+            let stored_bytes = stored.try_get_u32()? as usize;
+            let chunk = stored
+                .split_off(..stored_bytes)
+                .ok_or(io::ErrorKind::UnexpectedEof)?;
+            let bytes = lz4_flex::block::decompress_into(chunk, room).map_err(io::Error::other)?;
+            room = &mut room[bytes..];
+            if room.is_empty() {
+                break;
+            }
+        }
     }
     has_stated_size(plain.is_empty())
 }
@@ -84,5 +92,21 @@ fn has_stated_size(has: bool) -> io::Result<()> {
     match has {
         true => Ok(()),
         false => Err(io::Error::other("its size is not that in its header")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_of_hadoops_lz4_may_have_several_chunks() {
+        let mut stored = 6u32.to_be_bytes().to_vec();
+        for chunk in [b"abc", b"def"].map(|it| lz4_flex::block::compress(it)) {
+            stored.extend((chunk.len() as u32).to_be_bytes().iter().chain(&chunk));
+        }
+        let mut plain = [0; 6];
+        hadoop_lz4(&stored, &mut plain).unwrap();
+        assert_eq!(&plain, b"abcdef");
     }
 }

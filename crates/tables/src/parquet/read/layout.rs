@@ -3,6 +3,7 @@
 use skysort_core::facts::{Shown, key_signs};
 use skysort_core::table::Table;
 
+use super::calendar::{LegacyPartition, check_condition};
 use super::compared::Compared;
 use crate::parquet::by_id::renamed;
 use crate::parquet::fault::{Fault, Result};
@@ -25,6 +26,7 @@ pub(super) struct Layout {
     pub keys: Vec<KeyColumn>,
     /// One for each of the condition's columns.
     pub compared: Vec<Compared>,
+    pub legacy: Vec<LegacyPartition>,
 }
 
 impl Layout {
@@ -47,9 +49,13 @@ impl Layout {
             }
         };
         let mut condition = Condition::of(table).map_err(Fault::Refused)?;
+        condition
+            .iter()
+            .try_for_each(|it| check_condition(table, &own, it))?;
         let names = condition.iter_mut().flat_map(Condition::columns);
         Ok(Self {
             keys: KeyColumn::all(table, &own),
+            legacy: LegacyPartition::all(table, &own),
             compared: names
                 .map(|(name, _)| Compared::new(table, name, &own))
                 .collect(),

@@ -1,5 +1,6 @@
 //! Turning Parquet files into rows.
 
+mod calendar;
 mod column;
 mod compared;
 mod delta;
