@@ -82,7 +82,8 @@ fn skipped_lines_are_left_out_wherever_the_file_is_divided() {
     }
     let table = inferred(&skipping("a"), "7,\n8,\na,b\nx,1\n").unwrap();
     assert_eq!(table.guesses.notes, [""; 0]);
-    assert_eq!(keys_of(&table, "7,\n").unwrap(), [""; 0]);
+    assert_eq!(keys_of(&table, "7,\n8,\n").unwrap(), [""; 0]);
+    assert_says(&keys_of(&table, "7,\n").unwrap_err(), "the whole file");
     let faulty = "7,\n8,\na,b\nx,1\ny\n";
     assert_says(&keys_of(&table, faulty).unwrap_err(), "f, line 5:");
     assert_says(&inferred(&skipping("a"), faulty).unwrap_err(), "f, line 5:");
