@@ -2,7 +2,9 @@
 
 use crate::world::World;
 
-const ROWS: &[u8] = b"{\"k\":2,\"u\":{\"id\":1}}\n{\"k\":1,\"u\":{\"id\":2}}\n";
+const ROWS: &[u8] = br#"{"k":2,"u":{"id":1},"at":"2026-01-01T09:00:00Z"}
+{"k":1,"u":{"id":2},"at":"2026-01-01T10:00:00Z"}
+"#;
 
 #[test]
 fn only_the_options_that_change_keys_or_rows_raise_the_format() {
@@ -10,6 +12,8 @@ fn only_the_options_that_change_keys_or_rows_raise_the_format() {
         ("--by k", 2),
         ("--by K --unique --to parquet", 2),
         ("--by u.id --partition-by k", 4),
+        ("--by k --partition-by d=day(at)", 4),
+        ("--by k --partition-by at", 6),
         ("--by u.id", 5),
         ("--by k --null=-", 5),
         ("--by k --where k>1", 5),

@@ -29,6 +29,8 @@ const COMPRESSED_FORMAT: u64 = 3;
 const PARTITIONED_FORMAT: u64 = 4;
 /// The version of any other table that [is transformed](is_transformed).
 const TRANSFORMED_FORMAT: u64 = 5;
+/// The version of a table in folders whose names have times of day.
+const CLOCKED_FORMAT: u64 = 6;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;
 /// How much of a key a manifest has, which is all of any fixed-width key.
@@ -280,7 +282,8 @@ impl Manifest {
             "its compression does not fit its format",
         )?;
         Damage::unless(
-            self.form.partitioned().is_some() == (self.format == PARTITIONED_FORMAT),
+            self.form.partitioned().is_some()
+                == matches!(self.format, PARTITIONED_FORMAT | CLOCKED_FORMAT),
             "its partitions do not fit its format",
         )?;
         Damage::unless(
@@ -302,10 +305,10 @@ fn check_format(bytes: &[u8]) -> Result<(), Damage> {
     }
     match serde_json::from_slice(bytes).map_err(Damage::new)? {
         Version {
-            format: PLAIN_FORMAT..=TRANSFORMED_FORMAT,
+            format: PLAIN_FORMAT..=CLOCKED_FORMAT,
         } => Ok(()),
         Version { format } => Err(Damage::new(format!(
-            "it has format {format}, and this version of skysort reads format {TRANSFORMED_FORMAT}"
+            "it has format {format}, and this version of skysort reads format {CLOCKED_FORMAT}"
         ))),
     }
 }
@@ -316,6 +319,10 @@ fn is_transformed(table: &Table) -> bool {
         || !table.edits.is_empty()
         || table.unique_keys.is_some()
         || table.skip_lines.is_some()
+}
+
+fn has_clock(table: &Table) -> bool {
+    table.partitions.iter().any(|it| it.clock.is_some())
 }
 
 /// Whether so many `bytes` can be so many `records` of this `form`.
