@@ -139,8 +139,8 @@ fn a_later_format_is_refused_by_its_number() {
             4,
         ),
         (
-            Manifest::decode(later("manifest.json", 6).as_bytes()).unwrap_err(),
-            5,
+            Manifest::decode(later("manifest.json", 7).as_bytes()).unwrap_err(),
+            6,
         ),
         (parsers::index(&index).unwrap_err(), 2),
     ];
