@@ -46,6 +46,9 @@ pub struct Need {
     /// Whether its drivers take slots too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_relay: bool,
+    /// Whether it is no job, but a command whose cloud driver the quota has refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_call: bool,
 }
 
 /// What the queue leaves one job.

@@ -2,9 +2,16 @@
 //!
 //! One of them is *on duty*, and another *stands by*. The time for which one is on duty is its *shift*.
 
+mod crowding;
+mod endurance;
+mod slowness;
+
 use std::time::Duration;
 
+pub use crowding::{Crowding, has_room};
+pub use endurance::{Endurance, Exhaustion};
 use serde::{Deserialize, Serialize};
+pub use slowness::Slowness;
 
 use crate::cost::{Architecture, Prices, Requests, Usage};
 use crate::functions::DRIVER_MEMORY_MIB;
@@ -14,7 +21,7 @@ use crate::tuning::TAKEOVER;
 pub const DRIVER_SLOTS: u32 = 2;
 /// Under a smaller quota those slots would slow a job by more than an eighth.
 pub const LEAST_QUOTA: u32 = 16;
-/// Under a smaller quota, a few dozen relays would crowd out their own workers.
+/// Under a smaller quota, a command looks for [room](has_room) before it starts a relay.
 pub const ROOMY_QUOTA: u32 = 256;
 /// How long a relay lasts at most.
 pub const LONGEST_LIFE: Duration = Duration::from_secs(12 * 3600);
@@ -36,8 +43,6 @@ pub const WINDING_UP: Duration = LOST.saturating_mul(2);
 
 /// A handover begins this long before a driver's time limit, or a quarter of that limit if less.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(60);
-/// Fewer shifts in a row may gain nothing by bad luck, or in a long commit.
-const MOST_IDLE_SHIFTS: u32 = 3;
 
 /// An invocation of a driver by its watcher, which hears if it dies. The next of a chain is made
 /// [`TAKEOVER`] after the death of the last that led, and so need wait for no silence.
@@ -94,71 +99,6 @@ impl Timetable {
     /// How much of its reading it may leave to be done again: a quarter of its successor's shortest shift.
     pub fn most_rereading(&self) -> Duration {
         (self.hands_over - self.retires) / 4
-    }
-}
-
-/// What a relay has lived through. A driver's own patience begins anew with its shift, so this is
-/// what ends a relay whose drivers get nowhere.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Endurance {
-    /// The time of all its shifts.
-    life: Duration,
-    /// The most work that has been seen done.
-    done_bytes: u64,
-    /// The most [revisits](crate::attempts::AttemptTable::revisits) that have been.
-    #[serde(default)]
-    revisits: u32,
-    /// The time since either grew.
-    idle: Duration,
-    /// The shifts that have begun since.
-    idle_shifts: u32,
-}
-
-/// Why a relay may not go on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exhaustion {
-    /// It has reached its [`LONGEST_LIFE`].
-    Old,
-    /// So many drivers in a row have gained nothing, in so much time.
-    Idle(u32, Duration),
-}
-
-impl Endurance {
-    /// Takes in that a driver has taken the duty, after so much `silence` of the one before.
-    pub fn begin_shift(&mut self, silence: Duration) {
-        self.idle_shifts = self.idle_shifts.saturating_add(1);
-        self.pass(silence.min(LOST));
-    }
-
-    /// Takes in that `time` has passed on duty.
-    pub fn pass(&mut self, time: Duration) {
-        self.life = self.life.saturating_add(time);
-        self.idle = self.idle.saturating_add(time);
-    }
-
-    /// Takes in the job's progress. To wait for its turn behind other jobs is not to be idle.
-    pub fn note(&mut self, done_bytes: u64, is_queued: bool) {
-        if done_bytes > self.done_bytes || is_queued {
-            (self.idle, self.idle_shifts) = (Duration::ZERO, 0);
-        }
-        self.done_bytes = self.done_bytes.max(done_bytes);
-    }
-
-    /// Takes in how many repairs and checks have been done.
-    pub fn note_revisits(&mut self, revisits: u32) {
-        if revisits > self.revisits {
-            (self.idle, self.idle_shifts, self.revisits) = (Duration::ZERO, 0, revisits);
-        }
-    }
-
-    /// Why a relay with this `patience` must end now, if it must.
-    pub fn exhaustion(&self, patience: Duration) -> Option<Exhaustion> {
-        let wasted_shifts = self.idle_shifts.saturating_sub(1);
-        let is_stuck = wasted_shifts >= MOST_IDLE_SHIFTS && self.idle >= patience;
-        match self.life >= LONGEST_LIFE {
-            true => Some(Exhaustion::Old),
-            false => is_stuck.then_some(Exhaustion::Idle(wasted_shifts, self.idle)),
-        }
     }
 }
 
@@ -222,11 +162,14 @@ pub fn expected_usage(seconds: f64) -> Usage {
     usage
 }
 
-/// For how long so many `dollars` pay for a relay, at the dearer processor's prices.
-pub fn affordable_time(dollars: f64) -> Duration {
-    let whole =
-        Prices::lambda(Architecture::X86_64).dollars(&expected_usage(LONGEST_LIFE.as_secs_f64()));
-    LONGEST_LIFE.mul_f64((dollars / whole).clamp(0.0, 1.0))
+/// What a relay costs in so much `time`, at the dearer processor's prices.
+fn dollars(time: Duration) -> f64 {
+    Prices::lambda(Architecture::X86_64).dollars(&expected_usage(time.as_secs_f64()))
+}
+
+/// For how long a `sum` of dollars pays for one.
+fn affordable_time(sum: f64) -> Duration {
+    LONGEST_LIFE.mul_f64((sum / dollars(LONGEST_LIFE)).clamp(0.0, 1.0))
 }
 
 #[cfg(test)]
@@ -243,36 +186,6 @@ mod tests {
             assert!(ages.is_sorted() && times.leaves < limit, "{times:?}");
             assert!(times.hands_over - times.retires >= limit - times.hands_over);
         }
-    }
-
-    #[test]
-    fn a_relay_ends_only_after_both_its_patience_and_three_wasted_shifts() {
-        let mut endurance = Endurance::default();
-        let mut shift = |done_bytes, is_queued| {
-            endurance.begin_shift(Duration::ZERO);
-            let verdicts = [10, 70].map(|patience| endurance.exhaustion(patience * SECOND));
-            endurance.pass(20 * SECOND);
-            endurance.note(done_bytes, is_queued);
-            verdicts.map(|it| it.is_some())
-        };
-        // Work that is lost and done again is no progress.
-        for done_bytes in [5, 4, 5, 5] {
-            assert_eq!(shift(done_bytes, false), [false, false]);
-        }
-        assert_eq!(shift(5, false), [true, false]);
-        assert_eq!(shift(5, true), [true, true]);
-        assert_eq!(shift(5, false), [false, false]);
-    }
-
-    #[test]
-    fn a_relay_that_makes_progress_ends_at_its_longest_life() {
-        let mut endurance = Endurance::default();
-        // The time in which all its drivers were lost cost nothing.
-        endurance.begin_shift(LONGEST_LIFE);
-        assert_eq!(endurance.exhaustion(SECOND), None);
-        endurance.pass(LONGEST_LIFE);
-        endurance.note(1, true);
-        assert_eq!(endurance.exhaustion(Duration::MAX), Some(Exhaustion::Old));
     }
 
     #[test]

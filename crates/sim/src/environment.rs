@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rand::Rng;
 use skysort_core::functions::Spread;
 use skysort_core::names::Scratch;
@@ -79,6 +80,11 @@ impl Environment for Surroundings {
 
     fn random(&self) -> u64 {
         self.machine.world().dice().random()
+    }
+
+    /// Computing takes no time here, and a task of its own would not be frozen with its driver.
+    fn apart(&self, task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        task
     }
 
     fn tuning(&self) -> Tuning {

@@ -34,14 +34,20 @@ pub struct Command {
 
 impl Command {
     pub fn new(tenant: &Arc<Tenant>) -> Self {
+        Self::with(tenant, |_| {})
+    }
+
+    /// One with a `change` to the scenario's settings.
+    pub fn with(tenant: &Arc<Tenant>, change: impl FnOnce(&mut Settings)) -> Self {
         let scenario = &tenant.world.scenario;
         let laptop = Surroundings::new(Machine::laptop(tenant));
-        let settings = Settings {
+        let mut settings = Settings {
             driver: scenario.driver,
             workers: scenario.workers,
             link_bytes_per_s: scenario.worker_link,
             ..Settings::default()
         };
+        change(&mut settings);
         let planned = Arc::new(Mutex::new(None));
         let first_plan = planned.clone();
         let observer = move |event| {
@@ -88,6 +94,11 @@ impl Command {
     pub async fn detach(&self) -> Result<()> {
         let (spec, options) = self.request(false);
         Box::pin(self.client.detach(&spec, options)).await
+    }
+
+    #[cfg(test)]
+    pub async fn resume(&self) -> Result<Sorted> {
+        Box::pin(self.client.resume(&self.output(), self.max_dollars)).await
     }
 
     pub async fn wait(&self) -> Result<Sorted> {

@@ -6,6 +6,8 @@
 //! Under a cost limit each worker is given an allowance, which it keeps to by itself. The closed
 //! rows and the allowances of the open ones never add up to more than the limit.
 
+use std::time::Duration;
+
 use super::attempt::{Attempt, State, Ticket};
 use super::roster::Roster;
 use super::table::{AttemptTable, LONGEST_RETURN};
@@ -23,6 +25,8 @@ const AMPLE: f64 = 3.0;
 const RISKED_SHARE: f64 = 0.1;
 /// The share of what is left that is not given to workers, since the driver makes requests too.
 const DRIVER_SHARE: f64 = 0.1;
+/// The most of a limit that is kept back for drivers that may be frozen. A small one could not pay for all.
+const FREEZE_SHARE: f64 = 0.05;
 
 /// The writes that a worker makes to stop: the one that finds its record gone, and its last record.
 const STOPPING_PUTS: f64 = 2.0;
@@ -483,8 +487,21 @@ impl AttemptTable {
             .values()
             .map(|it| it.bill().dollars() + it.unseen_dollars)
             .chain(self.unsaved_first().map(|it| it.dollars()))
-            .chain([self.drivers_bill(self.drivers.most(self.now)).dollars()])
+            .chain([self.booked_drivers_dollars()])
             .sum()
+    }
+
+    /// Any driver may be frozen, and then nothing stops it before its time limit.
+    fn booked_drivers_dollars(&self) -> f64 {
+        let until = |time| self.drivers_bill(self.drivers.most(time)).dollars();
+        let reserve = self.limit.unwrap_or(0.0).max(0.0) * FREEZE_SHARE;
+        until(Duration::MAX).min(until(self.now) + reserve)
+    }
+
+    /// How much more of that counts against the limit than is in the bill.
+    pub fn feared_drivers_dollars(&self) -> f64 {
+        (self.booked_drivers_dollars() - self.drivers_bill(self.drivers.likely(self.now)).dollars())
+            .max(0.0)
     }
 
     fn price(&self, session: u32, entry: &AttemptEntry) -> Bill {

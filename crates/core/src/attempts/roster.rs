@@ -43,6 +43,9 @@ pub enum Sequel {
         pause: Duration,
         /// The time until its limit.
         time_left: Duration,
+        /// The time after which it leaves if it can store nothing, under a cost limit.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        outage_wait: Option<Duration>,
     },
     /// It is taken to have been cut off from the store, and those figures go on to its time limit.
     CutOff {
@@ -110,7 +113,12 @@ impl DriverLine {
                 matches!(it.sequel, Sequel::CutOff { .. }),
             )
         };
-        rank(self) > rank(known)
+        match (self.sequel, known.sequel) {
+            // Its session may have a line that is a moment later than its last bulletin's.
+            (Sequel::CutOff { silence, .. }, Sequel::Runs { .. }) => known.at <= silence.0,
+            (Sequel::Runs { .. }, Sequel::CutOff { silence, .. }) => self.at > silence.0,
+            _ => rank(self) > rank(known),
+        }
     }
 }
 
@@ -163,8 +171,12 @@ impl Roster {
     pub fn note_outage(&mut self, start: Duration, now: Duration) {
         for line in self.0.values_mut() {
             if let Sequel::Runs {
-                pause, time_left, ..
+                pause,
+                time_left,
+                outage_wait,
+                ..
             } = line.sequel
+                && let time_left = time_left.min(outage_wait.unwrap_or(time_left))
                 && line.is_fresh(start)
                 && line.at.saturating_add(time_left) <= now
             {
@@ -228,6 +240,7 @@ mod tests {
     /// A driver of 1 GiB that began at 0, may run for a minute, and last spoke at 10 s.
     fn roster() -> Roster {
         let sequel = Sequel::Runs {
+            outage_wait: None,
             memory_bytes: 1 << 30,
             pause: 2 * SECOND,
             time_left: 50 * SECOND,

@@ -125,6 +125,12 @@ pub struct Leader {
     /// What started that driver, if its death would be heard of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub call: Option<Call>,
+    /// Its relay, if it runs in a function.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay: Option<u32>,
+    /// A lower limit on the job's cost, which a later command has added for that driver to find.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_dollars: Option<f64>,
 }
 
 /// What one command asked of a job.

@@ -39,6 +39,7 @@ impl Scheduler<'_> {
             wanted: wanted.unwrap_or_default().min(most),
             running,
             has_relay: self.platform.driver_slots > 0,
+            is_call: false,
         }
     }
 

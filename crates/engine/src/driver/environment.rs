@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler;
 use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Settings;
 use crate::aws::{self, SdkConfig};
@@ -51,6 +53,12 @@ pub trait Environment: Send + Sync {
     /// The scheduler's settings, which only an experiment changes.
     fn tuning(&self) -> scheduler::Tuning {
         scheduler::Tuning::DEFAULT
+    }
+
+    /// Lets `task` go on while its caller computes, until it is dropped.
+    fn apart(&self, task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        let task = AbortOnDropHandle::new(tokio::spawn(task));
+        Box::pin(async { task.await.expect("the task does not panic") })
     }
 
     /// Where [`stores`](Self::stores) has found S3, if it has been asked for a location there.

@@ -4,11 +4,13 @@
 //! does the whole [survey](crate::worker::list) itself. Otherwise workers do, so that the
 //! driver's traffic does not grow with the number of files.
 
+mod comparison;
 mod new_files;
 mod surveying;
 
 use std::time::Duration;
 
+pub(super) use comparison::Comparison;
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{Files, InputFile, Refusal, Survey, SurveyTask, Waivers, listed_parts};
@@ -255,31 +257,6 @@ impl Client {
             }
             Err(error) => Err(error),
         }
-    }
-}
-
-/// The input of a job that is resumed, for a worker to compare with the files that the job has pinned.
-pub(super) struct Comparison(Listing);
-
-impl Comparison {
-    pub fn new(stores: &Stores, request: &SortRequest) -> Self {
-        Self(Listing::unread(stores, request))
-    }
-
-    /// The work of comparing with `pinned`. It also restores a stored list that has been lost.
-    pub fn workflow(&self, pinned: &Files) -> Surveying {
-        Surveying::new(self.0.task(Some(pinned), true))
-    }
-
-    /// Fails unless that work, which is `done`, has found the input of the job in `output` as `pinned`.
-    pub async fn judge(&self, done: Surveying, output: &Store, pinned: &Files) -> Result<()> {
-        let survey = self.0.conclude(done.inquiry).await?;
-        let Some(difference) = survey.difference.filter(|_| survey.files != *pinned) else {
-            return Ok(());
-        };
-        let url = output.url("");
-        let facts = format!("the input is not as the job at {url} found it: {difference}");
-        Err(ErrorKind::Input.error(facts).with_remedy(Remedy::Restart))
     }
 }
 

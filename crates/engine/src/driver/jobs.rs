@@ -84,6 +84,7 @@ impl Client {
                 self.notice(format!("a job is left out, because {error}"));
                 return Ok(None);
             }
+            Ok(entry) if entry.need.is_call => return Ok(None),
             entry => entry?,
         };
         let is_newer_than = |most| object.age.is_some_and(|age| age < most);

@@ -46,6 +46,13 @@ impl Client {
                     (self.observer)(Event::OtherDriver);
                 }
                 self.show_leaders_progress(ledger);
+                // The heir of a dead leader will soon have workers to compare, and to stop.
+                if watch.has_seen_renewal {
+                    open.compare_here().await?;
+                    if ledger.table.is_at_limit() && open.stored.outcome.is_none() {
+                        return Err(ledger.recorder.cost_limit(&ledger.table));
+                    }
+                }
                 sleep(left.clamp(LEAST_PAUSE, PERIOD)).await;
             } else if std::mem::take(&mut is_behind) {
                 match catch_up(open, ledger.recorder.sessions()).await? {
@@ -73,7 +80,7 @@ impl Client {
         let (store, generation) = (&open.output.store, open.stored.generation);
         let session = ledger.table.session();
         let mut lease = Lease::new(store, generation, session, etag, &ledger.recorder.clock);
-        lease.sign(self.call());
+        lease.sign(self.call(), self.relay_id());
         if open.is_new {
             lease.grant_first_term(start_of(open.stored.job()?, ledger.recorder.clock.now()));
         } else {
@@ -114,6 +121,7 @@ impl Client {
             open.fleet.invoker.stop().await;
             ledger.end_run();
             ledger.recorder.term = None;
+            open.comparison.take_if(|it| it.has_passed());
         }
         Ok(ending)
     }
@@ -132,6 +140,15 @@ impl Client {
 }
 
 impl OpenJob {
+    /// Makes the comparison of the input, if the command still owes it, with no worker.
+    pub(super) async fn compare_here(&mut self) -> Result<()> {
+        if let Some(comparison) = self.comparison.as_ref().filter(|it| !it.has_passed()) {
+            Box::pin(comparison.make_here(&self.output.store, &self.stored.job()?.files)).await?;
+        }
+        self.comparison = None;
+        Ok(())
+    }
+
     /// How the job has ended, if nothing is left to do for it.
     pub(super) async fn ending(
         &self,
@@ -170,6 +187,9 @@ fn start_of(job: &Job, now: Duration) -> Duration {
 struct Watch {
     etag: Option<String>,
     since: Duration,
+    has_looked: bool,
+    /// Whether its holder has lived since the first look.
+    has_seen_renewal: bool,
 }
 
 impl Watch {
@@ -178,6 +198,8 @@ impl Watch {
         Self {
             etag: None,
             since: start_of(job, now),
+            has_looked: false,
+            has_seen_renewal: false,
         }
     }
 
@@ -186,8 +208,9 @@ impl Watch {
         let lease = sessions.lease.as_ref();
         let etag = lease.map(|lease| lease.etag.clone());
         if etag != self.etag {
-            *self = Self { etag, since: now };
+            (self.etag, self.since, self.has_seen_renewal) = (etag, now, self.has_looked);
         }
+        self.has_looked = true;
         let age = lease.and_then(|lease| lease.age).unwrap_or_default();
         let left = sessions.lapse().saturating_sub(age.max(now - self.since));
         let is_handed_back = sessions.leader().is_some_and(|leader| leader.ended);

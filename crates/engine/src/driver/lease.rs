@@ -47,6 +47,8 @@ pub(super) struct Term {
     clock: Clock,
     start_ms: Arc<AtomicU64>,
     end_ms: Arc<AtomicU64>,
+    /// The bits of the last limit that has been [asked](Lease::ask) of the holder.
+    max_dollars: Arc<AtomicU64>,
 }
 
 impl Term {
@@ -57,6 +59,11 @@ impl Term {
     /// Whether the store has just answered a renewal, and in the usual time.
     pub fn is_fresh(&self) -> bool {
         self.age() < TERM
+    }
+
+    /// The most that later commands allow the job to cost.
+    pub fn max_dollars(&self) -> f64 {
+        f64::from_bits(self.max_dollars.load(Relaxed))
     }
 
     fn begin(&self, start: Duration, extra: Duration) {
@@ -85,6 +92,7 @@ impl Lease {
             clock: clock.clone(),
             start_ms: Arc::default(),
             end_ms: Arc::default(),
+            max_dollars: Arc::new(f64::INFINITY.to_bits().into()),
         };
         Self {
             store: store.clone(),
@@ -94,15 +102,37 @@ impl Lease {
                 since: clock.now().as_secs_f64(),
                 extra: Duration::ZERO,
                 call: None,
+                relay: None,
+                max_dollars: None,
             },
             etag,
             term,
         }
     }
 
-    /// Has it say which `call` started its holder.
-    pub fn sign(&mut self, call: Option<Call>) {
-        self.leader.call = call;
+    /// Has it say which `call` started its holder, and in which `relay`.
+    pub fn sign(&mut self, call: Option<Call>, relay: Option<u32>) {
+        (self.leader.call, self.leader.relay) = (call, relay);
+    }
+
+    /// Asks the holder to keep the job to `max_dollars`. It hears of that at its next renewal.
+    pub async fn ask(
+        store: &Store,
+        generation: Generation,
+        max_dollars: f64,
+    ) -> Result<(), StoreError> {
+        let name = generation.lease();
+        while let Some(head) = store.head(&name).await?
+            && let Some(mut leader) = read_if_sound::<Leader>(store, &name).await?
+            && leader.max_dollars.is_none_or(|it| it > max_dollars)
+        {
+            leader.max_dollars = Some(max_dollars);
+            let (payload, condition) = (seal(&leader).into(), Condition::Matches(head.etag));
+            if let Written::Stored { .. } = store.write(&name, &payload, &condition).await? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// The creator of a job has a term for nothing, which saves a round trip. Other drivers count it
@@ -151,12 +181,15 @@ impl Lease {
     }
 
     /// The ETag of the lease if it is this driver's after all, because a try whose reply was lost
-    /// took effect.
+    /// took effect, or because another command has [asked](Self::ask) for a limit.
     async fn own_etag(&self) -> Result<Option<String>, StoreError> {
         let head = self.store.head(&self.name).await?;
         let leader = read_if_sound::<Leader>(&self.store, &self.name).await?;
-        let is_own = leader.is_some_and(|leader| leader.session == self.leader.session);
-        Ok(head.filter(|_| is_own).map(|head| head.etag))
+        let own = leader.filter(|leader| leader.session == self.leader.session);
+        if let Some(limit) = own.and_then(|it| it.max_dollars) {
+            self.term.max_dollars.store(limit.to_bits(), Relaxed);
+        }
+        Ok(own.and(head).map(|head| head.etag))
     }
 }
 

@@ -70,6 +70,8 @@ pub(super) struct Recorder {
     session: Session,
     /// What all of the job is expected to cost, if it is done once.
     forecast_dollars: f64,
+    /// What a cost limit keeps back for the job's end.
+    closing_dollars: f64,
     /// What must be added to the table's retrieval fee, which has all reads at the latest prices.
     repriced_dollars: f64,
     /// The sessions of a job that it has looked at, and has not joined.
@@ -128,6 +130,7 @@ impl Ledger {
                     ..Session::default()
                 },
                 forecast_dollars: 0.0,
+                closing_dollars: 0.0,
                 repriced_dollars: 0.0,
                 visited: None,
                 is_refused: false,
@@ -213,7 +216,7 @@ impl Ledger {
         if let Some(queue) = &mut self.queue {
             queue.join(job.id, output.url(""));
         }
-        recorder.forecast_dollars = forecast_dollars;
+        (recorder.forecast_dollars, recorder.closing_dollars) = (forecast_dollars, closing_dollars);
         recorder.session.files = Some(files_of(job));
         recorder.session.request = Some(request);
         recorder.job = Some(Joined {
@@ -430,11 +433,13 @@ impl Recorder {
                 end_s,
             }),
         }
+        let bill = self.bill(table);
+        (self.shift.iter()).for_each(|it| it.note_bill(bill.dollars(), table));
         Progress {
             passes,
             running: table.running(),
             seconds: self.session.seconds,
-            bill: self.bill(table),
+            bill,
             limit,
             waits_for: Vec::new(),
             phase: None,
@@ -453,9 +458,20 @@ impl Recorder {
         Some(saved)
     }
 
+    /// Takes on a lower cost limit, if a later command has asked the leader for one.
+    fn heed_limit(&mut self, table: &mut AttemptTable) {
+        if let (Some(term), Some(request)) = (&self.term, &mut self.session.request)
+            && term.max_dollars() < request.max_dollars.unwrap_or(f64::INFINITY)
+        {
+            request.max_dollars = Some(term.max_dollars());
+            table.set_limit(Some(term.max_dollars() - self.closing_dollars));
+        }
+    }
+
     /// Under a cost limit, looks in the background for workers that `table` lacks, such as those that
     /// were run twice. Without one, it is enough to find them when the job ends.
     pub fn look_around(&mut self, table: &mut AttemptTable) {
+        self.heed_limit(table);
         let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
         let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
         let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));
@@ -515,8 +531,8 @@ impl Recorder {
 
 /// The error of a job that has `spent` so much, and may have spent more `unseen`, that it cannot go on
 /// within its `limit`.
-fn cost_limit((spent, unseen): (f64, f64), limit: f64, forecast_dollars: f64) -> Error {
-    tracing::warn!(spent, limit, "stopping at the cost limit");
+pub(super) fn cost_limit((spent, unseen): (f64, f64), limit: f64, forecast_dollars: f64) -> Error {
+    tracing::warn!(spent, unseen, limit, "stopping at the cost limit");
     let enough = (spent + unseen).max(limit) + forecast_dollars * FORECAST_MARGIN;
     ErrorKind::CostLimit
         .error(format!(

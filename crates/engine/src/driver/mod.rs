@@ -43,9 +43,9 @@ mod verify;
 mod workflow;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 pub use cat::KeyBounds;
@@ -227,6 +227,8 @@ pub struct Client {
     shift: Option<Arc<Shift>>,
     /// The way to the store, if all that it does is to be in one count of requests.
     stores: Option<Stores>,
+    /// The job that its `sort` or `resume` has found or begun.
+    own_job: Arc<OnceLock<JobId>>,
 }
 
 /// The way to the store of one command.
@@ -261,6 +263,7 @@ impl Client {
             assumes_deployment: false,
             shift: None,
             stores: None,
+            own_job: Arc::default(),
         }
     }
 

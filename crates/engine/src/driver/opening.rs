@@ -43,7 +43,7 @@ pub(super) struct OpenJob {
     pub is_new: bool,
     /// The job that a new one follows.
     previous: Option<StoredJob>,
-    /// The input, if this command has not seen it, and so a worker must.
+    /// That of the input, if this command has yet to see it.
     pub comparison: Option<Comparison>,
 }
 
@@ -128,13 +128,13 @@ impl Client {
             is_busy: self.is_busy(&output, resumed, &fleet.platform).await?,
         };
         // No worker may start beside a busy job. The very command that began it resumes as `resume`
-        // does, and has the input compared once it leads.
+        // does, and owes the comparison.
         let would_list_here = pinning.is_busy && listing.is_long();
         let repeated = same_job.filter(|job| {
             let spec = || job.spec(job.request.as_ref(), &request.spec.sink.output);
             would_list_here && intent == Intent::Sort && spec() == request.spec
         });
-        let comparison = repeated.map(|_| Comparison::new(&access.stores, request));
+        let comparison = repeated.map(|_| Comparison::new(self, &access.stores, request));
         let survey = match repeated {
             Some(job) => recalled_survey(job),
             None => self.survey(listing, pinning, &fleet, &mut ledger).await?,
@@ -242,7 +242,7 @@ impl Client {
         ledger: &mut Ledger,
     ) -> Result<()> {
         if !open.is_new {
-            return Ok(());
+            return self.check_not_cancelled().await;
         }
         let mut job = Job {
             output: Some(open.output.url()),
@@ -253,7 +253,11 @@ impl Client {
         open.output.check_store(&job).await?;
         let mut previous = open.previous.take();
         let is_free = match &mut previous {
-            Some(previous) => self.make_way(&open.output, previous, false).await?,
+            Some(previous) => {
+                // That job may be the one which this driver's successor has begun.
+                self.check_on_duty().await?;
+                self.make_way(&open.output, previous, false).await?
+            }
             None => true,
         };
         open.stored = match &previous {
@@ -271,8 +275,20 @@ impl Client {
             }
         };
         open.is_new = open.stored.id() == Some(offered);
-        if open.is_new {
-            check_claim(&open.output, &open.stored, previous.as_ref()).await?;
+        let claim = async {
+            match open.is_new {
+                true => check_claim(&open.output, &open.stored, previous.as_ref()).await,
+                false => Ok(()),
+            }
+        };
+        // `cancel` leaves its mark before it looks for a job, so one of the two finds the other's record.
+        let (claim, is_wanted) = tokio::join!(claim, self.check_not_cancelled());
+        claim?;
+        if let Err(error) = is_wanted {
+            if open.is_new && error.kind() == ErrorKind::Cancelled {
+                self.make_way(&open.output, &mut open.stored, false).await?;
+            }
+            return Err(error);
         }
         open.output = open.output.of(&open.stored);
         tracing::info!(job = %offered, won = open.is_new, "offered a new job");

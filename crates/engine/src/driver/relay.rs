@@ -7,25 +7,32 @@
 //!    └──── bulletin ────┘ └───── heartbeat ── standby
 //! ```
 //!
-//! - [`records`] are all that they know of each other.
-//! - The laptop is [`starting`] a relay, [`watching`] it, or [`waiting`] for someone else's job.
+//! - [`records`] are all that they know of each other, and [`finding`] tells which relays count for a job.
+//! - The laptop is [`starting`] a relay, [`watching`] it, [`stopping`] it, or [`waiting`] for someone else's job.
 //! - A driver is on [`standby`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
+//! - On duty it gathers the news of its [`shift`], and keeps [`publishing`] them.
+//! - Both laptops and drivers are [`summoning`] the next.
 //! - A function's process is [`hosting`] it, and gathers its [`log`].
 
 mod duty;
+mod finding;
 mod hosting;
 mod log;
 mod meter;
+mod publishing;
 mod records;
+mod shift;
 mod standby;
 mod starting;
+mod stopping;
+mod summoning;
 mod waiting;
 mod watching;
 
-pub(super) use duty::Shift;
-pub use records::CloudDrivers;
+pub use finding::CloudDrivers;
 pub(super) use records::{Relay, Tallies};
 use serde::{Deserialize, Serialize};
+pub(super) use shift::Shift;
 pub(super) use starting::Subject;
 
 /// Where a sort's driver runs.

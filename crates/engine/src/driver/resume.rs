@@ -1,7 +1,7 @@
 //! `resume`: see a job to its end, knowing only its OUTPUT.
 //!
-//! The job's records say what was asked for and what the input was. So the driver lists no input,
-//! and a worker [compares it](super::input::Comparison) once this driver leads.
+//! The job's records say what was asked for and what the input was. So the driver makes no survey,
+//! and owes only a [comparison](super::input::Comparison).
 
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::{Request, Session};
@@ -21,33 +21,61 @@ use crate::error::Result;
 use crate::fate;
 use crate::store::Location;
 
+/// A job, with the client and the request that its records call for.
+struct Recalled {
+    client: Client,
+    request: SortRequest,
+    started: Instant,
+    access: Access,
+    stored: StoredJob,
+}
+
+impl Recalled {
+    async fn drive_here(self) -> Result<Sorted> {
+        let (begun, compares) = ((self.started, self.access), self.stored.outcome.is_none());
+        Box::pin((self.client).resume_here(&self.request, begun, self.stored, compares)).await
+    }
+}
+
 impl Client {
     /// Does what [`sort`](Self::sort) does for the job that is in `output` already.
     ///
     /// The job's last run gives the spec. It also gives `max_dollars`, and the function, the number
     /// and the memory of the workers, unless this call or this client's settings do.
     pub async fn resume(&self, output: &Location, max_dollars: Option<f64>) -> Result<Sorted> {
-        let started = Instant::now();
-        let recalled = Box::pin(self.recall(output, max_dollars));
-        let (client, request, access, stored) = self.interruptible(recalled).await?;
-        match (client.relay(&request, Subject::Stored(&stored))).await? {
-            Some(sorted) => Ok(sorted),
-            None => Box::pin(client.resume_here(&request, (started, access), stored, true)).await,
-        }
+        let resume = async |client: Self| {
+            let job = client.recall(output, max_dollars).await?;
+            match (job.client.relay(&job.request, Subject::Stored(&job.stored))).await? {
+                Some(sorted) => Ok(sorted),
+                None => job.drive_here().await,
+            }
+        };
+        Box::pin(self.stoppable(output, None, resume)).await
     }
 
     /// Does what [`detach`](Self::detach) does, for the job that [`resume`](Self::resume) would take up.
     pub async fn resume_detached(&self, output: &Location, max_dollars: Option<f64>) -> Result<()> {
-        let started = Instant::now();
-        let recalled = Box::pin(self.recall(output, max_dollars));
-        let (client, request, access, stored) = self.interruptible(recalled).await?;
-        if !(client.leave_to_relay(&request, Subject::Stored(&stored))).await? {
-            Box::pin(client.resume_here(&request, (started, access), stored, true)).await?;
-        }
-        Ok(())
+        let resume = async |client: Self| {
+            let job = client.recall(output, max_dollars).await?;
+            let subject = Subject::Stored(&job.stored);
+            if !job.client.leave_to_relay(&job.request, subject).await? {
+                job.drive_here().await?;
+            }
+            Ok(())
+        };
+        Box::pin(self.stoppable(output, None, resume)).await
     }
 
-    /// Sees the job `id` of `generation` to its end, as a driver in a function. It looks at the input
+    /// What [`resume`](Self::resume) gives, unless the job in `output` has yet to end.
+    pub(super) async fn resume_if_ended(&self, output: &Location) -> Result<Option<Sorted>> {
+        let job = self.recall(output, None).await?;
+        match job.stored.outcome {
+            Some(_) => job.drive_here().await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Sees the job `id` of `generation` to its end, for a relay's command. It looks at the input
     /// only if it `compares`.
     pub(super) async fn take_up(
         &self,
@@ -68,12 +96,12 @@ impl Client {
         Box::pin(self.resume_here(request, (started, access), stored, compares)).await
     }
 
-    /// The job in `output`, with the client and the request that its records call for.
-    async fn recall(
-        &self,
-        output: &Location,
-        max_dollars: Option<f64>,
-    ) -> Result<(Self, SortRequest, Access, StoredJob)> {
+    async fn recall(&self, output: &Location, max_dollars: Option<f64>) -> Result<Recalled> {
+        (self.interruptible(Box::pin(self.read_job(output, max_dollars)))).await
+    }
+
+    async fn read_job(&self, output: &Location, max_dollars: Option<f64>) -> Result<Recalled> {
+        let started = Instant::now();
         let access = self.access(output, &[]).await?;
         let output = access.output();
         // It is the look that `sort` takes, so that both refuse the same folders.
@@ -95,7 +123,13 @@ impl Client {
         let request = SortRequest::new(&job.spec(last, &output.url()), options)?;
         let client = last.map_or_else(|| self.clone(), |last| self.following(last));
         let stores = Some(access.stores.clone());
-        Ok((Self { stores, ..client }, request, access, stored))
+        Ok(Recalled {
+            client: Self { stores, ..client },
+            request,
+            started,
+            access,
+            stored,
+        })
     }
 
     /// Drives the `stored` job, for a command that has had `access` since it `started`.
@@ -113,7 +147,7 @@ impl Client {
         let entries = output.store.first_of(&fleet.scratch);
         ledger.queue = entries.map(|it| Queue::watch(it, Clock::new(self)));
         let mut open = OpenJob::existing(fleet, output, stored);
-        open.comparison = compares.then(|| Comparison::new(&access.stores, request));
+        open.comparison = compares.then(|| Comparison::new(self, &access.stores, request));
         Box::pin(self.see_through(&mut open, request, &outline, ledger)).await
     }
 

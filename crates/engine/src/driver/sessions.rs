@@ -215,6 +215,16 @@ impl Sessions {
         Some(session)
     }
 
+    /// Whether that leader runs on a laptop, has not stopped, and allows the job more than `max_dollars`.
+    pub fn laptop_allows_more(&self, max_dollars: f64) -> bool {
+        let limit = |it: &Session| it.request.as_ref()?.max_dollars;
+        let allows_more = |it: &Session| !it.ended && limit(it).is_none_or(|it| it > max_dollars);
+        let is_heard = self.silence().is_some_and(|it| it < self.lapse());
+        is_heard
+            && self.leader.is_some_and(|it| it.relay.is_none())
+            && self.leader().is_none_or(allows_more)
+    }
+
     /// What started that leader, if a watcher did.
     pub fn leaders_call(&self) -> Option<Call> {
         self.leader?.call

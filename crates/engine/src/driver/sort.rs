@@ -18,13 +18,16 @@ use skysort_core::planner::{self, Forecast};
 use skysort_core::platform::Platform;
 use skysort_core::shape::Shape;
 use skysort_core::spec::JobSpec;
+use skysort_core::table::BadRowLimit;
+use skysort_core::task::Stop;
 use skysort_units as units;
 use tokio::time::timeout;
 
 use super::committing::Ending;
+use super::lease::Lease;
 use super::ledger::Ledger;
 use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
-use super::relay::Subject;
+use super::relay::{Relay, Subject};
 use super::sessions::{Purpose, Sessions};
 use super::sweeping::Sweep;
 use super::{Client, Event, SortOptions, SortRequest};
@@ -32,6 +35,8 @@ use crate::error::{ErrorKind, Remedy, Result};
 
 /// How long someone who has stopped a sort waits to hear what its job holds.
 const TIME_TO_COUNT: Duration = Duration::from_secs(1);
+/// How long a command whose clean-up has failed still tries to store `_SUCCESS`.
+const TIME_TO_MARK: Duration = Duration::from_secs(3);
 
 /// A sort that has not been started.
 #[derive(Clone, Debug, Serialize)]
@@ -75,6 +80,25 @@ pub struct Sorted {
     pub bill: Bill,
     /// Whether it had committed before this command.
     pub already: bool,
+}
+
+impl Sorted {
+    /// This result, unless it has more bad rows than `spec` allows. Another command may have made it.
+    pub(super) fn held_to(self, spec: &JobSpec) -> Result<Self> {
+        let Self { manifest, .. } = &self;
+        let bad = manifest.rejected.map_or(0, |it| it.records);
+        let left_out = manifest.dropped.map_or(0, |it| it.records) + manifest.filtered.unwrap_or(0);
+        let all = manifest.records + left_out + bad;
+        let limit = (spec.transform.max_bad_rows).unwrap_or(BadRowLimit::Count(0));
+        if limit.allows(bad, all) {
+            return Ok(self);
+        }
+        let path = self.manifest_path;
+        Err(Stop::BadRows(format!(
+            "{bad} of {all} rows are bad, and --max-bad-rows is {limit}. A command with a higher limit has stored {path} without them"
+        ))
+        .into())
+    }
 }
 
 impl Client {
@@ -128,15 +152,17 @@ impl Client {
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
     pub async fn sort(&self, spec: &JobSpec, options: SortOptions) -> Result<Sorted> {
         let request = &SortRequest::new(spec, options)?;
-        let access = self.access(&request.output, &request.inputs.locations);
-        let client = Self {
-            stores: Some(self.interruptible(access).await?.stores),
-            ..self.clone()
+        let sort = async |client: Self| {
+            let access = client.access(&request.output, &request.inputs.locations);
+            let stores = Some(client.interruptible(access).await?.stores);
+            let client = Self { stores, ..client };
+            match client.relay(request, Subject::Requested).await? {
+                Some(sorted) => Ok(sorted),
+                None => Box::pin(client.sort_here(request)).await,
+            }
         };
-        match client.relay(request, Subject::Requested).await? {
-            Some(sorted) => Ok(sorted),
-            None => Box::pin(client.sort_here(request)).await,
-        }
+        let sorted = self.stoppable(&request.output, Some(&request.spec), sort);
+        Box::pin(sorted).await?.held_to(&request.spec)
     }
 
     /// Sorts with this process as the driver.
@@ -162,7 +188,9 @@ impl Client {
         outline: &Outline,
         mut ledger: Ledger,
     ) -> Result<Sorted> {
-        self.note_job(&open.stored);
+        self.interruptible(self.lower_relays_limits(open, request))
+            .await?;
+        self.note_job(&open.stored, open.comparison.is_none());
         let sorted = self
             .conclude(open, request, Some(outline), &mut ledger)
             .await;
@@ -219,9 +247,14 @@ impl Client {
         ledger: &mut Ledger,
     ) -> Result<Sorted> {
         let already = open.stored.outcome.is_some();
-        let ending = self
-            .interruptible(self.work(open, request, outline, ledger))
-            .await;
+        let work = async {
+            let ending = self.work(open, request, outline, ledger).await?;
+            if let Outcome::Committed { .. } = ending.outcome {
+                open.compare_here().await?;
+            }
+            Ok(ending)
+        };
+        let ending = self.interruptible(work).await;
         let (output, stored, job) = (&open.output, &open.stored, open.stored.job()?);
         let ending = match ending {
             Ok(ending) => ending,
@@ -281,6 +314,13 @@ impl Client {
         let (manifest, cleaned) =
             tokio::join!(self.interruptible(manifest), self.interruptible(clean));
         if let Err(error) = cleaned {
+            // Readers wait for that marker, so it is no mere part of the clean-up.
+            if etags.is_some() && stored.protocol() == Protocol::CURRENT {
+                let marked = timeout(TIME_TO_MARK, output.declare_success()).await;
+                if !matches!(marked, Ok(Ok(()))) {
+                    return Err(error.resumable());
+                }
+            }
             (self.observer)(Event::Leftovers(
                 error.with_remedy(Remedy::Clean(output.url())),
             ));
@@ -334,7 +374,18 @@ impl Client {
         ledger.table.set_first(open.is_new);
         ledger.table.set_first_usage(job.first_usage);
         if !open.is_new {
-            ledger.replay(&mut sessions, Purpose::Follow).await?;
+            // Workers spend on after their driver's last save, and only their own records show it.
+            let is_limited = request.options.max_dollars.is_some() && stored.outcome.is_none();
+            let purpose = match is_limited && !self.is_successor() {
+                true => Purpose::Look,
+                false => Purpose::Follow,
+            };
+            ledger.replay(&mut sessions, purpose).await?;
+            if let Some(limit) = self.new_limit(open, request)
+                && sessions.laptop_allows_more(limit)
+            {
+                Lease::ask(&output.store, stored.generation, limit).await?;
+            }
         }
         let resumable = check_resumable(job, platform);
         let ending = match (open.ending(resumable.is_ok(), &sessions).await?, resumable) {
@@ -369,6 +420,22 @@ impl Client {
         match ending {
             Some(ending) => Ok(ending),
             None => self.take_part(open, request.spec.waivers(), ledger).await,
+        }
+    }
+
+    /// The cost limit that this command brings to a job which others may be running. It holds for them too.
+    fn new_limit(&self, open: &OpenJob, request: &SortRequest) -> Option<f64> {
+        let is_new_command = self.shift.as_ref().is_none_or(|it| it.is_new_command);
+        let joins = is_new_command && !open.is_new && open.stored.outcome.is_none();
+        request.options.max_dollars.filter(|_| joins)
+    }
+
+    async fn lower_relays_limits(&self, open: &OpenJob, request: &SortRequest) -> Result<()> {
+        match self.new_limit(open, request).zip(open.stored.id()) {
+            Some((limit, job)) => {
+                Box::pin(Relay::lower_limits(&open.output.store, job, limit)).await
+            }
+            None => Ok(()),
         }
     }
 

@@ -1,5 +1,14 @@
 //! One job whose drivers run in functions.
 
+mod cost;
+mod crowding;
+mod input;
+mod slowness;
+mod stopping;
+mod waiting;
+
+use std::ops::Bound;
+
 use skysort_core::cost::{Architecture, Prices, Requests};
 use skysort_engine::{Driver, ErrorKind};
 use skysort_local_cloud::from_arguments;
@@ -13,7 +22,12 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// A job of two passes that take about a minute each, in a cloud with these `options`.
 fn scenario(options: &str) -> Scenario {
-    let cloud = "--link 10MB --memory 128MiB --client-link 20Mbit --client-round-trip 80ms";
+    scenario_at(&format!("--link 10MB {options}"))
+}
+
+/// The same, if they name the workers' link.
+fn scenario_at(options: &str) -> Scenario {
+    let cloud = "--memory 128MiB --client-link 20Mbit --client-round-trip 80ms";
     let options = format!("{cloud} {options}");
     Scenario {
         driver: Some(Driver::Cloud),
@@ -30,6 +44,45 @@ fn scenario(options: &str) -> Scenario {
 
 fn job(options: &str) -> Arc<Tenant> {
     Tenant::new(&World::new(scenario(options)), 0, false)
+}
+
+/// Has the cloud of `job` go on with the faults that these `options` name.
+fn set_faults(job: &Tenant, options: &str) {
+    let mut faults = Faults::from(&scenario(options).conditions);
+    faults.functions.timeout = job.world.conditions().functions.timeout;
+    job.world.set_faults(faults);
+}
+
+fn on_laptop(job: &Arc<Tenant>) -> Command {
+    Command::with(job, |it| it.driver = Some(Driver::Laptop))
+}
+
+fn keys(job: &Tenant, text: &str) -> Vec<String> {
+    let objects = job.objects.lock();
+    let keys = objects.starting_at(Bound::Unbounded).map(|(key, _)| key);
+    keys.filter(|it| it.contains(text))
+        .map(str::to_owned)
+        .collect()
+}
+
+/// Ends once `job` has a key with `text`.
+async fn await_key(job: &Tenant, text: &str) {
+    while keys(job, text).is_empty() {
+        sleep(SECOND / 200).await;
+    }
+}
+
+/// Presses Ctrl-C on the `run` of a `command` when the `moment` has come.
+async fn interrupted<T>(command: &Command, run: impl Future<Output = T>, moment: impl Future) -> T {
+    let press = async {
+        moment.await;
+        command.interrupt();
+    };
+    futures::join!(run, press).0
+}
+
+fn kind<T>(end: Result<T>) -> Option<ErrorKind> {
+    end.err().map(|it| it.kind())
 }
 
 fn seconds_unattended(options: &str) -> Result<f64, SimulationError> {
@@ -265,15 +318,13 @@ fn the_limit_on_cost_holds_across_handovers_with_nobody_watching() {
     }
 }
 
-/// A frozen driver counts against the limit only until the job stops, and is billed until its time is up.
+/// A frozen driver is billed until its time is up, however soon the job stops.
 #[test]
-#[should_panic(expected = "known issue")]
 fn so_it_does_if_some_of_those_drivers_are_frozen() {
     let detach = detach_with_a_limit();
     let share = |seed| detach(&format!("--pause-driver 30% --pause-for 1h --seed {seed}")).0;
     let most = (0..60).map(share).fold(0.0, f64::max);
-    assert!(most <= 1.1, "{most} of the limit");
-    assert!(most <= 1.0, "known issue: {most} of the limit");
+    assert!(most <= 1.0, "{most} of the limit");
 }
 
 #[test]

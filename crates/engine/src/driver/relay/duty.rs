@@ -1,25 +1,24 @@
 //! A driver's shift: it carries out the brief, tells of it in the bulletin, keeps a standby, and hands
 //! over to that in time.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
-use skysort_core::attempts::{AttemptTable, DriverLine, Sequel};
+use skysort_core::attempts::DriverLine;
 use skysort_core::formats::session::Limit;
-use skysort_core::relay::{BEAT, Call, Exhaustion, LONGEST_LIFE, LOST, SILENT, Silence, beat};
-use tokio::sync::Notify;
+use skysort_core::relay::{BEAT, Exhaustion, LONGEST_LIFE, LOST, SILENT, STANDBY_BEAT, Silence};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::meter::Meter;
-use super::records::{Answer, Brief, Bulletin, JobName, Seat, Tallies};
+use super::publishing::Publisher;
+use super::records::{Answer, Brief, Bulletin};
+use super::shift::{Shift, State};
 use super::standby::Member;
-use crate::driver::output::StoredJob;
+use crate::driver::ledger::cost_limit;
 use crate::driver::sessions::Copies;
-use crate::driver::{Client, Event, Settings, SortRequest, Sorted};
+use crate::driver::{Client, Event, SortRequest, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::DENIED;
 
@@ -31,40 +30,13 @@ const SUMMONS_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::f
 /// A driver's hold on the bulletin.
 pub(super) struct Duty<'a> {
     member: &'a Member<'a>,
-    seat: Seat,
+    publisher: Arc<Publisher>,
     shift: Arc<Shift>,
-}
-
-/// What the work of a shift shares with the rest of it.
-pub(in crate::driver) struct Shift {
-    pub meter: Arc<Meter>,
-    state: Mutex<State>,
-    /// Told when there is something that should not wait for the next beat.
-    news: Notify,
-    /// Whether an earlier driver of the relay has worked on the job.
-    continues: bool,
-    /// Whether the driver before died or fell silent, and did not hand over.
-    is_rescue: bool,
-    begun: Instant,
-}
-
-struct State {
-    bulletin: Bulletin,
-    events: Vec<Event>,
-    /// Those that are not known to be stored. A write can fail, or be dropped as the work ends.
-    log_pages: VecDeque<String>,
-    /// When `bulletin` was last told the time.
-    dated: Instant,
-    /// Whether the relay has only followed another driver so far.
-    is_following: bool,
-    /// Whether the work is being stopped for a handover, which the user need not hear of.
-    is_handing_over: bool,
-    tallies: Tallies,
 }
 
 /// Why a driver stops its work.
 enum Leave {
-    /// Its time is nearly up.
+    /// Its time is nearly up, or its brief has changed.
     Handover,
     /// The brief has been deleted.
     Stopped,
@@ -84,7 +56,7 @@ impl<'a> Duty<'a> {
         let Member { relay, meter, .. } = member;
         let tenure = &meter.tenure;
         let seat = relay.duty(tenure.driver, last.as_ref().map(Bulletin::write));
-        let Some(mut seat) = seat.await? else {
+        let Some(seat) = seat.await? else {
             return Ok(None);
         };
         let now = member.client.unix_time();
@@ -95,9 +67,16 @@ impl<'a> Duty<'a> {
         }
         let mut bulletin = last.unwrap_or_else(|| Bulletin {
             begun_at: now - tenure.age().as_secs_f64(),
-            is_detached: brief.is_detached,
+            has_compared: brief.has_compared,
             ..Bulletin::default()
         });
+        // So much of the silence may have been a driver's wait for the store.
+        let slow_silence = silence.min(bulletin.slowness.stretch(LOST));
+        bulletin.endurance.pass(slow_silence.saturating_sub(LOST));
+        if bulletin.is_first && !bulletin.is_orphaned(tenure.call) {
+            bulletin.slowness.suppose();
+        }
+        bulletin.is_first = true;
         (bulletin.driver, bulletin.is_vacant, bulletin.has_standby) = (tenure.driver, false, false);
         (bulletin.drivers, bulletin.spares_standby) = (meter.roster(), false);
         bulletin.seconds = bulletin.seconds.max(now - bulletin.begun_at);
@@ -107,38 +86,40 @@ impl<'a> Duty<'a> {
         // After a pause they would be old news of the parts.
         let mut tallies = std::mem::take(&mut bulletin.tallies);
         tallies.retain(|_, _| silence < LOST);
-        let dated = Instant::now();
-        if !seat.hold(&bulletin).await? {
+        // A driver may not live to write a second time.
+        bulletin.end = exhaustion(brief, &bulletin).map(|cause| Err(exhausted(cause)));
+        let shift = Arc::new(Shift::new(
+            member,
+            bulletin.clone(),
+            Instant::now(),
+            tallies,
+        ));
+        let publisher = Arc::new(Publisher {
+            shift: shift.clone(),
+            seat: seat.into(),
+            log: member.log.clone(),
+        });
+        if !publisher.store(&bulletin).await? {
             return Ok(None);
         }
         tracing::info!(relay = relay.id, ?silence, "took the duty");
-        let shift = Arc::new(Shift {
-            continues: bulletin.job.is_some(),
-            is_rescue,
-            begun: dated,
-            meter: meter.clone(),
-            news: Notify::new(),
-            state: Mutex::new(State {
-                bulletin,
-                events: Vec::new(),
-                log_pages: VecDeque::new(),
-                dated,
-                is_following: false,
-                is_handing_over: false,
-                tallies,
-            }),
-        });
         Ok(Some(Self {
             member,
-            seat,
+            publisher,
             shift,
         }))
     }
 
     /// Works until the relay ends, or another driver has the duty.
-    pub async fn serve(mut self, brief: &Brief) -> Answer {
+    pub async fn serve(self) -> Answer {
         let (member, shift) = (self.member, self.shift.clone());
         let relay = &member.relay;
+        let first = shift.state().bulletin.clone();
+        if first.end.is_some() {
+            // It has no session to keep the lines of the drivers before it.
+            let _ = timeout(STANDBY_BEAT, member.meter.sign_off(relay)).await;
+            return self.end_with(first).await;
+        }
         let has_copies = shift.state().bulletin.has_copies;
         let bundle = async {
             match has_copies {
@@ -147,11 +128,10 @@ impl<'a> Duty<'a> {
             }
         };
         // A laptop that deletes the brief and then finds no bulletin takes it that nothing was begun.
-        let (has_brief, events, bundle) =
-            tokio::try_join!(relay.has_brief(), relay.events(), bundle)?;
-        if !has_brief {
+        let (brief, events, bundle) = tokio::try_join!(relay.brief(), relay.events(), bundle)?;
+        let Some(brief) = &brief else {
             return relay.remove().await.map(|()| None);
-        }
+        };
         shift.state().events = events;
         if shift.is_rescue {
             let notice = "a cloud driver has died or fallen silent, and another has taken over";
@@ -160,10 +140,14 @@ impl<'a> Duty<'a> {
         let stop = CancellationToken::new();
         let copies = Copies::new(bundle);
         let mut work = pin!(copies.clone().serve(member.work(brief, &shift, &stop)));
+        let publishing = member
+            .client
+            .environment
+            .apart(Box::pin(self.publisher.clone().keep_on()));
         let end = tokio::select! {
             biased;
             end = &mut work => end,
-            () = self.keep_publishing() => {
+            () = publishing => {
                 tracing::info!("another driver has taken the duty");
                 stop.cancel();
                 work.await;
@@ -183,22 +167,30 @@ impl<'a> Duty<'a> {
             .clone()
             .filter(|it| it.kind() == ErrorKind::CostLimit)
         {
-            Some(limit) => timeout(SILENT, self.publish()).await.unwrap_or(Err(limit)),
-            None => self.publish().await,
+            Some(limit) => timeout(SILENT, self.publisher.publish())
+                .await
+                .unwrap_or(Err(limit)),
+            None => self.publisher.publish().await,
         };
-        let last = last.map_err(|error| failure.unwrap_or(error))?;
-        if last.is_some() {
-            member.meter.note_end();
-            relay.stop().await?;
-            relay.prune().await;
+        match last.map_err(|error| failure.unwrap_or(error))? {
+            Some(last) => self.end_with(last).await,
+            None => Ok(None),
         }
-        Ok(last)
+    }
+
+    /// Sends the other drivers away, now that the `last` bulletin is stored.
+    async fn end_with(&self, last: Bulletin) -> Answer {
+        let Member { relay, meter, .. } = self.member;
+        meter.note_end();
+        relay.stop().await?;
+        relay.prune().await;
+        Ok(Some(last))
     }
 
     /// Gives up the duty, and waits until another driver has it.
-    async fn hand_over(&mut self, brief: &Brief) -> Result<()> {
+    async fn hand_over(&self, brief: &Brief) -> Result<()> {
         self.shift.vacate();
-        self.publish().await?;
+        self.publisher.publish().await?;
         let relay = &self.member.relay;
         let succession = async {
             loop {
@@ -215,74 +207,9 @@ impl<'a> Duty<'a> {
             never = self.member.keep_standby(brief, &self.shift) => match never {},
         }
     }
-
-    /// Ends when the duty is lost. Whether an outage ends the command is for the work to say.
-    async fn keep_publishing(&mut self) {
-        let (member, shift) = (self.member, self.shift.clone());
-        // A page can take so long that the driver would look dead, if its bulletin waited for that.
-        let logging = async {
-            loop {
-                sleep(BEAT).await;
-                let _ = member.store_log(&shift).await;
-            }
-        };
-        let beating = async {
-            loop {
-                let pause = shift.pause_after(&shift.state().bulletin);
-                let _ = timeout(pause, shift.news.notified()).await;
-                if let Ok(None) = self.beat().await {
-                    return;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            () = beating => {}
-            () = logging => {}
-        }
-    }
-
-    /// Stores the rest of the log, and then makes a [`beat`](Self::beat).
-    async fn publish(&mut self) -> Result<Option<Bulletin>> {
-        self.member.store_log(&self.shift).await?;
-        self.beat().await
-    }
-
-    /// Stores the bulletin and gives it, unless the duty is lost.
-    async fn beat(&mut self) -> Result<Option<Bulletin>> {
-        if let Some(events) = self.shift.unstored_events() {
-            self.member.relay.set_events(&events).await?;
-            self.shift.state().bulletin.events = events.len();
-        }
-        let bulletin = self.shift.next_bulletin();
-        if !self.seat.hold(&bulletin).await? {
-            return Ok(None);
-        }
-        // A line that is given once the session has ended is in no bill.
-        if let Some(line) =
-            (bulletin.drivers.line(bulletin.driver)).filter(|it| it.sequel != Sequel::Presumed)
-        {
-            self.shift.meter.note_told(line);
-        }
-        Ok(Some(bulletin))
-    }
 }
 
 impl Member<'_> {
-    /// Stores what has been logged so far, in pages that the next bulletin counts.
-    async fn store_log(&self, shift: &Shift) -> Result<()> {
-        shift.state().log_pages.extend(self.log.take());
-        let next_page = || shift.state().log_pages.front().cloned();
-        while let Some(lines) = next_page() {
-            let number = shift.state().bulletin.log_pages;
-            self.relay.set_log_page(number, &lines).await?;
-            let mut state = shift.state();
-            state.bulletin.log_pages += 1;
-            state.log_pages.pop_front();
-        }
-        Ok(())
-    }
-
     /// Stores the `copies` whenever they would spare a successor a good part of its shift.
     async fn keep_copies(&self, copies: &Copies, shift: &Shift) -> Infallible {
         loop {
@@ -314,11 +241,15 @@ impl Member<'_> {
         let leave = tokio::select! {
             biased;
             end = &mut command => return Some(end),
-            leave = self.await_time_up(&brief.settings, shift) => leave,
-            () = self.await_stop(shift) => Leave::Stopped,
-            twin = self.await_twin(brief, shift), if !brief.is_detached && !shift.continues => Leave::Twin(twin),
+            leave = self.await_time_up(brief, shift) => leave,
+            leave = self.await_change(brief) => leave,
+            never = self.clear_away(shift) => match never {},
+            twin = self.await_twin(brief, shift), if !shift.continues => Leave::Twin(twin),
         };
         shift.state().is_handing_over = matches!(leave, Leave::Handover | Leave::Twin(_));
+        if let Leave::Handover = leave {
+            self.meter.note_handover();
+        }
         stop.cancel();
         match (leave, command.await) {
             (Leave::Handover, _) => None,
@@ -333,57 +264,74 @@ impl Member<'_> {
         }
     }
 
-    async fn await_time_up(&self, settings: &Settings, shift: &Shift) -> Leave {
+    async fn await_time_up(&self, brief: &Brief, shift: &Shift) -> Leave {
         loop {
-            if let Some(leave) = self.time_up(settings, &shift.state().bulletin) {
+            if let Some(leave) = self.time_up(brief, &shift.state().bulletin) {
                 return leave;
             }
             sleep(BEAT / 4).await;
         }
     }
 
-    fn time_up(&self, settings: &Settings, bulletin: &Bulletin) -> Option<Leave> {
-        let limit = bulletin.progress.as_ref().and_then(|it| it.limit);
-        let patience = settings.patience_at(limit == Some(Limit::Quota));
+    fn time_up(&self, brief: &Brief, bulletin: &Bulletin) -> Option<Leave> {
+        self.meter
+            .note_limit(brief.options.max_dollars, &bulletin.endurance);
         let shift_end = match bulletin.has_standby {
             true => self.timetable.hands_over,
             false => self.timetable.resigns,
         };
-        let exhausted = bulletin
-            .endurance
-            .exhaustion(patience)
-            .map(Leave::Exhausted);
+        let exhausted = exhaustion(brief, bulletin).map(Leave::Exhausted);
         exhausted.or((self.meter.tenure.age() >= shift_end).then_some(Leave::Handover))
     }
 
-    /// Ends when the brief is gone. Once the relay has a job, it also clears away earlier relays, so
-    /// that no `wait` starts one of those again.
-    async fn await_stop(&self, shift: &Shift) {
-        let mut has_cleared = shift.continues;
+    /// Ends when the `brief` is gone, or a later command has lowered its limit. The next driver goes by that.
+    async fn await_change(&self, brief: &Brief) -> Leave {
+        let mut known = None;
         loop {
             sleep(BEAT).await;
-            if self.relay.has_brief().await == Ok(false) {
-                return;
-            }
-            let job = shift.state().bulletin.job;
-            if let Some(job) = job.filter(|_| !has_cleared) {
-                has_cleared = self
-                    .relay
-                    .remove_silent_others(job.id, &self.meter)
-                    .await
-                    .is_ok();
+            match self.relay.briefs_etag().await {
+                Ok(None) => return Leave::Stopped,
+                Ok(etag) if etag != known => match self.relay.brief().await {
+                    Ok(Some(it)) if it.options.max_dollars != brief.options.max_dollars => {
+                        return Leave::Handover;
+                    }
+                    Ok(Some(_)) => known = etag,
+                    _ => {}
+                },
+                _ => {}
             }
         }
     }
 
+    /// Clears away earlier relays, once this one has found its job.
+    async fn clear_away(&self, shift: &Shift) -> Infallible {
+        let mut has_cleared = shift.continues;
+        while !has_cleared {
+            sleep(BEAT).await;
+            let job = shift.state().bulletin.job;
+            if let Some(job) = job {
+                has_cleared = (self.relay.remove_silent_others(job.id, &self.meter).await).is_ok();
+            }
+        }
+        std::future::pending().await
+    }
+
     /// Gives a relay that this one only follows, and that its laptop may as well watch instead.
     async fn await_twin(&self, brief: &Brief, shift: &Shift) -> u32 {
+        let mut seen = None;
         let mut pause = BEAT;
         loop {
             sleep(pause).await;
             if let Some(job) = shift.followed_job() {
                 if let Ok(Some(twin)) = self.relay.twin(job.id, brief).await {
-                    return twin;
+                    // With no laptop left to start another driver, it must be seen to live.
+                    let (id, write) = (twin.relay.id, twin.bulletin.map(|it| it.write()));
+                    let lives = seen
+                        .replace((id, write))
+                        .is_some_and(|it| it.0 == id && it.1 != write);
+                    if lives || !brief.is_detached {
+                        return id;
+                    }
                 }
                 pause *= 2;
             }
@@ -393,7 +341,7 @@ impl Member<'_> {
     /// Watches the standby, and summons another whenever there is none.
     async fn keep_standby(&self, brief: &Brief, shift: &Shift) -> Infallible {
         let tenure = &self.meter.tenure;
-        let mut summoner = self.client.summoner(&self.relay, &brief.settings);
+        let mut summoner = self.client.summoner(&self.relay, brief);
         let (mut silence, mut looked) = (Silence::default(), Instant::now());
         let (mut next_summons, mut pause) = (Instant::now(), SUMMONS_PAUSE.0);
         let mut first_seen = None;
@@ -420,13 +368,22 @@ impl Member<'_> {
                     is_following,
                     ..
                 } = &mut *shift.state();
-                bulletin.spares_standby = *is_following && is_young && !brief.is_detached;
+                let is_spare =
+                    *is_following && !brief.is_detached || bulletin.crowding.spares_standby();
+                bulletin.spares_standby = is_spare && is_young && !bulletin.is_vacant;
                 bulletin.has_standby = has_standby && !bulletin.spares_standby;
                 has_standby || bulletin.spares_standby
             };
+            // While this driver can store nothing, neither could another.
+            let patience = shift.state().bulletin.slowness.stretch(2 * STANDBY_BEAT);
+            let patience = if shift.state().bulletin.is_vacant {
+                Duration::MAX
+            } else {
+                patience
+            };
             if needs_none {
                 (next_summons, pause) = (looked, SUMMONS_PAUSE.0);
-            } else if looked >= next_summons {
+            } else if looked >= next_summons && self.meter.untold_time() < patience {
                 if let Err(error) = summoner.send().await {
                     shift.hear(Event::Notice(format!(
                         "the job has no standby driver, and may stop unless it is watched: {error}"
@@ -444,56 +401,6 @@ impl Member<'_> {
 }
 
 impl Client {
-    /// Tells this driver's relay, if it has one, of the job that it has found or begun.
-    pub(in crate::driver) fn note_job(&self, stored: &StoredJob) {
-        if let Some(shift) = &self.shift {
-            let job = JobName::of(stored);
-            shift.meter.note_job(job);
-            if std::mem::replace(&mut shift.state().bulletin.job, job) != job {
-                shift.news.notify_one();
-            }
-        }
-    }
-
-    /// Tells it that this driver has taken the job's lease.
-    pub(in crate::driver) fn note_lead(&self) {
-        if let Some(shift) = &self.shift {
-            let mut state = shift.state();
-            (state.is_following, state.bulletin.has_led) = (false, true);
-        }
-    }
-
-    /// Tells it of the progress that only the job's `table` shows.
-    pub(in crate::driver) fn note_attempts(&self, table: &AttemptTable) {
-        if let Some(shift) = &self.shift {
-            (shift.state().bulletin.endurance).note_revisits(table.revisits());
-        }
-    }
-
-    /// Tells it that the manifest was stored so long `ago`.
-    pub(in crate::driver) fn note_commit(&self, ago: Duration) {
-        if let Some(shift) = &self.shift {
-            let mut state = shift.state();
-            let now_s = state.bulletin.seconds + state.dated.elapsed().as_secs_f64();
-            (state.bulletin.committed_s).get_or_insert(now_s - ago.as_secs_f64());
-        }
-    }
-
-    /// What started this driver, if a watcher did.
-    pub(in crate::driver) fn call(&self) -> Option<Call> {
-        self.shift.as_ref()?.meter.tenure.call
-    }
-
-    /// Whether an earlier driver of the same command has worked on the job.
-    pub(in crate::driver) fn is_successor(&self) -> bool {
-        self.shift.as_ref().is_some_and(|it| it.continues)
-    }
-
-    /// Whether this driver is stopping only so that another can go on.
-    pub(in crate::driver) fn is_handing_over(&self) -> bool {
-        (self.shift.as_ref()).is_some_and(|it| it.state().is_handing_over)
-    }
-
     /// Does what `brief` asks. A survey does without some permissions, so it waits for none, and is
     /// repeated instead if its role may just have been given one.
     async fn carry_out(&self, brief: &Brief, shift: &Shift) -> Result<Sorted> {
@@ -515,7 +422,7 @@ impl Client {
     async fn try_brief(&self, brief: &Brief, bulletin: &Bulletin) -> Result<Sorted> {
         let request = &SortRequest::new(&brief.spec, brief.options)?;
         // A command looks at its input once, however many drivers it has.
-        let compares = brief.job.is_some() && bulletin.progress.is_none();
+        let compares = !bulletin.has_compared;
         let mut sorted = match bulletin.job.or(brief.job) {
             Some(job) => Box::pin(self.take_up(request, job.generation, job.id, compares)).await?,
             None => Box::pin(self.sort_here(request)).await?,
@@ -526,92 +433,17 @@ impl Client {
     }
 }
 
-impl Shift {
-    fn hear(&self, event: Event) {
-        let mut state = self.state();
-        state.is_following |= matches!(event, Event::OtherDriver) && !self.continues;
-        match event {
-            _ if state.is_handing_over => {}
-            // It waits for the lease of the driver that it has replaced.
-            Event::OtherDriver if self.is_rescue && state.bulletin.has_led => {}
-            Event::Progress(progress) => {
-                let done_bytes = progress.passes.iter().map(|it| it.done_bytes).sum();
-                (state.bulletin.endurance).note(done_bytes, !progress.waits_for.is_empty());
-                state.bulletin.progress = Some(progress);
-            }
-            event if state.events.iter().any(|told| repeats(&event, told)) => {}
-            event => {
-                state.events.push(event);
-                self.news.notify_one();
-            }
-        }
-    }
-
-    /// Lets `change` work on the part of a tally that would be left to the next driver.
-    pub fn with_tallies<T>(&self, change: impl FnOnce(&mut Tallies) -> T) -> T {
-        change(&mut self.state().tallies)
-    }
-
-    fn vacate(&self) {
-        let mut state = self.state();
-        state.bulletin.tallies = std::mem::take(&mut state.tallies);
-        state.bulletin.is_vacant = true;
-    }
-
-    /// The job, if the relay has only followed another driver at it.
-    fn followed_job(&self) -> Option<JobName> {
-        let state = self.state();
-        state
-            .bulletin
-            .job
-            .filter(|_| state.is_following && !state.bulletin.has_led)
-    }
-
-    /// All the events, if some are new.
-    fn unstored_events(&self) -> Option<Vec<Event>> {
-        let state = self.state();
-        (state.events.len() > state.bulletin.events).then(|| state.events.clone())
-    }
-
-    fn next_bulletin(&self) -> Bulletin {
-        let State {
-            bulletin, dated, ..
-        } = &mut *self.state();
-        let time = std::mem::replace(dated, Instant::now()).elapsed();
-        bulletin.beat += 1;
-        bulletin.seconds += time.as_secs_f64();
-        bulletin.endurance.pass(time);
-        bulletin.drivers = self.meter.roster();
-        let (pause, line) = (
-            self.pause_after(bulletin),
-            bulletin.drivers.line(bulletin.driver),
-        );
-        if pause > BEAT && line.is_some_and(|it| matches!(it.sequel, Sequel::Runs { .. })) {
-            (bulletin.drivers).hear(bulletin.driver, self.meter.line(pause));
-        }
-        bulletin.clone()
-    }
-
-    /// The longest time from `bulletin` until the next.
-    fn pause_after(&self, bulletin: &Bulletin) -> Duration {
-        beat(bulletin.deaths.unwrap_or(0), self.begun.elapsed())
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// Whether `event` says again what the user has been `told`, as a successor's do.
-fn repeats(event: &Event, told: &Event) -> bool {
-    match (event, told) {
-        (Event::Notice(text), Event::Notice(told)) => text == told,
-        _ => std::mem::discriminant(event) == std::mem::discriminant(told),
-    }
+/// Why the relay with this `brief` and `bulletin` must end now, if it must.
+fn exhaustion(brief: &Brief, bulletin: &Bulletin) -> Option<Exhaustion> {
+    let limit = bulletin.progress.as_ref().and_then(|it| it.limit);
+    let patience = brief.settings.patience_at(limit == Some(Limit::Quota));
+    let endurance = &bulletin.endurance;
+    (endurance.exhaustion(patience)).or(endurance.overspending(brief.options.max_dollars))
 }
 
 fn exhausted(cause: Exhaustion) -> Error {
     let error = match cause {
+        Exhaustion::Dear(spent, limit) => cost_limit((spent, 0.0), limit, limit),
         Exhaustion::Old => ErrorKind::Limit.error(format!(
             "the job was stopped after {} hours, the longest that cloud drivers work for one command",
             LONGEST_LIFE.as_secs() / 3600

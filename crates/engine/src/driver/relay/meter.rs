@@ -4,8 +4,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::{DriverLine, Roster, Sequel};
-use skysort_core::relay::{BEAT, Call, SILENT, STANDBY_BEAT};
-use tokio::time::Instant;
+use skysort_core::relay::{BEAT, Call, Endurance, SILENT, STANDBY_BEAT};
+use tokio::time::{Instant, sleep};
 
 use super::records::{JobName, Relay};
 use crate::driver::clock::Clock;
@@ -40,8 +40,13 @@ struct State {
     job: Option<JobName>,
     /// The last line of its own that another driver can have seen.
     told: Option<DriverLine>,
+    /// Its age when the store confirmed that.
+    told_after: Duration,
+    /// How long it stays without such news.
+    outage_wait: Option<Duration>,
     /// Whether its session has ended.
     is_closed: bool,
+    hands_over: bool,
     may_owe: bool,
 }
 
@@ -65,6 +70,7 @@ impl Meter {
 
     /// Its own line, if the next is to come after `pause`.
     pub(super) fn line(&self, pause: Duration) -> DriverLine {
+        let outage_wait = self.state().outage_wait;
         let Tenure {
             memory_bytes,
             time_limit,
@@ -83,19 +89,29 @@ impl Meter {
                 memory_bytes,
                 pause,
                 time_left,
+                outage_wait,
             },
         }
     }
 
     /// All its lines, as the driver on duty passes them on.
     pub fn roster(&self) -> Roster {
-        let state = self.state();
-        let mut roster = state.others.clone();
-        roster.hear(self.tenure.driver, self.line(BEAT));
+        let (line, state) = (self.line(BEAT), self.state());
+        let mut roster = Roster::default();
+        roster.hear(self.tenure.driver, line);
+        if !state.hands_over {
+            roster.merge(&state.others);
+        }
         if state.is_closed {
             roster.dismiss(self.clock.now());
         }
+        roster.merge(&state.others);
         roster
+    }
+
+    /// Takes in that the other drivers are to stay when this one leaves.
+    pub(super) fn note_handover(&self) {
+        self.state().hands_over = true;
     }
 
     /// Drops the lines that the job has `stored`, which keeps the bulletin small.
@@ -148,7 +164,33 @@ impl Meter {
     }
 
     pub(super) fn note_told(&self, line: DriverLine) {
-        self.state().told = Some(line);
+        let mut state = self.state();
+        state.told_after = self.tenure.age();
+        // A line that is given once the session has ended is in no bill.
+        if line.sequel != Sequel::Presumed {
+            state.told = Some(line);
+        }
+    }
+
+    /// The time since it last stored a line.
+    pub(super) fn untold_time(&self) -> Duration {
+        self.tenure.age().saturating_sub(self.state().told_after)
+    }
+
+    /// Takes in how near a relay with this `endurance` is to its job's cost `limit`.
+    pub(super) fn note_limit(&self, limit: Option<f64>, endurance: &Endurance) {
+        self.state().outage_wait = limit.map(|it| endurance.outage_wait(it));
+    }
+
+    /// Ends when the driver has stored nothing for longer than its job can afford.
+    pub(super) async fn await_cut_off(&self) {
+        loop {
+            let wait = self.state().outage_wait;
+            match wait.map(|it| it.saturating_sub(self.untold_time())) {
+                Some(Duration::ZERO) => return,
+                left => sleep(left.unwrap_or(SILENT).min(SILENT)).await,
+            }
+        }
     }
 
     /// Stores its last line beside the job's sessions, unless the `relay` has ended while this driver

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skysort_core::ENGINE_VERSION;
@@ -12,15 +11,15 @@ use skysort_core::commit::Tallied;
 use skysort_core::cost::Usage;
 use skysort_core::formats::sealed::seal;
 use skysort_core::names::{Generation, JobId, RELAYS};
-use skysort_core::relay::{Call, Endurance, LOST, STANDBY_BEAT};
+use skysort_core::relay::{Call, Crowding, Endurance, STANDBY_BEAT, Slowness};
 use skysort_core::spec::JobSpec;
 
 use super::meter::Meter;
-use crate::commit::{read_briefly, read_if_sound};
+use crate::commit::read_if_sound;
 use crate::driver::sessions::Bundle;
 use crate::driver::{Event, Progress, Settings, SortOptions, Sorted};
-use crate::error::Result;
-use crate::store::{Condition, Object, Store, Written};
+use crate::error::{ErrorKind, Result};
+use crate::store::{Condition, Store, StoreError, Written};
 
 /// The payload that starts a driver.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +29,8 @@ pub(super) struct Summons {
     pub relay: u32,
     pub patience: Duration,
     pub log: Option<String>,
+    #[serde(default)]
+    pub max_dollars: Option<f64>,
     /// Unless it is an event.
     #[serde(default)]
     pub call: Option<Call>,
@@ -53,6 +54,9 @@ pub(super) struct Brief {
     pub settings: Settings,
     /// The job to take up, unless the command is to find or begin one.
     pub job: Option<JobName>,
+    /// Whether an earlier relay of the command has compared the input with that job's.
+    #[serde(default)]
+    pub has_compared: bool,
     /// What the laptop has used to start the relay.
     pub spent: Usage,
     /// Whether the laptop means to leave before the end.
@@ -76,6 +80,12 @@ pub(super) struct Bulletin {
     pub call: Option<Call>,
     /// Rises with each write.
     pub beat: u64,
+    /// Whether this is its driver's first.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_first: bool,
+    /// That of the writes before it.
+    #[serde(default)]
+    pub slowness: Slowness,
     /// When the relay's first driver began, in Unix seconds.
     pub begun_at: f64,
     /// The time since.
@@ -86,14 +96,14 @@ pub(super) struct Bulletin {
     /// Whether the driver has given up the duty.
     pub is_vacant: bool,
     pub has_standby: bool,
-    /// Whether it wants none, because it only follows another driver while its laptop watches.
+    /// Whether it wants none, because of `crowding`, or because it only follows another driver while its laptop watches.
     #[serde(default)]
     pub spares_standby: bool,
-    /// As in the brief.
-    #[serde(default)]
-    pub is_detached: bool,
     /// The job, once it has been found or begun.
     pub job: Option<JobName>,
+    /// Whether one of its drivers has found the input to be that job's.
+    #[serde(default)]
+    pub has_compared: bool,
     /// Whether one of its drivers has taken that job's lease.
     #[serde(default)]
     pub has_led: bool,
@@ -115,6 +125,8 @@ pub(super) struct Bulletin {
     /// How many pages of the log are.
     pub log_pages: u32,
     pub endurance: Endurance,
+    #[serde(default, skip_serializing_if = "Crowding::is_clear")]
+    pub crowding: Crowding,
     /// How many drivers have died on duty since the last handover, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deaths: Option<u32>,
@@ -138,30 +150,11 @@ pub(super) struct Standby {
     pub has_left: bool,
 }
 
-/// What has become of a job's drivers in functions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum CloudDrivers {
-    /// One is at work.
-    Running,
-    /// All have fallen silent, although nobody has stopped them.
-    Lost,
-}
-
 /// The records of one relay.
 #[derive(Clone)]
 pub(in crate::driver) struct Relay {
     pub(super) store: Store,
     pub(super) id: u32,
-}
-
-/// A relay, as one look at OUTPUT finds it.
-pub(super) struct Found {
-    pub relay: Relay,
-    pub has_brief: bool,
-    pub bulletin: Option<Bulletin>,
-    /// The time since its brief or its bulletin was last written, by the store's clock.
-    pub age: Duration,
 }
 
 /// A record that one driver at a time rewrites.
@@ -182,11 +175,13 @@ impl Summons {
 
 impl Brief {
     /// Whether a relay with the `other` brief does all for a job that one with this would.
-    fn is_like(&self, other: &Self) -> bool {
-        let gist = |it: &Self| {
-            serde_json::json!([it.spec, it.settings, it.options.max_dollars, it.is_detached])
-        };
-        gist(self) == gist(other)
+    pub fn is_like(&self, other: &Self) -> bool {
+        let gist = |it: &Self| serde_json::json!([it.spec, it.settings, it.options.max_dollars]);
+        gist(self) == gist(other) && (other.is_detached || !self.is_detached)
+    }
+
+    pub fn allows_more(&self, max_dollars: f64) -> bool {
+        self.options.max_dollars.is_none_or(|it| it > max_dollars)
     }
 }
 
@@ -201,122 +196,12 @@ impl Bulletin {
     }
 }
 
-impl Found {
-    /// Whether its command is still to be carried out.
-    pub fn is_open(&self) -> bool {
-        self.has_brief && self.bulletin.as_ref().is_none_or(|it| it.end.is_none())
-    }
-
-    pub fn is_silent(&self) -> bool {
-        self.age >= LOST
-    }
-
-    pub fn job(&self) -> Option<JobId> {
-        Some(self.bulletin.as_ref()?.job?.id)
-    }
-}
-
 impl Relay {
-    const BRIEF: &str = "brief";
-    const BULLETIN: &str = "bulletin";
+    pub(super) const BRIEF: &str = "brief";
+    pub(super) const BULLETIN: &str = "bulletin";
     const COPIES: &str = "copies";
     const EVENTS: &str = "events";
     const STANDBY: &str = "standby";
-
-    /// Every relay that has a record in `store`, the one that was last heard from first.
-    pub(super) async fn all(store: &Store) -> Result<Vec<Found>> {
-        Self::under(store, RELAYS).await
-    }
-
-    /// This relay as the store has it, unless its records are gone.
-    pub(super) async fn find(&self) -> Result<Option<Found>> {
-        Ok(Self::under(&self.store, &self.prefix()).await?.pop())
-    }
-
-    async fn under(store: &Store, prefix: &str) -> Result<Vec<Found>> {
-        let mut listed = BTreeMap::<u32, Vec<Object>>::new();
-        for object in store.objects(prefix).await? {
-            let digits = object.path[RELAYS.len()..].split('.').next();
-            if let Some(id) = digits.and_then(|it| u32::from_str_radix(it, 16).ok()) {
-                listed.entry(id).or_default().push(object);
-            }
-        }
-        let look = |(id, objects): (u32, Vec<Object>)| {
-            let store = store.clone();
-            Self { store, id }.found(objects)
-        };
-        let mut found = join_all(Vec::from_iter(listed.into_iter().map(look))).await;
-        found.sort_by_key(|it| it.age);
-        Ok(found)
-    }
-
-    async fn found(self, objects: Vec<Object>) -> Found {
-        let [brief_age, bulletin_age] = [Self::BRIEF, Self::BULLETIN].map(|record| {
-            let object = objects.iter().find(|it| it.path == self.name(record));
-            object.map(|it| it.age.unwrap_or_default())
-        });
-        Found {
-            has_brief: brief_age.is_some(),
-            bulletin: match bulletin_age {
-                Some(_) => read_briefly(&self.store, &self.name(Self::BULLETIN)).await,
-                None => None,
-            },
-            age: bulletin_age.or(brief_age).unwrap_or(LOST),
-            relay: self,
-        }
-    }
-
-    /// What has become of the drivers in functions of `job`, if it is to have any.
-    pub async fn drivers_of(store: &Store, job: JobId) -> Result<Option<CloudDrivers>> {
-        let mut relays = Self::all(store).await?.into_iter();
-        let latest = relays.find(|it| it.is_open() && it.job() == Some(job));
-        Ok(latest.map(|it| match it.is_silent() {
-            true => CloudDrivers::Lost,
-            false => CloudDrivers::Running,
-        }))
-    }
-
-    /// Another relay that leads `job`, for the same command as that of `brief`.
-    pub(super) async fn twin(&self, job: JobId, brief: &Brief) -> Result<Option<u32>> {
-        for found in Self::all(&self.store).await? {
-            let has_led = found.bulletin.as_ref().is_some_and(|it| it.has_led);
-            let is_at_work = found.is_open() && !found.is_silent() && found.job() == Some(job);
-            let Found { relay, .. } = found;
-            if has_led
-                && is_at_work
-                && relay.id != self.id
-                && relay.brief().await?.is_some_and(|it| brief.is_like(&it))
-            {
-                return Ok(Some(relay.id));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Stops the open relays that `are_meant`. Gives those, and the other open ones.
-    pub(super) async fn stop_all(
-        store: &Store,
-        are_meant: impl Fn(&Found) -> bool,
-    ) -> Result<(Vec<Found>, Vec<Found>)> {
-        let open = Self::all(store).await?.into_iter().filter(Found::is_open);
-        let (meant, others): (Vec<_>, _) = open.partition(are_meant);
-        try_join_all(Vec::from_iter(meant.iter().map(|it| it.relay.stop()))).await?;
-        Ok((meant, others))
-    }
-
-    /// Deletes the records of the other relays whose drivers have ended or are lost. The `meter` gets the
-    /// lines of those that worked on `job`.
-    pub(super) async fn remove_silent_others(&self, job: JobId, meter: &Meter) -> Result<()> {
-        let mut relays = Self::all(&self.store).await?;
-        relays.retain(|it| it.is_silent() && it.relay.id != self.id);
-        for found in relays {
-            if let Some(last) = found.bulletin.as_ref().filter(|_| found.job() == Some(job)) {
-                found.relay.inherit(last, meter).await?;
-            }
-            found.relay.remove().await?;
-        }
-        Ok(())
-    }
 
     /// Gives the `meter` the lines of its drivers, from their `last` bulletin on.
     pub(super) async fn inherit(&self, last: &Bulletin, meter: &Meter) -> Result<()> {
@@ -340,13 +225,14 @@ impl Relay {
     }
 
     /// The payload that starts one of its drivers.
-    pub(super) fn summons(&self, settings: &Settings, call: Option<Call>) -> Vec<u8> {
+    pub(super) fn summons(&self, brief: &Brief, call: Option<Call>) -> Vec<u8> {
         let summons = Summons {
             engine: ENGINE_VERSION.to_owned(),
             output: self.store.url(""),
             relay: self.id,
-            patience: settings.patience,
-            log: settings.log.clone(),
+            patience: brief.settings.patience,
+            max_dollars: brief.options.max_dollars,
+            log: brief.settings.log.clone(),
             call,
         };
         serde_json::to_vec(&Payload::Drive(summons)).expect("a summons serializes")
@@ -361,7 +247,42 @@ impl Relay {
     }
 
     pub(super) async fn has_brief(&self) -> Result<bool> {
-        Ok(self.store.head(&self.name(Self::BRIEF)).await?.is_some())
+        Ok(self.briefs_etag().await?.is_some())
+    }
+
+    pub(super) async fn briefs_etag(&self) -> Result<Option<String>> {
+        Ok((self.store.head(&self.name(Self::BRIEF)).await?).map(|it| it.etag))
+    }
+
+    /// Puts `max_dollars` in its brief, unless that is gone or has a lower limit.
+    pub(super) async fn lower_limit(&self, max_dollars: f64) -> Result<()> {
+        while let Some(etag) = self.briefs_etag().await?
+            && let Some(mut brief) = self.brief().await?.filter(|it| it.allows_more(max_dollars))
+        {
+            brief.options.max_dollars = Some(max_dollars);
+            let (name, payload) = (self.name(Self::BRIEF), seal(&brief).into());
+            if let Written::Stored { .. } = self
+                .store
+                .write(&name, &payload, &Condition::Matches(etag))
+                .await?
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the store answers a write of the bulletin, which is on a condition that cannot hold. A
+    /// driver that was started before then could only wait, unseen by any bill.
+    pub(super) async fn await_writes(&self) -> Result<()> {
+        let (name, never) = (
+            self.name(Self::BULLETIN),
+            Condition::Matches("\"0\"".to_owned()),
+        );
+        match self.store.write(&name, &seal(&()).into(), &never).await {
+            Err(error @ (StoreError::Unavailable(_) | StoreError::Dead(..))) => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 
     pub(super) async fn bulletin(&self) -> Result<Option<Bulletin>> {
@@ -430,6 +351,28 @@ impl Relay {
             .await
     }
 
+    /// Keeps it from beginning a job, for good. A driver may wake at any later time, so that mark is not
+    /// [removed](Self::remove) with its other records.
+    pub(super) async fn cancel(&self) -> Result<()> {
+        let (name, payload) = (self.cancel_mark(), seal(&()).into());
+        self.store.put(&name, &payload, &Condition::Absent).await?;
+        self.stop().await
+    }
+
+    pub(super) async fn check_not_cancelled(&self) -> Result<()> {
+        if self.store.head(&self.cancel_mark()).await?.is_none() {
+            return Ok(());
+        }
+        let url = self.store.url("");
+        Err(ErrorKind::Cancelled.error(format!(
+            "the sort into {url} was cancelled before its job began"
+        )))
+    }
+
+    fn cancel_mark(&self) -> String {
+        format!("{RELAYS}{:08x}-cancelled.json", self.id)
+    }
+
     /// Deletes the old versions of its records, if the bucket keeps any and allows that.
     pub(super) async fn prune(&self) {
         if let Err(error) = self.store.delete_old_versions(&self.prefix()).await {
@@ -467,46 +410,47 @@ impl Relay {
         Ok(self.store.delete(&names).await?)
     }
 
-    fn prefix(&self) -> String {
+    pub(super) fn prefix(&self) -> String {
         format!("{RELAYS}{:08x}.", self.id)
     }
 
-    fn name(&self, record: &str) -> String {
+    pub(super) fn name(&self, record: &str) -> String {
         format!("{}{record}.json", self.prefix())
     }
 }
 
 impl Seat {
-    /// Stores `record`, unless another driver has taken the seat or it has been deleted.
-    pub async fn hold(&mut self, record: &impl Serialize) -> Result<bool> {
+    /// Stores the `record` of this `beat`, unless another driver has taken the seat or it has been deleted.
+    pub async fn hold(&mut self, record: &impl Serialize, beat: u64) -> Result<bool> {
         let payload = seal(record).into();
         loop {
             let written = self.store.write(&self.name, &payload, &self.condition);
-            let (etag, is_stored) = match written.await? {
-                Written::Stored { etag } => (Some(etag), true),
-                Written::Conflict => (self.own_etag().await?, false),
-                Written::Missing => (None, false),
+            let own = match written.await? {
+                Written::Stored { etag } => Some((etag, beat)),
+                Written::Conflict => self.own_write().await?,
+                Written::Missing => None,
             };
-            let Some(etag) = etag else {
+            let Some((etag, stored_beat)) = own else {
                 return Ok(false);
             };
             self.condition = Condition::Matches(etag);
-            if is_stored {
+            if stored_beat == beat {
                 return Ok(true);
             }
         }
     }
 
-    /// The record's ETag if it is this driver's after all, because a write whose reply was lost took
-    /// effect.
-    async fn own_etag(&self) -> Result<Option<String>> {
+    /// The record's ETag and beat if it is this driver's after all, because a write whose reply was lost
+    /// took effect.
+    async fn own_write(&self) -> Result<Option<(String, u64)>> {
         #[derive(Deserialize)]
         struct Signed {
             driver: u32,
+            beat: u64,
         }
         let head = self.store.head(&self.name).await?;
         let signed = read_if_sound::<Signed>(&self.store, &self.name).await?;
-        let is_own = signed.is_some_and(|it| it.driver == self.driver);
-        Ok(head.filter(|_| is_own).map(|head| head.etag))
+        let own = signed.filter(|it| it.driver == self.driver);
+        Ok(head.zip(own).map(|(head, own)| (head.etag, own.beat)))
     }
 }

@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Sequel;
-use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable, affordable_time};
-use tokio::sync::Notify;
+use skysort_core::relay::{BEAT, Endurance, SILENT, STANDBY_BEAT, Silence, Slowness, Timetable};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::duty::Duty;
+use super::finding::Found;
 use super::log::Log;
 use super::meter::{Meter, Tenure};
-use super::records::{Answer, Brief, Bulletin, Found, Relay, Standby, Summons};
+use super::records::{Answer, Brief, Bulletin, Relay, Standby, Summons};
 use crate::driver::Client;
 use crate::driver::clock::Clock;
 use crate::error::{ErrorKind, Remedy, Result};
@@ -27,14 +28,14 @@ pub(super) struct Member<'a> {
     pub relay: Relay,
     pub meter: Arc<Meter>,
     pub timetable: Timetable,
-    pub log: &'a Log,
+    pub log: &'a Arc<Log>,
 }
 
 impl Client {
     /// Serves one invocation of the driver's function, which has `memory_bytes` and may run for
     /// `time_left`. Gives its reply. The settings are those of the command that has sent `payload`.
     pub async fn drive(&self, payload: &[u8], time_left: Duration, memory_bytes: u64) -> Vec<u8> {
-        (self.drive_with_log(payload, time_left, memory_bytes, &Log::default())).await
+        (self.drive_with_log(payload, time_left, memory_bytes, &Arc::default())).await
     }
 
     /// The same, and it passes on what gathers in `log`.
@@ -43,7 +44,7 @@ impl Client {
         payload: &[u8],
         time_left: Duration,
         memory_bytes: u64,
-        log: &Log,
+        log: &Arc<Log>,
     ) -> Vec<u8> {
         let (started, timetable) = (Instant::now(), Timetable::new(time_left));
         let join = async {
@@ -61,20 +62,29 @@ impl Client {
                 memory_bytes,
                 stores: stores.clone(),
             };
+            let meter = Arc::new(Meter::new(tenure, Clock::new(self)));
+            meter.note_limit(summons.max_dollars, &Endurance::default());
             Result::<_>::Ok(Member {
                 client: self,
                 relay: Relay {
                     store: stores.open(&output),
                     id: summons.relay,
                 },
-                meter: Arc::new(Meter::new(tenure, Clock::new(self))),
+                meter,
                 timetable,
                 log,
             })
         };
         let serve = async {
             let member = join.await?;
-            let answer = timeout_at(started + timetable.leaves, Box::pin(member.serve())).await;
+            let serve = async {
+                tokio::select! {
+                    biased;
+                    () = member.meter.await_cut_off() => Ok(None),
+                    answer = Box::pin(member.serve()) => answer,
+                }
+            };
+            let answer = timeout_at(started + timetable.leaves, serve).await;
             let time = (time_left.saturating_sub(started.elapsed()) / 2).min(STANDBY_BEAT);
             // Without it the bill stays an estimate, and says so.
             let _ = timeout(time, Box::pin(member.meter.sign_off(&member.relay))).await;
@@ -99,21 +109,30 @@ fn understood(payload: &[u8]) -> Result<(Summons, Location)> {
     Ok((summons, output))
 }
 
-/// How long a standby may wait for the store, going by the last `bulletin`, before its job could be at its
-/// cost limit.
-fn affordable_wait(brief: &Brief, bulletin: Option<&Bulletin>) -> Duration {
-    let progress = bulletin.and_then(|it| it.progress.as_ref());
-    let spent = progress.map_or(0.0, |it| it.bill.dollars());
-    let time = (brief.options.max_dollars).map(|limit| affordable_time(limit - spent));
-    time.unwrap_or(Duration::MAX).max(SILENT)
+/// How long a standby's own writes take. The driver on duty can be no quicker.
+#[derive(Default)]
+struct Writes {
+    slowness: Slowness,
+    pending_since: Option<Instant>,
+}
+
+impl Writes {
+    fn slowness(&self) -> Slowness {
+        let pending = self.pending_since.map(|it| Slowness::of(it.elapsed()));
+        self.slowness.max(pending.unwrap_or_default())
+    }
 }
 
 impl Member<'_> {
     async fn serve(&self) -> Answer {
-        let (found, brief) = tokio::try_join!(self.relay.find(), self.relay.brief())?;
-        let bulletin = found.as_ref().and_then(|it| it.bulletin.as_ref());
-        self.meter.note_job(bulletin.and_then(|it| it.job));
-        let (Some(Found { bulletin, age, .. }), Some(brief)) = (found, brief) else {
+        let Found {
+            brief,
+            bulletin,
+            age,
+            ..
+        } = self.relay.find().await?;
+        self.meter.note_job(bulletin.as_ref().and_then(|it| it.job));
+        let Some(brief) = brief else {
             self.meter.note_end();
             return Ok(None);
         };
@@ -123,7 +142,7 @@ impl Member<'_> {
                 return Ok(None);
             };
             if let Some(duty) = Duty::take(self, &brief, last, silence).await? {
-                return Box::pin(duty.serve(&brief)).await;
+                return Box::pin(duty.serve()).await;
             }
             seen = (self.relay.bulletin().await?, Duration::ZERO);
         }
@@ -139,13 +158,19 @@ impl Member<'_> {
         let (mut bulletin, mut age) = seen;
         let mut silence = Silence::of(bulletin.as_ref().map(Bulletin::write), age);
         let on_duty = bulletin.as_ref().map(|it| it.driver);
-        let heard = Notify::new();
+        let (heard, writes) = (Notify::new(), watch::Sender::new(Writes::default()));
         let watch = async {
             loop {
                 if let Some(bulletin) = &bulletin {
                     self.meter.note_job(bulletin.job);
                     self.meter.merge(&bulletin.drivers);
+                    self.meter
+                        .note_limit(brief.options.max_dollars, &bulletin.endurance);
                 }
+                let own = writes.borrow().slowness();
+                let is_held = move |it: &Bulletin| {
+                    !it.is_vacant && age < own.max(it.slowness).stretch(SILENT)
+                };
                 match &bulletin {
                     Some(it) if it.end.is_some() => {
                         self.meter.note_end();
@@ -154,19 +179,15 @@ impl Member<'_> {
                     Some(it) if it.is_orphaned(self.meter.tenure.call) => {
                         return Ok(Some((bulletin, age)));
                     }
-                    Some(it) if !it.is_vacant && age < SILENT && it.spares_standby => {
+                    Some(it) if is_held(it) && it.spares_standby => {
                         return Ok(None);
                     }
-                    Some(it) if !it.is_vacant && age < SILENT => {}
+                    Some(it) if is_held(it) => {}
                     _ => return Ok(Some((bulletin, age))),
                 }
                 let (looked, has_brief) = (Instant::now(), self.relay.has_brief());
                 sleep(BEAT).await;
-                let look = async { tokio::try_join!(self.relay.bulletin(), has_brief) };
-                let Ok(look) = timeout(affordable_wait(brief, bulletin.as_ref()), look).await
-                else {
-                    return Ok(None);
-                };
+                let look = tokio::try_join!(self.relay.bulletin(), has_brief);
                 self.meter.note_look(looked.elapsed());
                 match look? {
                     // One that is damaged or lost is only silent.
@@ -183,13 +204,18 @@ impl Member<'_> {
         tokio::select! {
             biased;
             vacancy = watch => vacancy,
-            sat = self.sit(on_duty, &heard) => sat.map(|()| None),
+            sat = self.sit(on_duty, &heard, &writes) => sat.map(|()| None),
         }
     }
 
     /// Says that it stands by, until it retires or finds that another does. It retires only once the
     /// driver `on_duty` is `heard`, since nobody else would summon the next.
-    async fn sit(&self, on_duty: Option<u32>, heard: &Notify) -> Result<()> {
+    async fn sit(
+        &self,
+        on_duty: Option<u32>,
+        heard: &Notify,
+        writes: &watch::Sender<Writes>,
+    ) -> Result<()> {
         let tenure = &self.meter.tenure;
         let Some(mut bench) = self.relay.bench(tenure.driver, on_duty).await? else {
             return Ok(());
@@ -206,9 +232,15 @@ impl Member<'_> {
                 line,
                 has_left,
             };
-            if !bench.hold(&record).await? || has_left {
+            let sent = Instant::now();
+            writes.send_modify(|it| it.pending_since = Some(sent));
+            if !bench.hold(&record, beat).await? || has_left {
                 break;
             }
+            writes.send_modify(|it| {
+                it.pending_since = None;
+                it.slowness.note(sent.elapsed());
+            });
             self.meter.note_told(line);
             let retire = async {
                 sleep(self.timetable.retires.saturating_sub(tenure.age())).await;

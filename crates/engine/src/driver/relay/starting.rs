@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skysort_core::cost::{InputReads, Prices, Usage};
-use skysort_core::relay::{BEAT, Call, DRIVER_SLOTS, LEAST_QUOTA, ROOMY_QUOTA, SILENT};
-use skysort_core::scheduler::Reply;
-use tokio::time::{Instant, sleep, timeout};
+use skysort_core::relay::{LEAST_QUOTA, ROOMY_QUOTA, SILENT, has_room};
+use tokio::time::{Instant, timeout};
 
 use super::Driver;
-use super::records::{Answer, Brief, JobName, Relay};
+use super::finding::Found;
+use super::records::{Brief, JobName, Relay};
+use super::summoning::undeployed;
 use super::watching::{Until, Watcher};
 use crate::driver::opening::occupant;
 use crate::driver::output::StoredJob;
@@ -18,7 +19,6 @@ use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::invoker::Drivers;
 use crate::invoker::offer::TIMEOUT_SECONDS;
 use crate::spec::JobSpec;
-use crate::store::Location;
 
 /// The job that a command is about.
 #[derive(Clone, Copy)]
@@ -34,17 +34,16 @@ struct Commission {
     started: Instant,
     access: Access,
     brief: Brief,
-    drivers: Arc<dyn Drivers>,
+    fleet: Arc<Fleet>,
 }
 
-/// Starts the drivers of one relay.
-pub(super) struct Summoner<'a> {
-    client: &'a Client,
-    relay: &'a Relay,
-    /// Those of the relay's brief.
-    settings: &'a Settings,
-    /// Looked up on first use.
-    pub drivers: Option<Arc<dyn Drivers>>,
+/// What has come of it.
+enum Course {
+    /// It needs this process no more.
+    Begun,
+    Ended(Box<Sorted>),
+    /// Its drivers have given way to workers. This is what they have left to do, and why.
+    CrowdedOut(Box<Brief>, Error),
 }
 
 impl Client {
@@ -52,10 +51,13 @@ impl Client {
     /// standby. It fails where only this process could drive. [`wait`](Self::wait) gives the result.
     pub async fn detach(&self, spec: &JobSpec, options: SortOptions) -> Result<()> {
         let request = &SortRequest::new(spec, options)?;
-        if !self.leave_to_relay(request, Subject::Requested).await? {
-            Box::pin(self.sort_here(request)).await?;
-        }
-        Ok(())
+        let detach = async |client: Self| {
+            if !client.leave_to_relay(request, Subject::Requested).await? {
+                (Box::pin(client.sort_here(request)).await?).held_to(&request.spec)?;
+            }
+            Ok(())
+        };
+        Box::pin(self.stoppable(&request.output, Some(&request.spec), detach)).await
     }
 
     /// Has a relay begin to carry out `request`, unless its job has ended. Says whether one has.
@@ -69,8 +71,10 @@ impl Client {
             return Ok(false);
         };
         commission.brief.is_detached = true;
-        Box::pin(self.start(commission, Until::Begun)).await?;
-        Ok(true)
+        match Box::pin(self.start(commission, Until::Begun)).await? {
+            Course::CrowdedOut(_, cause) => Err(cause.resumable()),
+            _ => Ok(true),
+        }
     }
 
     /// The command as a relay is to carry it out, unless this process is to drive.
@@ -104,33 +108,31 @@ impl Client {
         };
         let is_forbidden =
             |it: &Error| it.kind() == ErrorKind::Setup && it.remedies() == [Remedy::DriveHere];
-        match Box::pin(self.start(commission, Until::Ended)).await {
+        let started = commission.started;
+        match Box::pin(self.start(commission, Until::CrowdedOut)).await {
+            Ok(Course::Ended(sorted)) => Ok(Some(*sorted)),
+            Ok(Course::Begun) => unreachable!("it is watched to its end"),
+            Ok(Course::CrowdedOut(brief, cause)) => {
+                self.say_why_here(&cause);
+                let Some(JobName { generation, id }) = brief.job else {
+                    return Ok(None);
+                };
+                let before_s = started.elapsed().as_secs_f64();
+                let mut sorted =
+                    Box::pin(self.take_up(request, generation, id, !brief.has_compared)).await?;
+                (sorted.seconds, sorted.already) = (before_s + sorted.seconds, false);
+                Ok(Some(sorted))
+            }
             Err(error) if is_forbidden(&error) => {
                 self.say_why_here(&error);
                 Ok(None)
             }
-            end => end,
+            Err(error) => Err(error),
         }
     }
 
     fn say_why_here(&self, cause: &Error) {
         self.notice(format!("the driver runs on this machine: {cause}"));
-    }
-
-    /// Stops the relays in `output` that have yet to find or begin their jobs. Says whether that leaves
-    /// nothing to cancel.
-    pub(in crate::driver) async fn cancel_unbegun(&self, output: &Location) -> Result<bool> {
-        let cancel = async {
-            let output = self.access(output, &[]).await?.output();
-            let (stopped, _) = Relay::stop_all(&output.store, |it| it.job().is_none()).await?;
-            if stopped.is_empty() {
-                return Ok(false);
-            }
-            // One may begin its job before it notices.
-            sleep(3 * BEAT).await;
-            Ok(output.latest().await?.is_none())
-        };
-        self.interruptible(cancel).await
     }
 
     /// The drivers that `fleet` offers, or why it has none for this client.
@@ -141,15 +143,6 @@ impl Client {
                 "a cloud driver needs a Lambda quota of {LEAST_QUOTA}, and this one is {quota}"
             ))),
             _ => fleet.invoker.drivers().ok_or_else(undeployed),
-        }
-    }
-
-    pub(super) fn summoner<'a>(&'a self, relay: &'a Relay, settings: &'a Settings) -> Summoner<'a> {
-        Summoner {
-            client: self,
-            relay,
-            settings,
-            drivers: None,
         }
     }
 
@@ -192,12 +185,12 @@ impl Client {
                 _ => Ok(()),
             }
         };
-        let drivers = async {
+        let fleet = async {
             let fleet = self.fleet(&access).await?;
-            let drivers = self.drivers(&fleet)?;
-            check_room(&access, &fleet).await.map(|()| drivers)
+            self.drivers(&fleet)?;
+            check_room(&access, &fleet).await.map(|()| Arc::new(fleet))
         };
-        let (drivers, latest, ()) = tokio::try_join!(drivers, latest, surroundings)?;
+        let (fleet, latest, ()) = tokio::try_join!(fleet, latest, surroundings)?;
         let is_over = |it: &StoredJob| it.is_committed() || !request.options.restart;
         if latest
             .as_ref()
@@ -215,6 +208,7 @@ impl Client {
             settings: self.settings.clone(),
             spent,
             is_detached: false,
+            has_compared: false,
             job: match subject {
                 Subject::Requested => None,
                 Subject::Stored(stored) => JobName::of(stored),
@@ -224,16 +218,17 @@ impl Client {
             started,
             access,
             brief,
-            drivers,
+            fleet,
         }))
     }
 
-    async fn start(&self, commission: Commission, until: Until) -> Result<Option<Sorted>> {
+    /// Has relays carry out the `commission`, one after another for as long as others stop them.
+    async fn start(&self, commission: Commission, until: Until) -> Result<Course> {
         let Commission {
             started,
             access,
             mut brief,
-            drivers,
+            fleet,
         } = commission;
         let (billed, mut has_followed) = (brief.spent, false);
         loop {
@@ -241,113 +236,89 @@ impl Client {
                 store: access.output().store,
                 id: self.new_session_id(),
             };
-            let mut watcher = Watcher::new(self, &relay, &self.settings, started);
-            watcher.summoner.drivers = Some(drivers.clone());
+            let mut watcher = Watcher::new(self, &relay, &brief, started);
+            watcher.summoner.fleet = Some(fleet.clone());
             let watch = async {
                 relay.open(&brief).await?;
                 watcher.watch(until).await
             };
-            let end = match self.interrupt.run_until_cancelled(watch).await {
-                Some(end) => end?,
-                None => Some(watcher.stop().await),
+            let watched = self
+                .interrupt
+                .run_until_cancelled(watch)
+                .await
+                .transpose()?;
+            let is_crowded_out = watcher.is_crowded_out();
+            let mut end = match watched {
+                Some(Some(end)) => end,
+                Some(None) if !is_crowded_out => return Ok(Course::Begun),
+                _ => watcher.stop().await,
             };
-            let Some(mut end) = end else {
-                return Ok(None);
-            };
+            let (job, twin) = (watcher.job(), watcher.twin());
+            let has_compared = watcher.bulletin().is_some_and(|it| it.has_compared);
+            drop(watcher);
+            if let Some(job) = job {
+                self.own_job.get_or_init(|| job.id);
+            }
             // The next relay deletes them too.
             let _ = timeout(SILENT, relay.remove()).await;
-            // After an interrupt too, which must reach the twin.
-            if let Some(twin) = watcher.twin() {
-                end = Box::pin(self.watch_twin(&twin, started)).await?;
-                has_followed = true;
+            if let Some(twin) = twin {
+                match (self.interruptible(Box::pin(self.watch_twin(&twin, started, until)))).await?
+                {
+                    Some(its_end) => (end, has_followed) = (its_end, true),
+                    None => return Ok(Course::Begun),
+                }
             }
-            let was_stopped = end
-                .as_ref()
-                .is_err_and(|it| it.kind() == ErrorKind::Interrupted);
+            let was_stopped = (end.as_ref()).is_err_and(|it| it.kind() == ErrorKind::Interrupted);
             if !was_stopped || self.interrupt.is_cancelled() {
-                let watching = access.stores.usage().without(billed);
+                let (sorted, watching) = (end?, access.stores.usage().without(billed));
                 let watching = Prices::s3().bill(watching, InputReads::default());
-                return end.map(|sorted| {
-                    Some(Sorted {
-                        bill: [sorted.bill, watching].into_iter().sum(),
-                        already: sorted.already && !has_followed,
-                        ..sorted
-                    })
-                });
+                return Ok(Course::Ended(Box::new(Sorted {
+                    bill: [sorted.bill, watching].into_iter().sum(),
+                    already: sorted.already && !has_followed,
+                    ..sorted
+                })));
             }
-            // Another command has stopped the relay, and a new one finds out what is left to do.
-            brief.job = watcher.job().or(brief.job);
-            (brief.options.restart, brief.spent) = (false, Usage::default());
-            if brief.job.is_none()
-                && self
-                    .interruptible(access.output().latest())
-                    .await?
-                    .is_none()
-            {
-                return Err(cancelled(&relay));
+            // The relay has been stopped, and the next driver finds out what is left to do.
+            self.interruptible(relay.check_not_cancelled()).await?;
+            brief.job = job.or(brief.job);
+            brief.has_compared |= has_compared;
+            brief.options.restart &= brief.job.is_none();
+            brief.spent = Usage::default();
+            if is_crowded_out {
+                return Ok(Course::CrowdedOut(
+                    Box::new(brief),
+                    no_room(fleet.platform.quota()),
+                ));
             }
         }
     }
 
     /// Watches the relay that does the same as a command which `started` then. Any failure of that counts
     /// as an interruption, so that this command has a try of its own.
-    async fn watch_twin(&self, twin: &Relay, started: Instant) -> Result<Result<Sorted>> {
-        let Ok(Ok(Some(found))) = timeout(SILENT, twin.find()).await else {
-            return Ok(Err(Error::interrupted()));
+    async fn watch_twin(
+        &self,
+        twin: &Relay,
+        started: Instant,
+        until: Until,
+    ) -> Result<Option<Result<Sorted>>> {
+        let found = timeout(SILENT, twin.find()).await;
+        let Ok(Ok(
+            found @ Found {
+                brief: Some(brief), ..
+            },
+        )) = &found
+        else {
+            return Ok(Some(Err(Error::interrupted())));
         };
-        let mut watcher = Watcher::new(self, twin, &self.settings, started).succeeding(&found);
-        let watch = watcher.watch(Until::Ended);
-        let end = match self.interrupt.run_until_cancelled(watch).await {
-            Some(end) => end?.and_then(Result::ok).ok_or_else(Error::interrupted),
-            None => watcher.stop().await,
-        };
-        Ok(end.map(|sorted| Sorted {
-            seconds: sorted.seconds.min(started.elapsed().as_secs_f64()),
-            ..sorted
-        }))
-    }
-}
-
-impl Summoner<'_> {
-    /// Sends an event, which may or may not bring a driver. It fails if none can until a person acts.
-    pub async fn send(&mut self) -> Result<()> {
-        let send = async {
-            let (drivers, summons) = self.prepare(None).await?;
-            Result::<_>::Ok(drivers.send(summons).await?)
-        };
-        match timeout(SILENT, send).await {
-            Ok(Err(error)) if error.kind() != ErrorKind::Outage => Err(error),
-            _ => Ok(()),
-        }
-    }
-
-    /// The invocation of a driver, which gives its answer or else what became of it.
-    pub async fn call(
-        &mut self,
-        call: Call,
-    ) -> Result<impl Future<Output = Result<Answer, Reply>> + Send + use<>> {
-        let (drivers, summons) = self.prepare(Some(call)).await?;
-        Ok(async move {
-            match drivers.call(summons).await {
-                Ok(answer) => serde_json::from_slice(&answer?).or_else(|_| Ok(Err(undeployed()))),
-                Err(stop) => Ok(Err(stop.into())),
-            }
+        let mut watcher = Watcher::new(self, twin, brief, started).succeeding(found);
+        Ok(match watcher.watch(until).await? {
+            Some(Ok(sorted)) => Some(Ok(Sorted {
+                seconds: sorted.seconds.min(started.elapsed().as_secs_f64()),
+                ..sorted
+            })),
+            None if !watcher.is_crowded_out() => None,
+            _ => Some(Err(Error::interrupted())),
         })
-    }
-
-    async fn prepare(&mut self, call: Option<Call>) -> Result<(Arc<dyn Drivers>, Vec<u8>)> {
-        if self.drivers.is_none() {
-            let output = self.relay.store.url("").parse();
-            let output = output.map_err(|why: String| ErrorKind::Usage.error(why))?;
-            let fleet = self
-                .client
-                .environment
-                .fleet(&output, self.settings)
-                .await?;
-            self.drivers = fleet.invoker.drivers();
-        }
-        let drivers = self.drivers.clone().ok_or_else(undeployed)?;
-        Ok((drivers, self.relay.summons(self.settings, call)))
     }
 }
 
@@ -377,22 +348,13 @@ async fn check_room(access: &Access, fleet: &Fleet) -> Result<()> {
         Some(entries) => queue::count(&entries).await,
         None => 0,
     };
-    match (jobs + 1) * DRIVER_SLOTS > quota / 2 {
-        true => Err(ErrorKind::Limit.error(format!(
-            "a Lambda quota of {quota} has no room for cloud drivers beside {jobs} other jobs"
-        ))),
-        false => Ok(()),
-    }
+    has_room(jobs, quota)
+        .then_some(())
+        .ok_or_else(|| no_room(quota))
 }
 
-fn undeployed() -> Error {
-    let cause = "the deployment has no driver function of this version";
-    ErrorKind::Setup.error(cause).with_remedy(Remedy::Deploy)
-}
-
-fn cancelled(relay: &Relay) -> Error {
-    let url = relay.store.url("");
-    ErrorKind::Cancelled.error(format!(
-        "the sort into {url} was cancelled before its job began"
+fn no_room(quota: u32) -> Error {
+    ErrorKind::Limit.error(format!(
+        "a Lambda quota of {quota} has no room for cloud drivers beside what is running"
     ))
 }

@@ -1,16 +1,29 @@
 //! `wait`: follow a job that another command has begun.
+//!
+//! The job's records say which job that is, and how it has ended. A relay only tells how it is going.
 
 use skysort_core::formats::job::Job;
+use skysort_core::names::JobId;
+use skysort_core::relay::BEAT;
 use tokio::time::{Instant, sleep};
 
-use super::records::{Found, JobName, Relay};
-use super::watching::{Until, Watcher, rebilled};
+use super::finding::Found;
+use super::records::Relay;
+use super::watching::{Until, Watcher};
 use crate::driver::lease::{LAPSE, PERIOD};
 use crate::driver::output::{Output, StoredJob};
 use crate::driver::sessions::{Known, Purpose, Sessions};
 use crate::driver::{Client, Event, Progress, Sorted};
-use crate::error::{ErrorKind, Remedy, Result};
+use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::Location;
+
+/// How `wait` has learnt that a job has an outcome.
+enum End {
+    /// It has watched a relay come to this result, and check it.
+    Seen(Sorted),
+    /// From the job's records. A relay may have told of this result, but of the files as they were then.
+    Past(Option<Sorted>),
+}
 
 impl Client {
     /// Follows the job in `output` to its end, and gives what its `sort` would.
@@ -18,51 +31,108 @@ impl Client {
     /// If its cloud drivers are all lost, this starts another. It resumes no job that was stopped, and
     /// to interrupt it stops none.
     pub async fn wait(&self, output: &Location) -> Result<Sorted> {
-        match Box::pin(self.interruptible(self.await_end(output))).await? {
-            Some(sorted) => Ok(sorted),
-            None => Box::pin(self.resume(output, None)).await,
+        loop {
+            let told = match Box::pin(self.interruptible(self.await_end(output))).await? {
+                End::Seen(sorted) => return Ok(sorted),
+                End::Past(told) => told,
+            };
+            if let Some(sorted) = Box::pin(self.resume_if_ended(output)).await? {
+                return Ok(match told.filter(|it| it.manifest == sorted.manifest) {
+                    Some(Sorted {
+                        seconds, already, ..
+                    }) => Sorted {
+                        seconds,
+                        already,
+                        ..sorted
+                    },
+                    None => sorted,
+                });
+            }
         }
     }
 
-    /// Gives the result as a relay has told it, or nothing if only the job's outcome tells its end.
-    async fn await_end(&self, location: &Location) -> Result<Option<Sorted>> {
+    /// Fails if the job stops short of an outcome.
+    async fn await_end(&self, location: &Location) -> Result<End> {
         let output = self.access(location, &[]).await?.output();
+        // A command that watches its relay deletes the records, so this may be all that is left of an end.
+        let mut heard: Option<(Option<JobId>, Error)> = None;
         loop {
+            // In this order, any job that a relay names is found.
             let relays = Relay::all(&output.store).await?;
-            if let Some(found) = relays.iter().find(|it| it.is_open())
-                && let Some(brief) = found.relay.brief().await?
-                // Its `--restart` was not meant for a job that may have begun since.
-                && !(brief.options.restart && found.job().is_none() && found.is_silent())
+            let latest = output.latest().await?;
+            let job = latest.as_ref().and_then(StoredJob::id);
+            // The `--restart` of a silent one was not meant for a job that may have begun since.
+            let restarts = |it: &&Found| {
+                let is_restart = it.open_brief().is_some_and(|it| it.options.restart);
+                is_restart && it.job().is_none() && !it.is_silent()
+            };
+            let has_ended = latest.as_ref().is_some_and(|it| it.outcome.is_some());
+            let relay = match Found::in_charge(&relays, job).await? {
+                Some(found) if !found.is_silent() => Some(found),
+                lost => relays.iter().find(restarts).or(lost),
+            };
+            if let Some(stored) = latest
+                .as_ref()
+                .filter(|_| relay.is_none_or(Found::is_silent))
+                && self.follow_leader(&output.of(stored), stored).await?
             {
-                let watcher = Watcher::new(self, &found.relay, &brief.settings, Instant::now());
-                match watcher.joining(found).watch(Until::Ended).await? {
-                    Some(Ok(sorted)) => return Ok(Some(sorted)),
-                    Some(Err(error)) if error.kind() != ErrorKind::Interrupted => {
-                        return Err(error);
-                    }
-                    _ => continue,
-                }
-            }
-            let stored = output.existing().await?;
-            if self.follow_leader(&output.of(&stored), &stored).await? {
                 continue;
             }
-            return match (told_end(relays, &stored), &stored.outcome) {
-                (Some(Ok(sorted)), _) if output.manifest_file().await?.is_some() => Ok(Some(
-                    rebilled(sorted, &output.store, JobName::of(&stored)).await,
-                )),
-                (_, Some(_)) => Ok(None),
-                (Some(Err(error)), None) if error.kind() != ErrorKind::Interrupted => Err(error),
-                (_, None) => {
-                    let url = output.url();
-                    let facts =
-                        format!("the job at {url} is unfinished, and its driver has stopped");
-                    Err(ErrorKind::Output
-                        .error(facts)
-                        .with_remedy(Remedy::FinishOrCancel(url)))
+            if let Some((found, brief)) = relay.zip(relay.and_then(Found::open_brief)) {
+                let watcher = Watcher::new(self, &found.relay, brief, Instant::now());
+                let mut watcher = watcher.joining(found);
+                let end = watcher.watch(Until::Ended).await?;
+                let is_its_own = watcher.bulletin().is_some_and(|it| it.end.is_some());
+                match end {
+                    Some(Ok(sorted)) => return Ok(End::Seen(sorted)),
+                    Some(Err(error)) if error.kind() == ErrorKind::Interrupted => {
+                        let cancel = found.relay.check_not_cancelled().await;
+                        heard = cancel.err().map(|it| (None, it));
+                    }
+                    // It may be a refusal of that one command, or the end of a job that has been replaced.
+                    Some(Err(error)) if is_its_own => {
+                        heard = Some((watcher.job().map(|it| it.id).or(found.job()), error));
+                    }
+                    Some(Err(error)) => return Err(error),
+                    None => {}
                 }
-            };
+                continue;
+            }
+            let told = told_end(&relays, job).await?;
+            if has_ended {
+                return Ok(End::Past(told.and_then(Result::ok)));
+            }
+            let heard = heard
+                .take()
+                .filter(|(its, _)| *its == job)
+                .map(|(_, it)| it);
+            let is_failure = |it: &Error| it.kind() != ErrorKind::Interrupted;
+            if let Some(error) = told.and_then(Result::err).filter(is_failure).or(heard) {
+                return Err(error);
+            }
+            let stored = output.existing().await?;
+            if stored.id() == job && !self.await_heir(&output.of(&stored), &stored).await? {
+                let url = output.url();
+                let facts = format!("the job at {url} is unfinished, and its driver has stopped");
+                return Err(
+                    (ErrorKind::Output.error(facts)).with_remedy(Remedy::FinishOrCancel(url))
+                );
+            }
         }
+    }
+
+    /// Waits a moment if the `stored` job has only just been stopped, and says whether it has. A command that
+    /// is still running it then starts another driver.
+    async fn await_heir(&self, output: &Output, stored: &StoredJob) -> Result<bool> {
+        let records = output.store.objects(&stored.generation.sessions()).await?;
+        let is_recent = !output.store.is_local()
+            && records
+                .iter()
+                .any(|it| it.age.is_some_and(|age| age < LAPSE));
+        if is_recent {
+            sleep(BEAT).await;
+        }
+        Ok(is_recent)
     }
 
     /// Shows the progress of the driver that leads the `stored` job, for as long as one does. Says
@@ -101,8 +171,14 @@ impl Client {
     }
 }
 
-/// How the last of the `relays` that worked on the `stored` job has ended.
-fn told_end(relays: Vec<Found>, stored: &StoredJob) -> Option<Result<Sorted>> {
-    let last = relays.into_iter().find(|it| it.job() == stored.id())?;
-    last.bulletin?.end
+/// How the command ended that was the last to lead `job`, if that is one of the `relays`.
+async fn told_end(relays: &[Found], job: Option<JobId>) -> Result<Option<Result<Sorted>>> {
+    Ok(
+        match relays.iter().find(|it| it.job() == job && it.has_led()) {
+            Some(last) if !last.is_superseded().await? => {
+                last.bulletin.clone().and_then(|it| it.end)
+            }
+            _ => None,
+        },
+    )
 }

@@ -9,11 +9,12 @@ use skysort_core::tuning::TAKEOVER;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::records::{Answer, Bulletin, Found, JobName, Relay};
-use super::starting::Summoner;
+use super::finding::Found;
+use super::records::{Answer, Brief, Bulletin, JobName, Relay};
+use super::summoning::Summoner;
 use crate::commit::read_briefly;
 use crate::driver::sessions::{Purpose, Sessions};
-use crate::driver::{Client, Event, Progress, Settings, Sorted};
+use crate::driver::{Client, Event, Progress, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::Store;
 
@@ -25,8 +26,10 @@ const LONGEST_CALL_PAUSE: Duration = Duration::from_secs(30);
 /// How long a relay is watched.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Until {
-    /// It has a job and a standby.
+    /// It has a job and a standby, or is crowded out.
     Begun,
+    /// It has ended, or this process should drive in its place.
+    CrowdedOut,
     Ended,
 }
 
@@ -69,17 +72,12 @@ enum Setback {
 }
 
 impl<'a> Watcher<'a> {
-    /// The watcher of a `relay` whose brief has these `settings`, for a command that `started` then.
-    pub fn new(
-        client: &'a Client,
-        relay: &'a Relay,
-        settings: &'a Settings,
-        started: Instant,
-    ) -> Self {
+    /// The watcher of a `relay` with this `brief`, for a command that `started` then.
+    pub fn new(client: &'a Client, relay: &'a Relay, brief: &'a Brief, started: Instant) -> Self {
         Self {
             client,
             relay,
-            summoner: client.summoner(relay, settings),
+            summoner: client.summoner(relay, brief),
             started,
             delay_s: f64::INFINITY,
             bulletin: None,
@@ -133,6 +131,17 @@ impl<'a> Watcher<'a> {
     /// Gives the end of the relay's command, if that comes in the time to watch. A relay that someone
     /// has stopped ends as interrupted. This itself fails only if the store cannot be read.
     pub async fn watch(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
+        let end = self.await_end(until).await?;
+        self.summoner.leave_queue().await;
+        Ok(end)
+    }
+
+    /// Whether the quota has no room for its drivers.
+    pub fn is_crowded_out(&self) -> bool {
+        (self.bulletin.as_ref()).is_some_and(|it| it.end.is_none() && it.crowding.lacks_room())
+    }
+
+    async fn await_end(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
         let mut looked = Instant::now();
         loop {
             let may_have_grown = |it: &Bulletin| {
@@ -149,12 +158,22 @@ impl<'a> Watcher<'a> {
                 None => {}
             }
             let has_begun =
-                |it: &Bulletin| it.job.is_some() && it.has_standby && it.progress.is_some();
-            if until == Until::Begun && self.bulletin.as_ref().is_some_and(has_begun) {
+                |it: &Bulletin| it.has_compared && it.has_standby && it.progress.is_some();
+            if until == Until::Begun && self.bulletin.as_ref().is_some_and(has_begun)
+                || until != Until::Ended && self.is_crowded_out()
+            {
                 return Ok(None);
             }
             let silence = self.silence_after(&mut looked);
-            if (silence >= LOST || self.dead.is_some())
+            let has_progress = (self.bulletin.as_ref()).is_some_and(|it| it.progress.is_some());
+            match self.setback {
+                Some(Setback::Refusal) => self.summoner.ask_for_slots(),
+                // Until its job has an entry, the others would take those slots back.
+                _ if self.summoner.is_queued() && !has_progress => self.summoner.ask_for_slots(),
+                _ => self.summoner.leave_queue().await,
+            }
+            let lost = (self.bulletin.as_ref()).map_or(LOST, |it| it.slowness.stretch(LOST));
+            if (silence >= lost || self.dead.is_some())
                 && Instant::now() >= self.next_call
                 && let Err(error) = self.summon().await
             {
@@ -170,48 +189,33 @@ impl<'a> Watcher<'a> {
         }
     }
 
-    /// Stops the relay and any other of its job that was not detached, and gives the end of its command.
+    /// Stops the relay, and gives the end of its command.
     pub async fn stop(&mut self) -> Result<Sorted> {
-        if !matches!(timeout(SILENT, self.relay.stop()).await, Ok(Ok(()))) {
-            let url = self.relay.store.url("");
-            self.client.notice(format!(
-                "the store did not answer, so cloud drivers may still be at work on the job at {url}"
-            ));
-            return Err(Error::interrupted());
+        if let Ok(Ok(())) = timeout(SILENT, self.relay.stop()).await {
+            self.await_rest().await;
         }
-        let mut goes_on = false;
-        let stop = async {
+        self.end().unwrap_or(Err(Error::interrupted()))
+    }
+
+    /// Shows what the driver of a relay that has been stopped still has to say.
+    pub async fn await_rest(&mut self) {
+        let rest = async {
             let bulletin = self.relay.bulletin().await?;
             self.show(bulletin).await?;
-            let (mut looked, mut knew_job) = (Instant::now(), false);
+            let mut looked = Instant::now();
             let is_at_work = |it: &Bulletin| it.end.is_none() && !it.is_vacant;
-            loop {
-                // Its driver may find the job only as it stops.
-                if let Some(job) = self.job().filter(|_| !knew_job) {
-                    knew_job = true;
-                    let is_its = |it: &Found| it.job() == Some(job.id);
-                    let stays = |it: &Found| {
-                        !it.is_silent() && it.bulletin.as_ref().is_some_and(|it| it.is_detached)
-                    };
-                    let stop = Relay::stop_all(&self.relay.store, |it| is_its(it) && !stays(it));
-                    goes_on = stop.await?.1.iter().any(is_its);
-                }
-                if !(self.bulletin.as_ref().is_some_and(is_at_work)
-                    && self.silence_after(&mut looked) < SILENT
-                    && self.look().await?)
-                {
-                    return Result::<_>::Ok(());
-                }
-            }
+            while self.bulletin.as_ref().is_some_and(is_at_work)
+                && self.silence_after(&mut looked) < SILENT
+                && self.look().await?
+            {}
+            Result::<_>::Ok(())
         };
-        let _ = timeout(TIME_TO_STOP, stop).await;
-        let end = self.end().unwrap_or(Err(Error::interrupted()));
-        end.map_err(|error| match error.kind() {
-            ErrorKind::Interrupted if goes_on => {
-                error.with_remedy(Remedy::Wait(self.relay.store.url("")))
-            }
-            _ => error,
-        })
+        let _ = timeout(TIME_TO_STOP, rest).await;
+    }
+
+    /// The last bulletin that it has seen.
+    pub fn bulletin(&self) -> Option<&Bulletin> {
+        self.bulletin.as_ref()
     }
 
     fn end(&self) -> Option<Result<Sorted>> {
@@ -316,10 +320,8 @@ impl<'a> Watcher<'a> {
 
     /// Invokes a driver, unless that has been tried for long enough.
     async fn summon(&mut self) -> Result<()> {
-        let waited = self
-            .calling_since
-            .get_or_insert_with(Instant::now)
-            .elapsed();
+        let now = Instant::now();
+        let waited = now - *self.calling_since.get_or_insert(now);
         let is_refused = matches!(self.setback, Some(Setback::Refusal));
         let cause = match &self.setback {
             Some(Setback::Failure(error)) if self.bulletin.is_none() => {
@@ -346,10 +348,18 @@ impl<'a> Watcher<'a> {
                 number: dead.number + 1,
                 ..dead
             },
-            None => Call {
-                chain: Duration::from_secs_f64(self.client.unix_time()),
-                number: 0,
-            },
+            None => {
+                // The first call follows the write of the brief, and one that was refused has cost nothing.
+                if !is_refused && (self.bulletin.is_some() || !waited.is_zero()) {
+                    let asked = Instant::now();
+                    self.relay.await_writes().await?;
+                    self.calling_since = self.calling_since.map(|it| it + asked.elapsed());
+                }
+                Call {
+                    chain: Duration::from_secs_f64(self.client.unix_time()),
+                    number: 0,
+                }
+            }
         };
         let answer = self.summoner.call(call).await?;
         self.calls.spawn(async move { (call, answer.await) });
@@ -359,7 +369,7 @@ impl<'a> Watcher<'a> {
 }
 
 /// `sorted`, with what drivers and workers that were frozen have added to the bill of its `job` since.
-pub(super) async fn rebilled(sorted: Sorted, store: &Store, job: Option<JobName>) -> Sorted {
+async fn rebilled(sorted: Sorted, store: &Store, job: Option<JobName>) -> Sorted {
     let Some(JobName { generation, id }) = job else {
         return sorted;
     };

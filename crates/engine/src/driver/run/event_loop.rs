@@ -227,6 +227,9 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             && let Some(turn) = queue.turn(self.scheduler.need(), quota, is_refused)
         {
             self.scheduler.take_turn(&turn);
+            if let Some(shift) = &self.client.shift {
+                shift.note_surplus(queue.is_surplus(quota));
+            }
         }
     }
 

@@ -1,0 +1,21 @@
+//! A command's `--max-bad-rows` holds, whatever an earlier command of the job has allowed.
+
+use crate::world::World;
+
+const SORT: &str = "sort @in/ @out/ --by id --passes 2 --max-bad-rows";
+
+#[test]
+fn a_lower_limit_on_bad_rows_holds_after_the_first_pass_and_after_the_commit() {
+    let mut world = World::cloud("");
+    let rows = String::from_iter((0..2000).map(|it| match it % 100 {
+        99 => "x\n".to_owned(),
+        _ => format!("{it},1\n"),
+    }));
+    world.put("in/a.csv", format!("id,n\n{rows}").as_bytes());
+    world.run_until_upload(&format!("{SORT} 50%"), "part-");
+    let refuse = || (world.run(&format!("{SORT} 1"))).fails(1, &["20 of 2000 rows are bad"]);
+    refuse();
+    assert_eq!(world.names("_manifest"), [""; 0]);
+    world.run(&format!("{SORT} 20")).ok();
+    refuse();
+}

@@ -1,0 +1,155 @@
+//! The limits on time and cost that hold for a relay, however many drivers it has.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{LONGEST_LIFE, LOST, WINDING_UP, affordable_time, dollars};
+
+/// Fewer shifts in a row may gain nothing by bad luck, or in a long commit.
+const MOST_IDLE_SHIFTS: u32 = 3;
+/// The share of what is left of a cost limit that drivers spend on waiting out one outage.
+const OUTAGE_SHARE: f64 = 0.1;
+
+/// What a relay has lived through. A driver's own patience begins anew with its shift, so this is
+/// what ends a relay whose drivers get nowhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Endurance {
+    /// The time of all its shifts.
+    life: Duration,
+    /// The most work that has been seen done.
+    done_bytes: u64,
+    /// The most [revisits](crate::attempts::AttemptTable::revisits) that have been.
+    #[serde(default)]
+    revisits: u32,
+    /// The time since either grew.
+    idle: Duration,
+    /// The shifts that have begun since.
+    idle_shifts: u32,
+    /// The job's last bill. There is news of that only while workers run.
+    #[serde(default)]
+    billed_dollars: f64,
+    /// What silent drivers may add to it.
+    #[serde(default)]
+    feared_dollars: f64,
+    /// The time since.
+    #[serde(default)]
+    unbilled: Duration,
+}
+
+/// Why a relay may not go on.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Exhaustion {
+    /// It has reached its [`LONGEST_LIFE`].
+    Old,
+    /// So many drivers in a row have gained nothing, in so much time.
+    Idle(u32, Duration),
+    /// The job has cost the first of these, and its limit is the second.
+    Dear(f64, f64),
+}
+
+impl Endurance {
+    /// Takes in that a driver has taken the duty, after so much `silence` of the one before.
+    pub fn begin_shift(&mut self, silence: Duration) {
+        self.idle_shifts = self.idle_shifts.saturating_add(1);
+        self.pass(silence.min(LOST));
+    }
+
+    /// Takes in that `time` has passed on duty.
+    pub fn pass(&mut self, time: Duration) {
+        self.life = self.life.saturating_add(time);
+        self.unbilled = self.unbilled.saturating_add(time);
+        self.idle = self.idle.saturating_add(time);
+    }
+
+    /// Takes in the job's progress. To wait for its turn behind other jobs is not to be idle.
+    pub fn note(&mut self, done_bytes: u64, is_queued: bool) {
+        if done_bytes > self.done_bytes || is_queued {
+            (self.idle, self.idle_shifts) = (Duration::ZERO, 0);
+        }
+        self.done_bytes = self.done_bytes.max(done_bytes);
+    }
+
+    /// Takes in how many repairs and checks have been done.
+    pub fn note_revisits(&mut self, revisits: u32) {
+        if revisits > self.revisits {
+            (self.idle, self.idle_shifts, self.revisits) = (Duration::ZERO, 0, revisits);
+        }
+    }
+
+    /// Takes in that the job has cost so many `dollars`, and that more are `feared`.
+    pub fn note_bill(&mut self, dollars: f64, feared: f64) {
+        self.feared_dollars = feared;
+        (self.billed_dollars, self.unbilled) = (dollars, Duration::ZERO);
+    }
+
+    fn dollars(&self) -> f64 {
+        self.billed_dollars + dollars(self.unbilled)
+    }
+
+    /// Whether the drivers alone are about to take the job past its `limit`. While the bill is fresh that
+    /// is for the scheduler to say, which also stops the workers.
+    pub fn overspending(&self, limit: Option<f64>) -> Option<Exhaustion> {
+        let is_near = |limit: &f64| {
+            self.unbilled > LOST && self.dollars() + self.feared_dollars + dollars(LOST) > *limit
+        };
+        Some(Exhaustion::Dear(self.dollars(), limit.filter(is_near)?))
+    }
+
+    /// How long a driver under a cost `limit` stays while it can store nothing.
+    pub fn outage_wait(&self, limit: f64) -> Duration {
+        affordable_time((limit - self.dollars()) * OUTAGE_SHARE).max(WINDING_UP)
+    }
+
+    /// Whether enough shifts in a row have been wasted to end the relay, if the present one is too.
+    pub fn is_at_stake(&self) -> bool {
+        self.idle_shifts >= MOST_IDLE_SHIFTS
+    }
+
+    /// Why a relay with this `patience` must end now, if it must.
+    pub fn exhaustion(&self, patience: Duration) -> Option<Exhaustion> {
+        let wasted_shifts = self.idle_shifts.saturating_sub(1);
+        let is_stuck = wasted_shifts >= MOST_IDLE_SHIFTS && self.idle >= patience;
+        match self.life >= LONGEST_LIFE {
+            true => Some(Exhaustion::Old),
+            false => is_stuck.then_some(Exhaustion::Idle(wasted_shifts, self.idle)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_relay_ends_only_after_both_its_patience_and_three_wasted_shifts() {
+        let mut endurance = Endurance::default();
+        let mut shift = |done_bytes, is_queued| {
+            endurance.begin_shift(Duration::ZERO);
+            let verdicts = [10, 70].map(|patience| endurance.exhaustion(patience * SECOND));
+            endurance.pass(20 * SECOND);
+            endurance.note(done_bytes, is_queued);
+            verdicts.map(|it| it.is_some())
+        };
+        // Work that is lost and done again is no progress.
+        for done_bytes in [5, 4, 5, 5] {
+            assert_eq!(shift(done_bytes, false), [false, false]);
+        }
+        assert_eq!(shift(5, false), [true, false]);
+        assert_eq!(shift(5, true), [true, true]);
+        assert_eq!(shift(5, false), [false, false]);
+    }
+
+    #[test]
+    fn a_relay_that_makes_progress_ends_at_its_longest_life() {
+        let mut endurance = Endurance::default();
+        // The time in which all its drivers were lost cost nothing.
+        endurance.begin_shift(LONGEST_LIFE);
+        assert_eq!(endurance.exhaustion(SECOND), None);
+        endurance.pass(LONGEST_LIFE);
+        endurance.note(1, true);
+        assert_eq!(endurance.exhaustion(Duration::MAX), Some(Exhaustion::Old));
+    }
+}

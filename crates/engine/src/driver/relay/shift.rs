@@ -1,0 +1,257 @@
+//! What the work of the driver on duty gathers for its next bulletin.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use skysort_core::attempts::{AttemptTable, Sequel};
+use skysort_core::formats::session::Limit;
+use skysort_core::relay::{BEAT, Call, beat};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::meter::Meter;
+use super::records::{Bulletin, JobName, Relay, Tallies};
+use super::standby::Member;
+use crate::driver::output::StoredJob;
+use crate::driver::{Client, Event, Progress};
+
+/// What the work of a shift shares with the rest of it.
+pub(in crate::driver) struct Shift {
+    pub meter: Arc<Meter>,
+    pub(super) relay: Relay,
+    state: Mutex<State>,
+    /// Told when there is something that should not wait for the next beat.
+    pub(super) news: Notify,
+    /// Told when there is an event to store.
+    pub(super) new_event: Notify,
+    /// Whether no earlier driver of the command has got past its checks.
+    pub is_new_command: bool,
+    /// Whether an earlier driver of the relay has worked on the job.
+    pub(super) continues: bool,
+    /// Whether the driver before died or fell silent, and did not hand over.
+    pub(super) is_rescue: bool,
+    begun: Instant,
+}
+
+pub(super) struct State {
+    pub bulletin: Bulletin,
+    pub events: Vec<Event>,
+    /// Those that are not known to be stored. A write can fail, or be dropped as the work ends.
+    pub log_pages: VecDeque<String>,
+    /// When `bulletin` was last told the time.
+    dated: Instant,
+    /// Whether the relay has only followed another driver so far.
+    pub is_following: bool,
+    /// Whether the work is being stopped for a handover, which the user need not hear of.
+    pub is_handing_over: bool,
+    tallies: Tallies,
+}
+
+impl Client {
+    /// Tells this driver's relay, if it has one, of the job that it has found or begun, and whether it `has_compared` the input.
+    pub(in crate::driver) fn note_job(&self, stored: &StoredJob, has_compared: bool) {
+        if let Some(job) = stored.id() {
+            self.own_job.get_or_init(|| job);
+        }
+        if let Some(shift) = &self.shift {
+            let job = JobName::of(stored);
+            shift.meter.note_job(job);
+            let bulletin = &mut shift.state().bulletin;
+            bulletin.has_compared = has_compared;
+            if std::mem::replace(&mut bulletin.job, job) != job {
+                shift.news.notify_one();
+            }
+        }
+    }
+
+    /// Tells it that this driver has taken the job's lease.
+    pub(in crate::driver) fn note_lead(&self) {
+        if let Some(shift) = &self.shift {
+            let mut state = shift.state();
+            (state.is_following, state.bulletin.has_led) = (false, true);
+        }
+    }
+
+    /// Tells it of the progress that only the job's `table` shows.
+    pub(in crate::driver) fn note_attempts(&self, table: &AttemptTable) {
+        if let Some(shift) = &self.shift {
+            (shift.state().bulletin.endurance).note_revisits(table.revisits());
+        }
+    }
+
+    /// Tells it that the manifest was stored so long `ago`.
+    pub(in crate::driver) fn note_commit(&self, ago: Duration) {
+        if let Some(shift) = &self.shift {
+            let mut state = shift.state();
+            let now_s = state.bulletin.seconds + state.dated.elapsed().as_secs_f64();
+            (state.bulletin.committed_s).get_or_insert(now_s - ago.as_secs_f64());
+        }
+    }
+
+    /// What started this driver, if a watcher did.
+    pub(in crate::driver) fn call(&self) -> Option<Call> {
+        self.shift.as_ref()?.meter.tenure.call
+    }
+
+    pub(in crate::driver) fn relay_id(&self) -> Option<u32> {
+        self.shift.as_ref().map(|it| it.relay.id)
+    }
+
+    /// Whether an earlier driver of the same command has worked on the job.
+    pub(in crate::driver) fn is_successor(&self) -> bool {
+        self.shift.as_ref().is_some_and(|it| it.continues)
+    }
+
+    /// Whether this driver is stopping only so that another can go on.
+    pub(in crate::driver) fn is_handing_over(&self) -> bool {
+        (self.shift.as_ref()).is_some_and(|it| it.state().is_handing_over)
+    }
+}
+
+impl Shift {
+    /// That of a `member` whose first `bulletin` is as of `dated`, and which has been left these `tallies`.
+    pub(super) fn new(
+        member: &Member<'_>,
+        bulletin: Bulletin,
+        dated: Instant,
+        tallies: Tallies,
+    ) -> Self {
+        Self {
+            continues: bulletin.job.is_some(),
+            is_new_command: !bulletin.has_compared,
+            is_rescue: bulletin.deaths.is_some(),
+            begun: dated,
+            meter: member.meter.clone(),
+            relay: member.relay.clone(),
+            news: Notify::new(),
+            new_event: Notify::new(),
+            state: Mutex::new(State {
+                bulletin,
+                events: Vec::new(),
+                log_pages: VecDeque::new(),
+                dated,
+                is_following: false,
+                is_handing_over: false,
+                tallies,
+            }),
+        }
+    }
+
+    pub(super) fn hear(&self, event: Event) {
+        let mut state = self.state();
+        state.is_following |= matches!(event, Event::OtherDriver) && !self.continues;
+        match event {
+            _ if state.is_handing_over => {}
+            // It waits for the lease of the driver that it has replaced.
+            Event::OtherDriver if self.is_rescue && state.bulletin.has_led => {}
+            Event::Progress(progress) => {
+                let done_bytes = |it: &Progress| it.passes.iter().map(|it| it.done_bytes).sum();
+                let bulletin = &mut state.bulletin;
+                if done_bytes(&progress) > bulletin.progress.as_ref().map_or(0, done_bytes) {
+                    bulletin.crowding.note_progress();
+                }
+                let was_at_stake = bulletin.endurance.is_at_stake();
+                (bulletin.endurance).note(done_bytes(&progress), !progress.waits_for.is_empty());
+                // The next driver would take the job to be stuck, if this one died before its next beat.
+                if was_at_stake && !bulletin.endurance.is_at_stake() {
+                    self.news.notify_one();
+                }
+                bulletin.progress = Some(progress);
+            }
+            event if state.events.iter().any(|told| repeats(&event, told)) => {}
+            event => {
+                state.events.push(event);
+                self.new_event.notify_one();
+            }
+        }
+    }
+
+    /// Lets `change` work on the part of a tally that would be left to the next driver.
+    pub fn with_tallies<T>(&self, change: impl FnOnce(&mut Tallies) -> T) -> T {
+        change(&mut self.state().tallies)
+    }
+
+    /// Takes in that the input has been found to be the job's.
+    pub fn note_comparison(&self) {
+        self.state().bulletin.has_compared = true;
+    }
+
+    /// Takes in that the job of `table` has cost so many `dollars`.
+    pub fn note_bill(&self, dollars: f64, table: &AttemptTable) {
+        let feared = table.feared_drivers_dollars();
+        self.state().bulletin.endurance.note_bill(dollars, feared);
+    }
+
+    /// Takes in whether the queue has no room for the relay.
+    pub fn note_surplus(&self, is_surplus: bool) {
+        self.state().bulletin.crowding.is_surplus = is_surplus;
+    }
+
+    pub(super) fn vacate(&self) {
+        let mut state = self.state();
+        state.bulletin.tallies = std::mem::take(&mut state.tallies);
+        state.bulletin.is_vacant = true;
+    }
+
+    /// The job, if the relay has only followed another driver at it, and owes no comparison.
+    pub(super) fn followed_job(&self) -> Option<JobName> {
+        let state = self.state();
+        state.bulletin.job.filter(|_| {
+            state.is_following && !state.bulletin.has_led && state.bulletin.has_compared
+        })
+    }
+
+    /// All the events, if some are new.
+    pub(super) fn unstored_events(&self) -> Option<Vec<Event>> {
+        let state = self.state();
+        (state.events.len() > state.bulletin.events).then(|| state.events.clone())
+    }
+
+    pub(super) fn next_bulletin(&self) -> Bulletin {
+        let State {
+            bulletin,
+            dated,
+            events,
+            ..
+        } = &mut *self.state();
+        let time = std::mem::replace(dated, Instant::now()).elapsed();
+        (bulletin.beat, bulletin.is_first) = (bulletin.beat + 1, false);
+        bulletin.seconds += time.as_secs_f64();
+        bulletin.endurance.pass(time);
+        let is_starved = |it: &Progress| {
+            it.limit == Some(Limit::Quota) && it.running == 0 && it.waits_for.is_empty()
+        };
+        (bulletin.crowding).pass(time, bulletin.progress.as_ref().is_some_and(is_starved));
+        bulletin.drivers = self.meter.roster();
+        let (pause, line) = (
+            self.pause_after(bulletin),
+            bulletin.drivers.line(bulletin.driver),
+        );
+        if pause > BEAT && line.is_some_and(|it| matches!(it.sequel, Sequel::Runs { .. })) {
+            (bulletin.drivers).hear(bulletin.driver, self.meter.line(pause));
+        }
+        Bulletin {
+            // A laptop that detaches leaves when it reads this, and should have shown the plan by then.
+            has_standby: bulletin.has_standby && bulletin.events >= events.len(),
+            ..bulletin.clone()
+        }
+    }
+
+    /// The longest time from `bulletin` until the next.
+    pub(super) fn pause_after(&self, bulletin: &Bulletin) -> Duration {
+        beat(bulletin.deaths.unwrap_or(0), self.begun.elapsed())
+    }
+
+    pub(super) fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Whether `event` says again what the user has been `told`, as a successor's do.
+fn repeats(event: &Event, told: &Event) -> bool {
+    match (event, told) {
+        (Event::Notice(text), Event::Notice(told)) => text == told,
+        _ => std::mem::discriminant(event) == std::mem::discriminant(told),
+    }
+}

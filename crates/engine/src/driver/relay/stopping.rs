@@ -1,0 +1,115 @@
+//! What Ctrl-C and `cancel` do to the relays of other commands.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use skysort_core::names::JobId;
+use skysort_core::spec::JobSpec;
+use tokio::time::{Instant, timeout};
+
+use super::finding::Found;
+use super::records::Relay;
+use super::watching::Watcher;
+use crate::driver::Client;
+use crate::error::{Error, ErrorKind, Remedy, Result};
+use crate::store::Location;
+
+/// How long someone who has pressed Ctrl-C waits for a store that does not answer.
+const TIME_TO_FIND: Duration = Duration::from_secs(4);
+
+impl Client {
+    /// Runs a `command` that sorts by `spec`, or else resumes whichever job is in `output`. An interrupt
+    /// also stops the relays that earlier commands have left at that job, unless they are detached. A
+    /// command that still watches one starts another.
+    pub(in crate::driver) async fn stoppable<T>(
+        &self,
+        output: &Location,
+        spec: Option<&JobSpec>,
+        command: impl AsyncFnOnce(Self) -> Result<T>,
+    ) -> Result<T> {
+        let client = Self {
+            own_job: Arc::default(),
+            ..self.clone()
+        };
+        let job = client.own_job.clone();
+        let interrupt = match command(client).await {
+            Err(error) if error.kind() == ErrorKind::Interrupted && output.is_s3() => error,
+            end => return end,
+        };
+        let stop = self.stop_relays(output, spec, job.get().copied());
+        let Ok(Ok((stopped, going_on))) = timeout(TIME_TO_FIND, stop).await else {
+            self.notice(format!(
+                "the store did not answer, so any cloud drivers of the job at {output} may still be at work"
+            ));
+            return Err(interrupt);
+        };
+        let rest = |found: Found| async move {
+            if let Some(brief) = &found.brief {
+                let watcher = Watcher::new(self, &found.relay, brief, Instant::now());
+                watcher.succeeding(&found).await_rest().await;
+            }
+        };
+        join_all(Vec::from_iter(stopped.into_iter().map(rest))).await;
+        Err(match going_on {
+            Some(url) => interrupt.with_remedy(Remedy::Wait(url)),
+            None => interrupt,
+        })
+    }
+
+    /// Gives the relays that it has stopped, and the URL of `output` if a detached one goes on.
+    async fn stop_relays(
+        &self,
+        output: &Location,
+        spec: Option<&JobSpec>,
+        job: Option<JobId>,
+    ) -> Result<(Vec<Found>, Option<String>)> {
+        let store = self.access(output, &[]).await?.output().store;
+        let mut relays = Relay::all(&store).await?;
+        relays.retain(
+            |found| match (found.open_brief(), job.zip(found.job()), spec) {
+                (None, ..) => false,
+                (_, Some((own, its)), _) => own == its,
+                (Some(brief), _, Some(spec)) => brief.spec == *spec,
+                (.., None) => found.job().is_some(),
+            },
+        );
+        let (detached, stopped): (Vec<_>, Vec<_>) =
+            relays.into_iter().partition(Found::is_detached);
+        try_join_all(Vec::from_iter(stopped.iter().map(|it| it.relay.stop()))).await?;
+        let goes_on = Found::in_charge(&detached, detached.first().and_then(Found::job)).await?;
+        Ok((stopped, goes_on.map(|_| store.url(""))))
+    }
+
+    /// Cancels the relays in `output` that have yet to find or begin their jobs. Says whether that leaves
+    /// nothing to cancel.
+    pub(in crate::driver) async fn cancel_unbegun(&self, output: &Location) -> Result<bool> {
+        let cancel = async {
+            let output = self.access(output, &[]).await?.output();
+            let mut relays = Relay::all(&output.store).await?;
+            relays.retain(|it| it.is_open() && it.job().is_none());
+            try_join_all(Vec::from_iter(relays.iter().map(|it| it.relay.cancel()))).await?;
+            Ok(!relays.is_empty() && output.latest().await?.is_none())
+        };
+        self.interruptible(cancel).await
+    }
+
+    /// Fails if this driver's relay has been [cancelled](Self::cancel_unbegun).
+    pub(in crate::driver) async fn check_not_cancelled(&self) -> Result<()> {
+        match &self.shift {
+            Some(shift) => shift.relay.check_not_cancelled().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if this driver has been stopped or replaced, which one that was frozen has yet to notice.
+    pub(in crate::driver) async fn check_on_duty(&self) -> Result<()> {
+        let Some(shift) = &self.shift else {
+            return Ok(());
+        };
+        match tokio::try_join!(shift.relay.has_brief(), shift.relay.bulletin())? {
+            (true, Some(it)) if it.driver == shift.meter.tenure.driver => Ok(()),
+            _ => Err(Error::interrupted()),
+        }
+    }
+}

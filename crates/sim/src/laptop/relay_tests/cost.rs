@@ -1,0 +1,99 @@
+//! `--max-cost` holds for drivers that wait or follow.
+
+use super::*;
+
+fn limited(mut command: Command, limit: f64) -> Command {
+    command.max_dollars = Some(limit);
+    command
+}
+
+/// A job that takes five times as long as its plan expects, and so costs about $0.06.
+fn slow_job(options: &str) -> Arc<Tenant> {
+    job(&format!("--slow 100% {options}"))
+}
+
+const LIMIT: f64 = 0.02;
+
+async fn assert_within_limit(job: &Tenant, case: &str) {
+    let spent = dollars(job).await;
+    assert!(spent <= LIMIT, "${spent} with {case}");
+}
+
+#[test]
+fn it_holds_while_the_store_holds_up_the_survey_the_commit_or_the_clean_up() {
+    for keys in ["input-", "_manifest", "_SUCCESS"] {
+        run(async {
+            let job = job(&format!("--slow-down 100% --fault-keys {keys}"));
+            let end = limited(Command::new(&job), LIMIT).sort(false).await;
+            assert_within_limit(&job, keys).await;
+            assert_eq!(kind(end), Some(ErrorKind::CostLimit), "{keys}");
+        });
+    }
+}
+
+#[test]
+fn no_driver_is_started_while_the_store_fails_every_write() {
+    run(async {
+        let job = job("");
+        let command = limited(Command::new(&job), LIMIT);
+        let mut sort = pin!(command.sort(false));
+        within(10 * SECOND, &mut sort).await;
+        let commands = job.commands();
+        set_faults(&job, "--request-timeout 100%");
+        sort.await.unwrap_err();
+        assert_within_limit(&job, "no writes").await;
+        assert_eq!(job.commands(), commands);
+    });
+}
+
+#[test]
+fn an_outage_does_not_use_it_up() {
+    run(async {
+        let job = job("");
+        let (limit, outage) = (0.034, 280 * SECOND);
+        let command = limited(Command::new(&job), limit);
+        let strike = async {
+            sleep(10 * SECOND).await;
+            set_faults(&job, "--outage");
+            sleep(outage).await;
+            set_faults(&job, "");
+        };
+        futures::join!(command.sort(false), strike).0.unwrap();
+        assert!(dollars(&job).await <= limit);
+    });
+}
+
+#[test]
+fn it_holds_however_often_the_job_is_detached() {
+    for differs in [0, 1] {
+        run(async {
+            let job = slow_job("");
+            for number in 0..6 {
+                let command = Command::with(&job, |it| it.patience += differs * number * SECOND);
+                limited(command, LIMIT).detach().await.unwrap();
+            }
+            assert_within_limit(&job, &format!("commands that differ by {differs}")).await;
+        });
+    }
+}
+
+#[test]
+fn that_of_a_later_command_stops_the_job_whoever_leads() {
+    let commands = [Command::new, on_laptop];
+    for (first, second) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        run(async {
+            let job = slow_job("");
+            let (sort, resume) = (
+                commands[first](&job),
+                limited(commands[second](&job), LIMIT),
+            );
+            let later = async {
+                sleep(10 * SECOND).await;
+                resume.resume().await
+            };
+            let ends = futures::join!(sort.sort(false), later);
+            assert_within_limit(&job, &format!("commands {first} and {second}")).await;
+            assert_eq!(kind(ends.0), kind(ends.1));
+        });
+    }
+}

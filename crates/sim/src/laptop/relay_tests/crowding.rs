@@ -1,0 +1,75 @@
+//! Drivers and workers on one quota.
+
+use futures::future::join_all;
+
+use super::*;
+use crate::scenario::Arrival;
+
+fn small_jobs(jobs: u32, options: &str) -> Vec<Arc<Tenant>> {
+    let world = World::new(Scenario {
+        jobs,
+        bytes: 20_000_000,
+        ..scenario(options)
+    });
+    Vec::from_iter((0..jobs).map(|number| Tenant::new(&world, number, false)))
+}
+
+#[test]
+fn sorts_that_start_together_leave_room_for_their_workers() {
+    for (jobs, quota, buckets) in [
+        (8, 16, 4),
+        (16, 16, 4),
+        (40, 16, 4),
+        (16, 16, 0),
+        (140, 256, 4),
+    ] {
+        run(async {
+            let all = small_jobs(
+                jobs,
+                &format!("--concurrency {quota} --scratch-buckets {buckets}"),
+            );
+            let sort = async |job| Command::new(job).sort(false).await.unwrap();
+            let ended = within(180 * SECOND, join_all(all.iter().map(sort))).await;
+            assert!(ended.is_some(), "{jobs} on {quota}, with {buckets} buckets");
+        });
+    }
+}
+
+#[test]
+fn those_that_detach_together_commit_or_are_refused() {
+    for jobs in [8, 16] {
+        run(async {
+            let all = small_jobs(jobs, "--concurrency 16 --scratch-buckets 4");
+            let commits = async |job| {
+                let refusal = kind(Command::new(job).detach().await);
+                job.await_drivers().await;
+                assert!(refusal == Some(ErrorKind::Limit) || job.committed_at().is_some());
+                refusal.is_none()
+            };
+            let ends = within(180 * SECOND, join_all(all.iter().map(commits)))
+                .await
+                .unwrap();
+            assert!(ends.iter().filter(|it| **it).count() >= 4, "{ends:?}");
+        });
+    }
+}
+
+#[test]
+fn a_job_that_a_laptop_drives_makes_way_for_the_driver_of_a_small_one() {
+    run(async {
+        let (bytes, at) = (1_000_000, 10 * SECOND);
+        let world = World::new(Scenario {
+            also: vec![Arrival { bytes, at }],
+            workers: None,
+            worker_link: Some(200e3),
+            ..scenario_at("--link 200kB --concurrency 20 --scratch-buckets 4")
+        });
+        let [long, small] = [0, 1].map(|number| Tenant::new(&world, number, false));
+        let (long, small) = (on_laptop(&long), Command::new(&small));
+        tokio::select! {
+            biased;
+            _ = long.sort(false) => panic!("the long job was first"),
+            end = small.sort_at(at, None) => assert!(end.unwrap().unwrap().seconds < 40.0),
+        }
+    });
+}

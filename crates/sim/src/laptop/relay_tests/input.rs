@@ -1,0 +1,89 @@
+//! A command compares the input with its job's, whoever leads and however many drivers it has.
+
+use super::*;
+
+fn job_of_many_files(options: &str) -> Arc<Tenant> {
+    let many = Scenario {
+        input_file_bytes: 2_500_000,
+        ..scenario(options)
+    };
+    Tenant::new(&World::new(many), 0, false)
+}
+
+fn add_file(job: &Tenant) {
+    let first = keys(job, &job.input()).remove(0);
+    let mut objects = job.objects.lock();
+    let object = objects.get(&first).unwrap().clone();
+    objects.insert(&(job.input() + "late.dat"), object);
+}
+
+#[track_caller]
+fn assert_refused<T>(end: Result<T>) {
+    let error = end.err().expect("the new file was not noticed");
+    assert!(error.to_string().contains("late.dat"), "{error}");
+}
+
+#[test]
+fn a_command_that_follows_another_driver_names_a_new_file() {
+    run(async {
+        let job = job_of_many_files("");
+        Command::new(&job).detach().await.unwrap();
+        add_file(&job);
+        for command in [Command::new(&job), on_laptop(&job)] {
+            assert_refused(command.sort(false).await);
+            assert_refused(command.resume().await);
+        }
+        assert_refused(Command::new(&job).detach().await);
+        assert_eq!(job.committed_at(), None);
+        Command::new(&job).wait().await.unwrap();
+    });
+}
+
+#[test]
+fn so_does_the_very_same_command_as_the_one_that_leads() {
+    run(async {
+        let job = job_of_many_files("");
+        within(20 * SECOND, Command::new(&job).sort(false)).await;
+        add_file(&job);
+        assert_refused(Command::new(&job).sort(false).await);
+    });
+}
+
+#[test]
+fn so_does_a_sort_whose_job_commits_as_it_begins() {
+    let length = run(async {
+        let job = job_of_many_files("");
+        Command::new(&job).detach().await.unwrap();
+        job.await_drivers().await;
+        job.committed_at().unwrap()
+    });
+    for quarters in 0..12 {
+        run(async {
+            let job = job_of_many_files("");
+            Command::new(&job).detach().await.unwrap();
+            sleep(length - job.world.elapsed() - quarters * SECOND / 4).await;
+            add_file(&job);
+            assert_refused(Command::new(&job).sort(false).await);
+        });
+    }
+}
+
+#[test]
+fn so_does_one_whose_first_driver_is_killed() {
+    for (millis, resumes) in (200..2400)
+        .step_by(200)
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        run(async {
+            let faults = format!("--kill-first-drivers 1 --strike-drivers-after {millis}ms");
+            let job = job_of_many_files(&faults);
+            within(20 * SECOND, on_laptop(&job).sort(false)).await;
+            add_file(&job);
+            let command = Command::new(&job);
+            assert_refused(match resumes {
+                true => command.resume().await,
+                false => command.sort(false).await,
+            });
+        });
+    }
+}
