@@ -350,9 +350,13 @@ impl Access {
     pub(crate) fn from_policy(policy: &Value) -> Self {
         let resources = |id: &'static str| {
             let statements = policy["Statement"].as_array().into_iter().flatten();
-            let resources = statements
-                .filter(move |it| it["Sid"] == id)
-                .filter_map(|it| it["Resource"].as_array());
+            let resources =
+                statements
+                    .filter(move |it| it["Sid"] == id)
+                    .map(|it| match &it["Resource"] {
+                        Value::Array(several) => several.as_slice(),
+                        one => std::slice::from_ref(one),
+                    });
             resources.flatten().filter_map(Value::as_str)
         };
         Self {
@@ -505,5 +509,11 @@ mod tests {
         for text in ["b/raw", "s3://", "s3:///raw", "s3://*/raw"] {
             assert!(text.parse::<Location>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_lone_resource_may_have_been_saved_without_its_list() {
+        let policy = json!({"Statement": [{"Sid": INPUTS, "Resource": "arn:aws:s3:::raw/*"}]});
+        assert_eq!(Access::from_policy(&policy).to_string(), "read s3://raw");
     }
 }
