@@ -91,11 +91,20 @@ fn a_driver_that_renews_its_lease_is_running() {
 
 #[test]
 fn a_job_at_its_cost_limit_is_not_joined_again() {
+    is_not_joined_at_its_cost_limit(|_| {});
+}
+
+/// Its driver died before it had saved a session.
+#[test]
+fn nor_is_one_whose_cost_only_its_workers_have_recorded() {
+    is_not_joined_at_its_cost_limit(|world| delete_all(world, &[".session-"]));
+}
+
+fn is_not_joined_at_its_cost_limit(after_the_stop: fn(&World)) {
     let mut world = World::cloud("");
     let expected = world.input(10_000);
     world.run_until_parts(&sort());
-    // A resume goes by the sessions. `status` would add what workers have spent since the last save.
-    delete_all(&world, &["/attempts/"]);
+    after_the_stop(&world);
     let dollars = || world.run("status @out/ --json").ok().json()["dollars"].clone();
     let (spent, records) = (dollars(), world.names("out/_job/"));
     let contents = || Vec::from_iter(records.iter().map(|name| world.get(name)));
