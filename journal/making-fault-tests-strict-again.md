@@ -18,10 +18,10 @@ an object's last copy. It now waits until two stores have each object's contents
 | test | now | what it shows |
 | --- | --- | --- |
 | twelve fills of a fleet | They ask once. | [A bug](bugs/stand-in-503-before-any-fault.md), mended. |
-| `a_job_at_its_cost_limit_is_not_joined_again` | As it was, and with a twin that has no session. | A bug: a resume did not read the workers' records. The test itself passed 16 times of 16, but the twin fails. |
+| `a_job_at_its_cost_limit_is_not_joined_again` | As it was, and with a twin that has no session. | [A bug](bugs/resume-joins-at-its-cost-limit.md), mended. Before that the test itself passed 16 times of 16, but the twin failed. |
 | `rival-killed-halfway` | Its first driver is always stopped before the commit, so a part is always lost if there is one. | Nothing in 16 trials. It had been wrong to damage a finished result. |
 | random feeds under kills | Both drivers get the same kills. | 12 of 12 pass, but a cloud driver takes 72 to 182 s. |
-| the limit on cost under frozen drivers | An expected failure, over 60 seeds. | **A bug, still open:** 10 pass the limit, by up to 5.5% (simulated). The one old seed had failed only because both drivers froze at once. |
+| the limit on cost under frozen drivers | Restored, with 60 seeds. | A bug, mended: 10 passed the limit, by up to 5.5% (simulated). The one old seed had failed only because both drivers froze at once. |
 | a slow worker and scarce slots | It asserts the revocation. | Nothing. |
 | the advice of `status` once input is mended | An expected failure. | `status` does not look at the input. |
 | memory that has run out | The jobs test stays loose. A test of the scheduler is an expected failure. | A later run begins with the smallest size. |
@@ -31,8 +31,6 @@ an object's last copy. It now waits until two stores have each object's contents
 | `editions-are-written-after-the-commit` | It has a twin with parts of 4 MB, outside CI. | 6 of 6 pass, in 91 to 124 s of a command's 150. No late edition was seen. |
 | the lines of bad rows | The judge demands them up to 256 MiB. | A known issue of `bad-rows-outlast-their-drivers`. |
 | `check_bill` in the simulator | **Still loose.** | The product would have to report a range. |
-
-A frozen driver counts against the limit only until the job stops (reasoned). To count all its time would stop small, sound jobs whose driver was killed.
 
 ## Scenarios that CI left out
 
