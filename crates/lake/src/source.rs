@@ -48,11 +48,13 @@ impl Lake<'_> {
             }
             read_by_id(spec, &objects, &table)?;
             let (name, bytes) = StoredRoster::encode(&roster);
-            let url = join(
-                &self.client.check(spec).await?.sink.output,
-                &format!("{RECORDS}{name}"),
-            );
+            let output = self.client.check(spec).await?.sink.output;
+            let url = join(&output, &format!("{RECORDS}{name}"));
             if !is_preview {
+                self.client
+                    .job(&objects.locate(&output)?)
+                    .check_folder()
+                    .await?;
                 objects.create(&url, bytes).await?;
             }
             spec.source.filter.roster = Some(Box::new(StoredRoster {
