@@ -70,3 +70,9 @@ for each 1,000 files, and the list of taken files.
 - That a folder with `v1.metadata.json` has no catalog. It may have been registered in one since, and `append` then forked the table.
 
 `scripts/test-spark` runs a year of appends, and `compact`, against Spark 3.5 with Iceberg 1.10. CI does so against pyiceberg and DuckDB.
+
+## Beside other writers
+
+`tests/interop/table_model.py` plays seeded histories of 40 steps. Another writer inserts, deletes by position, evolves columns and partitions, rolls back and expires, between skysort's appends, stopped
+appends, compactions and sorts. After each step, a full scan and a filtered one for each column must agree with a model. CI plays 8 with pyiceberg, of which 6 failed at c9224e9a, and `scripts/test-spark` 6 with Spark.
+It also showed that pyiceberg 0.12 lists the last second of a day before 1970 under the next, as the `iceberg` crate does.

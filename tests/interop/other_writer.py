@@ -52,12 +52,12 @@ class DeletesWriter(manifest.ManifestWriterV2):
         return super()._meta | {"content": "deletes"}
 
 
-def delete_first_row(table, data):
-    """Commits a delete by position in the file `data`, as engines that merge on read do."""
+def delete_row(table, data, position):
+    """Commits a delete of the row at `position` in the file `data`, as engines that merge on read do."""
     name, snapshot = f"{table.location()}/metadata/{uuid.uuid4()}", table.metadata.new_snapshot_id()
     columns = [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
     schema = pa.schema(pa.field(it[0], it[1], False, {"PARQUET:field_id": it[2]}) for it in columns)
-    pq.write_table(pa.table([[data.file_path], [0]], schema), f"{name}.parquet")
+    pq.write_table(pa.table([[data.file_path], [position]], schema), f"{name}.parquet")
     file = manifest.DataFile.from_args(
         content=manifest.DataFileContent.POSITION_DELETES,
         file_path=f"{name}.parquet",

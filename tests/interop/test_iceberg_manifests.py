@@ -7,7 +7,7 @@ from decimal import Decimal
 import pyarrow as pa
 import pytest
 from lakes import Lake
-from other_writer import add_manifest, delete_first_row, other
+from other_writer import add_manifest, delete_row, other
 from pyiceberg.expressions import EqualTo
 from pyiceberg.manifest import ManifestEntry, write_manifest
 from pyiceberg.typedef import Record
@@ -41,7 +41,7 @@ def test_a_deleted_row_does_not_come_back(lake, name, widens):
     lake.append(f"--partition-by=week,{name}")
     if widens:
         other(lake).update_schema().update_column(name, LongType()).commit()
-    delete_first_row(other(lake), lake.files()[0])
+    delete_row(other(lake), lake.files()[0], 0)
     assert "delete file" in lake.sort("out", fails=True)
     assert "rewrite_position_delete_files" in lake.compact("--by=id:desc", fails=True)
     assert lake.ids() == [2]

@@ -10,6 +10,7 @@ from datetime import date, timedelta
 
 import pytest
 from pyspark.sql import SparkSession
+from table_model import History
 
 
 @pytest.fixture(scope="module")
@@ -114,3 +115,71 @@ def test_what_compact_does_not_support_is_refused_by_name(spark, warehouse, name
     spark(f"DELETE FROM lake.web.{name} WHERE id = 3")
     assert cause in start("compact", warehouse / "web" / name, "--by", "id").communicate()[1]
     assert not (warehouse / "web" / name / "_skysort").exists()
+
+
+def kind(column):
+    return column.kind.replace("timestamp", "timestamp_ntz")
+
+
+def literal(column, value):
+    return f"CAST({'NULL' if value is None else repr(str(value))} AS {kind(column)})"
+
+
+class Writer:
+    def __init__(self, spark, name):
+        self.spark, self.name = spark, name
+
+    def call(self, procedure, arguments):
+        self.spark(f"CALL lake.system.{procedure}(table => '{self.name}', {arguments})")
+
+    def alter(self, change):
+        self.spark(f"ALTER TABLE {self.name} {change}")
+
+    def snapshot(self):
+        return self.spark(f"SELECT snapshot_id FROM {self.name}.refs")[0][0]
+
+    def rows(self):
+        return [it.asDict() for (it,) in self.spark(f"SELECT struct(*) FROM {self.name}")]
+
+    def ids_where(self, column, value):
+        condition = "IS NULL" if value is None else f"= {literal(column, value)}"
+        return [it for (it,) in self.spark(f"SELECT id FROM {self.name} WHERE `{column.name}` {condition}")]
+
+    def insert(self, columns, rows):
+        values = (", ".join([str(row["id"]), *(literal(it, row[it.name]) for it in columns)]) for row in rows)
+        self.spark(f"INSERT INTO {self.name} VALUES ({'), ('.join(values)})")
+
+    def delete_by_position(self, id):
+        self.alter("SET TBLPROPERTIES ('write.delete.mode' = 'merge-on-read')")
+        self.spark(f"DELETE FROM {self.name} WHERE id = {id}")
+
+    def rewrite(self):
+        for files in ("data", "position_delete"):
+            self.call(f"rewrite_{files}_files", "options => map('rewrite-all', 'true')")
+
+    def roll_back(self, snapshot):
+        self.call("rollback_to_snapshot", f"snapshot_id => {snapshot}")
+
+    def expire(self):
+        self.call("expire_snapshots", "older_than => TIMESTAMP '2100-01-01'")
+
+    def add(self, column):
+        self.alter(f"ADD COLUMN `{column.name}` {kind(column)}")
+
+    def rename(self, column, name):
+        self.alter(f"RENAME COLUMN `{column.name}` TO `{name}`")
+
+    def drop(self, column):
+        self.alter(f"DROP COLUMN `{column.name}`")
+
+    def widen(self, column):
+        self.alter(f"ALTER COLUMN `{column.name}` TYPE {column.kind}")
+
+    def repartition(self, column):
+        field = f"days(`{column.name}`)" if column.kind == "timestamp" else f"`{column.name}`"
+        self.alter(f"{'ADD' if column.is_partition else 'DROP'} PARTITION FIELD {field}")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_scans_agree_with_a_model_throughout(spark, warehouse, tmp_path, seed):
+    History(seed, Writer(spark, f"lake.web.t{seed}"), warehouse / f"web/t{seed}", tmp_path).play(40)
