@@ -19,14 +19,14 @@ NAME = "web.clicks"
 class Lake:
     """Local if `env` has no endpoint, and otherwise in the stand-in, whose catalog it may use."""
 
-    def __init__(self, env, folder, has_catalog=False):
-        self.env, self.folder, self.has_catalog = env, folder, has_catalog
+    def __init__(self, env, folder, has_catalog=False, bucket=BUCKET):
+        self.env, self.folder, self.has_catalog, self.bucket = env, folder, has_catalog, bucket
         self.s3 = client("s3", env) if "AWS_ENDPOINT_URL" in env else None
-        root = f"s3://{BUCKET}" if self.s3 else folder
+        root = f"s3://{bucket}" if self.s3 else folder
         self.raw, self.location = f"{root}/raw/", f"{root}/web/clicks"
         self.table, self.properties = [self.location], {}
         if self.s3:
-            self.s3.create_bucket(Bucket=BUCKET)
+            self.s3.create_bucket(Bucket=bucket)
             self.properties = {
                 "s3.endpoint": env["AWS_ENDPOINT_URL"],
                 "s3.region": env["AWS_REGION"],
@@ -46,7 +46,7 @@ class Lake:
             content = "".join(json.dumps(row) + "\n" for row in content)
         content = content.encode() if isinstance(content, str) else content
         if self.s3:
-            self.s3.put_object(Bucket=BUCKET, Key=f"raw/{name}", Body=content)
+            self.s3.put_object(Bucket=self.bucket, Key=f"raw/{name}", Body=content)
         else:
             Path(self.raw, name).parent.mkdir(parents=True, exist_ok=True)
             Path(self.raw, name).write_bytes(content)

@@ -1,18 +1,23 @@
 """What a stopped run leaves to the next, what counts as taken, and what is claimed of the new files."""
 
+import io
 import json
+import tarfile
 import threading
+import uuid
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from boto3.s3.transfer import TransferConfig
 from lakes import NAME, Lake, outcome
 from other_writer import other
 from pyiceberg.schema import Schema
 from pyiceberg.table.update import AddSchemaUpdate, SetCurrentSchemaUpdate
 from pyiceberg.types import DecimalType, LongType, NestedField
-from support import client, serving
+from support import client, expect, known_issue, serving
 
 
 @pytest.fixture
@@ -170,3 +175,52 @@ def test_a_plan_with_nothing_to_do_has_its_figures(lake):
     lake.append()
     for plan in (lake.append("--dry-run"), lake.compact("--dry-run")):
         assert [plan[it] for it in ("input_files", "records", "seconds", "dollars")] == [0] * 4
+
+
+def test_a_sort_of_a_table_keeps_its_list_of_files_to_its_own_result(lake, skysort):
+    lake.put("1.csv", "id\n1\n")
+    lake.append()
+    assert "other files" in lake.sort("raw", fails=True)
+    assert [it.name for it in lake.folder.glob("raw/*")] == ["1.csv"]
+    lake.sort("out")
+    skysort(lake.env, "verify", (lake.folder / "out").rename(lake.folder / "moved"), "--input", lake.location)
+
+
+@pytest.mark.parametrize("others", [0, 130], ids=["in the list", "in a volume"])
+@pytest.mark.parametrize("thresholds", [(1, 2**30), (2**30, 1)], ids=["first in parts", "then in parts"])
+def test_the_same_bytes_may_be_delivered_again_in_another_way(minio, tmp_path, thresholds, others):
+    lake = Lake(minio, tmp_path, bucket=f"lake-{uuid.uuid4()}")
+
+    def deliver(threshold, letter):
+        body = io.BytesIO(b"id,v\n" + (b"1," + letter * 9000 + b"\n") * 1000)
+        lake.s3.upload_fileobj(body, lake.bucket, "raw/big.csv", Config=TransferConfig(multipart_threshold=threshold))
+
+    deliver(thresholds[0], b"a")
+    for number in range(others):
+        lake.put(f"{number}.csv", "id,v\n2,b\n")
+    lake.append("--local")
+    deliver(thresholds[1], b"a")
+    assert lake.append("--local")["records"] == 0
+    deliver(thresholds[1], b"b")
+    assert "big.csv has changed" in lake.refusal("--local")
+
+
+@known_issue
+def test_the_same_bytes_may_be_delivered_again_where_an_etag_is_no_md5(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path)
+    lake.put("1.csv", text := b"id\n1\n")
+    lake.append("--local")
+    lake.s3.upload_fileobj(io.BytesIO(text), "lake", "raw/1.csv", Config=TransferConfig(multipart_threshold=1))
+    expect("has changed" not in lake.start_append("--local").communicate()[1])
+
+
+def test_a_table_that_the_last_release_wrote_goes_on_with_no_file_taken_twice(stand_in, tmp_path):
+    """That appended 130 files and then one, compacted the table, and stopped at the bad rows of the next."""
+    lake = Lake(stand_in, tmp_path)
+    with tarfile.open(Path(__file__).parent / "fixtures/table-0.7.0-dev.tar.xz") as objects:
+        for it in objects:
+            lake.s3.put_object(Bucket="lake", Key=it.name, Body=objects.extractfile(it).read())
+    assert lake.append("--partition-by=sales-region", "--max-bad-rows=2")["input_files"] == 1
+    assert lake.compact()["records"] == 66 and lake.append()["input_files"] == 0
+    assert lake.rows() == [{"id": it, "sales-region": ["north", "south"][it % 2]} for it in range(132)]
+    assert lake.s3.list_objects_v2(Bucket="lake", Prefix="web/clicks/_skysort/open-")["KeyCount"] == 0

@@ -1,5 +1,7 @@
 //! Reading what an Iceberg table has [taken](skysort_core::input::taken), and leaving that out of a listing.
 
+mod etags;
+
 use std::collections::HashMap;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -9,6 +11,7 @@ use skysort_core::formats::Damage;
 use skysort_core::input::taken::{List, Marks, Sieve, Volume, decode};
 use skysort_core::input::{Refusal, Roster};
 
+pub use self::etags::Etags;
 use crate::error::Error;
 use crate::store::StoreError::{Damaged, Missing};
 use crate::store::Stores;
@@ -92,11 +95,13 @@ pub(crate) async fn sift(
     volumes.retain(|it| it.may_hold(folder, &paths));
     drop(paths);
     let mut new: HashMap<_, _> = files.iter().map(|it| (it.path.as_str(), it)).collect();
-    let mut reads = read_each(stores, &volumes, at_once);
+    let (mut reads, mut etags) = (read_each(stores, &volumes, at_once), Etags::default());
     while let Some(marks) = reads.try_next().await? {
         for (url, mark) in marks {
             let file = url.strip_prefix(&**folder).and_then(|it| new.remove(it));
-            if file.is_some_and(|it| (it.bytes, &it.etag) != (mark.bytes, &mark.etag)) {
+            if let Some(file) = file
+                && !etags.is_of(stores, &mark, (&url, file)).await?
+            {
                 return Err(Refusal::ChangedSinceTaken(url).into());
             }
         }

@@ -38,7 +38,7 @@ impl Lake<'_> {
         if asked.transform.condition.is_some() {
             let left = self
                 .client
-                .interruptible(session.taken.rest_of(&listed))
+                .interruptible(session.taken.rest_of(&session.objects, &listed))
                 .await?;
             if let Some((first, _)) = urls(&left).next() {
                 self.client.notice(format!(
@@ -137,7 +137,7 @@ async fn next_batch(
         target.dropped =
             Vec::from_iter(dropped.filter(|it| session.taken.list.dropped.contains(it)));
     }
-    let new = session.taken.rest_of(listed).await?;
+    let new = session.taken.rest_of(&session.objects, listed).await?;
     match typing::narrow(session, asked, job, new).await? {
         Some(fresh) => session.choose(fresh).await.map(Some),
         None => Ok(None),

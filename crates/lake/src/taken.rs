@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::taken::{List, Mark, Marks, Sieve, Volume, encode};
 use skysort_core::input::{InputFile, Refusal, Roster};
-use skysort_engine::taken::{name_of, read_list, read_volumes};
+use skysort_engine::taken::{Etags, name_of, read_list, read_volumes};
 use skysort_engine::{ErrorKind, Result};
 
 use crate::batch::{Batch, RECORDS};
@@ -110,10 +110,14 @@ impl Taken {
                 bytes: file.bytes,
                 etag: file.etag.clone(),
                 crc64: batch.crcs.get(index).copied(),
+                led_to: None,
             };
             // The file is still known once its link is gone.
-            let paths = batch.real_paths.get(&url).cloned().into_iter().chain([url]);
-            longer.latest.extend(paths.map(|it| (it, mark.clone())));
+            let led_to = batch.real_paths.get(&url).cloned();
+            longer
+                .latest
+                .extend(led_to.clone().map(|it| (it, mark.clone())));
+            longer.latest.insert(url, Mark { led_to, ..mark });
         }
         if longer.latest.len() > MOST_LATEST {
             let shares = stream::iter(std::mem::take(&mut longer.latest)).chunks(VOLUME_FILES);
@@ -133,11 +137,18 @@ impl Taken {
     /// Whether it has `batch`, or any of its files. If so that batch is never committed, or never again.
     /// Its files must have passed the [`sieve`](Self::sieve).
     pub fn overlaps(&self, batch: &Batch) -> bool {
-        let mut paths = urls(&batch.roster)
-            .map(|it| it.0)
-            .chain(batch.real_paths.values().cloned());
-        self.has_batch(&batch.id)
-            || !batch.is_rewrite() && paths.any(|it| self.files.contains_key(&it))
+        let has = |(url, _)| {
+            let real = batch.real_paths.get(&url);
+            let is_same = |mark: &Mark| {
+                mark.led_to
+                    .as_ref()
+                    .zip(real)
+                    .is_none_or(|(then, now)| then == now)
+            };
+            self.files.get(&url).is_some_and(is_same)
+                || real.is_some_and(|it| self.files.contains_key(it))
+        };
+        self.has_batch(&batch.id) || !batch.is_rewrite() && urls(&batch.roster).any(has)
     }
 
     /// The same, for any command's `batch`.
@@ -163,25 +174,38 @@ impl Taken {
     }
 
     /// The files of `listed` that hold bytes, and that it lacks by any link. Fails if one that it has is not as it was.
-    pub async fn rest_of(&self, listed: &Roster) -> Result<Roster> {
-        let local = self.files.iter().filter(|(_, mark)| mark.crc64.is_some());
+    pub async fn rest_of(&self, objects: &Objects, listed: &Roster) -> Result<Roster> {
+        let local = self
+            .files
+            .iter()
+            .filter(|(url, mark)| mark.crc64.is_some() && !leads_elsewhere(url, mark));
         let by_inode: HashMap<_, _> = local.filter_map(|it| Some((inode(it.0)?, it))).collect();
         let respelt = self
             .files
             .iter()
             .filter_map(|(url, mark)| Some((with_single_slashes(url)?, &mark.etag)));
         let (respelt, mut files) = (HashMap::<_, _>::from_iter(respelt), Vec::new());
+        let mut etags = Etags::default();
+        let mut is_of = async |mark: &Mark, url: &str, file: &InputFile| match mark.crc64 {
+            Some(crc) if mark.bytes == file.bytes && mark.etag != file.etag => {
+                Ok(crc == local_crc(url.to_owned()).await?)
+            }
+            _ => Result::<_>::Ok(etags.is_of(&objects.stores, mark, (url, file)).await?),
+        };
         for (url, file) in urls(listed) {
-            let linked = || by_inode.get(&inode(&url)?).copied();
-            match self.files.get_key_value(&url).or_else(linked) {
+            if let Some(mark) = self.files.get(&url) {
+                if is_of(mark, &url, file).await? {
+                    continue;
+                } else if !leads_elsewhere(&url, mark) {
+                    return Err(Refusal::ChangedSinceTaken(url).into());
+                }
+            }
+            match inode(&url).and_then(|it| by_inode.get(&it)) {
                 None if respelt.get(&url) == Some(&&file.etag) => {}
                 None => files.extend((file.bytes > 0).then(|| file.clone())),
                 Some((_, mark)) if is_of(mark, &url, file).await? => {}
                 Some((taken, _)) => {
-                    let url = match *taken == url {
-                        true => url,
-                        false => format!("{url}, which is the same file as {taken},"),
-                    };
+                    let url = format!("{url}, which is the same file as {taken},");
                     return Err(Refusal::ChangedSinceTaken(url).into());
                 }
             }
@@ -217,14 +241,11 @@ async fn store(objects: &Objects, location: &str, bytes: Vec<u8>) -> Result<Stri
     objects.create(&url, bytes).await.map(|()| url)
 }
 
-async fn is_of(mark: &Mark, url: &str, file: &InputFile) -> Result<bool> {
-    if mark.bytes != file.bytes {
-        return Ok(false);
-    }
-    Ok(match mark.crc64 {
-        Some(crc) if mark.etag != file.etag => crc == local_crc(url.to_owned()).await?,
-        _ => mark.etag == file.etag,
-    })
+/// Whether `url` is a symbolic link that has been given another file since it got this `mark`.
+fn leads_elsewhere(url: &str, mark: &Mark) -> bool {
+    let path = Path::new(url);
+    (mark.led_to.as_ref())
+        .is_some_and(|then| path.is_symlink() && path.canonicalize().is_ok_and(|now| now != *then))
 }
 
 /// What all links to the file at `url` have in common, if it is a local one and exists.
