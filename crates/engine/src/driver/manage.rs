@@ -183,6 +183,12 @@ impl JobHandle<'_> {
         self.with_output(work).await
     }
 
+    /// Fails as a sort would if the folder holds somebody else's files.
+    pub async fn check_folder(&self) -> Result<()> {
+        let work = async |output: Output| super::opening::occupant(&output, false).await.map(drop);
+        self.with_output(work).await
+    }
+
     /// Deletes what the ended jobs in the folder have left.
     pub async fn clean(&self) -> Result<Cleaned> {
         self.with_latest(async |output, latest| {

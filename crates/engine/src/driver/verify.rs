@@ -110,7 +110,10 @@ impl Client {
                     // obstacle.
                     let latest = output.latest().await?;
                     let job = latest.as_ref().and_then(|it| it.job().ok());
-                    let (input, pinned) = (as_sorted(input, job), job.map(|it| &it.files));
+                    let (input, pinned) = (
+                        as_sorted(input, job, &output.store),
+                        job.map(|it| &it.files),
+                    );
                     let listing =
                         Listing::read(&access.stores, &input, layout, Waivers::ALL).await?;
                     let files =
@@ -348,13 +351,19 @@ fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<
 }
 
 /// `input`, with the files that `job` was given for it if those were not listed, as a table's snapshot is not.
-fn as_sorted(input: &Inputs, job: Option<&Job>) -> Inputs {
+fn as_sorted(input: &Inputs, job: Option<&Job>, output: &Store) -> Inputs {
     let mut input = input.clone();
     let bare = |url: &dyn ToString| url.to_string().trim_end_matches('/').to_owned();
     if let Some((urls, filter)) = job.and_then(|it| Some(it.request.as_ref()?.asked.selection()))
         && (urls.iter().map(|it| bare(it))).eq(input.locations.iter().map(|it| bare(it)))
     {
         input.filter.roster = filter.roster;
+        // Their list is among the job's records, and moves with those.
+        if let Some(roster) = &mut input.filter.roster
+            && let Some(start) = roster.url.rfind(skysort_core::names::RECORDS)
+        {
+            roster.url = output.url(&roster.url[start..]);
+        }
     }
     input
 }
