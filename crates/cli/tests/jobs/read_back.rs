@@ -11,9 +11,11 @@ use std::time::Duration;
 use aws_sdk_s3::types::ChecksumAlgorithm;
 use rustix::process::Signal;
 use serde_json::Value;
+use skysort_core::commit::Inspection;
 use skysort_core::formats::job::Outcome;
-use skysort_core::formats::sealed::seal;
+use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::names::{JobId, next_edition};
+use skysort_core::report::Report;
 
 use crate::evidence::{delete_all, run_until_mark};
 use crate::world::{Running, SMALL_CELLS, World, until};
@@ -122,6 +124,28 @@ fn a_resume_neither_downloads_nor_makes_again_parts_that_have_no_crc() {
         world.run_until_upload(&sort(), "outcome");
         for part in world.names("out/part-") {
             store_again(&world, &part, "", ChecksumAlgorithm::Sha256);
+        }
+        // Those stand for the first writes to a store that keeps no CRCs, so they precede their checks.
+        for record in world.names("/attempts/") {
+            world.edit(&record, |bytes| {
+                let mut report: Report = unseal(bytes).unwrap();
+                let inspected = report
+                    .inspected
+                    .iter_mut()
+                    .filter_map(|it| match &mut it.1 {
+                        Inspection::Sound(receipt) => Some(receipt),
+                        Inspection::Damaged { .. } => None,
+                    });
+                let receipts = report
+                    .receipts
+                    .iter_mut()
+                    .map(|it| &mut it.1)
+                    .chain(inspected);
+                for file in receipts.flat_map(|it| &mut it.files) {
+                    file.at_s = file.at_s.map(|it| it + 3600);
+                }
+                *bytes = seal(&report);
+            });
         }
         if !has_records {
             delete_all(&world, &["/attempts/"]);
