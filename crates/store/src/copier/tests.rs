@@ -1,0 +1,76 @@
+//! S3's manual says that a part which is under way can outlast the abort of its upload.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use skysort_core::names::{JobId, Scratch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::*;
+use crate::{Backend, Condition, Crc, Download, Head, Page, Payload, Query, Stores};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct SlowCopies {
+    copied_at: Instant,
+    aborted_at: Mutex<Option<Instant>>,
+}
+
+#[async_trait]
+impl Backend for SlowCopies {
+    async fn open_upload(&self, _: &str) -> Result<String, Fault> {
+        Ok("id".to_owned())
+    }
+
+    async fn copy_part(&self, _: &str, _: &str, _: PartCopy<'_>) -> Result<Option<Crc>, Fault> {
+        sleep_until(self.copied_at).await;
+        Ok(None)
+    }
+
+    async fn abort_upload(&self, _: &str, id: &str) -> Result<(), Fault> {
+        *self.aborted_at.lock().unwrap() = (id != NO_UPLOAD).then(Instant::now);
+        Ok(())
+    }
+
+    async fn get(&self, _: &str, _: Range<u64>, _: Option<&str>) -> Result<Download, Fault> {
+        unreachable!()
+    }
+
+    async fn head(&self, _: &str) -> Result<Head, Fault> {
+        unreachable!()
+    }
+
+    async fn put(&self, _: &str, _: &Payload, _: &Condition) -> Result<String, Fault> {
+        unreachable!()
+    }
+
+    async fn list(&self, _: &Query, _: Option<&str>) -> Result<Page, Fault> {
+        unreachable!()
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<Vec<String>, Fault> {
+        unreachable!()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn an_upload_is_aborted_after_its_last_copy_has_ended() {
+    let copied_at = Instant::now() + 10 * SECOND;
+    let backend = Arc::new(SlowCopies {
+        copied_at,
+        aborted_at: Mutex::default(),
+    });
+    let shared = backend.clone();
+    let stores = Stores::with_backends(move |_| shared.clone(), SECOND, Box::new(drop), 0);
+    let store = stores.open(&"s3://bucket/".parse().unwrap());
+    let copier = Copier::new(&store.with_scratch(JobId([0; 6]), &Scratch::default()), 0);
+    timeout(SECOND, copier.crc64(0, "part", "etag", 1, 1))
+        .await
+        .unwrap_err();
+    copier.close().await.unwrap();
+    let aborted_at = backend.aborted_at.lock().unwrap().unwrap();
+    assert!(aborted_at >= copied_at, "known issue");
+}
