@@ -5,6 +5,7 @@ import json
 import tarfile
 import threading
 import uuid
+from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
 
@@ -224,3 +225,25 @@ def test_a_table_that_the_last_release_wrote_goes_on_with_no_file_taken_twice(st
     assert lake.compact()["records"] == 66 and lake.append()["input_files"] == 0
     assert lake.rows() == [{"id": it, "sales-region": ["north", "south"][it % 2]} for it in range(132)]
     assert lake.s3.list_objects_v2(Bucket="lake", Prefix="web/clicks/_skysort/open-")["KeyCount"] == 0
+
+
+def test_only_modern_times_are_taken_from_sparks_legacy_int96(lake):
+    def put(value):
+        rows = pa.table({"id": [1], "at": [value]}, metadata={"org.apache.spark.version": "3.0.1"})
+        lake.put("1.parquet", rows, use_deprecated_int96_timestamps=True)
+
+    for value in (early := datetime(1500, 3, 1), [early], {"on": early}):
+        put(value)
+        assert "legacy calendar" in lake.refusal()
+    put(datetime(1950, 3, 1))
+    lake.append()
+    assert lake.rows() == [{"id": 1, "at": datetime(1950, 3, 1, tzinfo=UTC)}]
+
+
+def test_sparks_intervals_do_not_become_bare_numbers(lake):
+    kinds = {"id": "long", "term": "interval day"}
+    fields = [{"name": name, "type": kind, "nullable": True, "metadata": {}} for name, kind in kinds.items()]
+    note = {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"type": "struct", "fields": fields})}
+    lake.put("1.parquet", pa.table({"id": [1], "term": [86_400_000_000]}, metadata=note))
+    assert "`term` has durations" in lake.refusal()
+    assert lake.append("--drop=term")["new_columns"] == ["id"]

@@ -14,7 +14,7 @@ import pytest
 from lakes import BUCKET, NAME, Lake, outcome
 from other_writer import other
 from pyiceberg.types import FixedType
-from support import serving
+from support import expect, known_issue, serving
 
 
 @pytest.fixture
@@ -272,3 +272,10 @@ def test_a_tables_location_may_have_another_writers_scheme(lake, scheme):
     version.write_text(json.dumps(json.loads(version.read_text()) | {"location": scheme + lake.location}))
     add(lake, 2, 3)
     assert lake.ids() == [1, 2, 3]
+
+
+@known_issue
+def test_a_column_that_would_lock_readers_out_is_refused_before_the_sort(lake):
+    lake.put("1.parquet", pa.table({"id": [1], "_deleted": [True]}))
+    assert "`_deleted`" in lake.refusal()
+    expect(not list(Path(lake.location).rglob("part-*")))

@@ -7,7 +7,7 @@ use skysort_tables::{FileStatistics, Fitted};
 
 use crate::batch::Batch;
 use crate::catalog::Version;
-use crate::data_file::{describe, limit};
+use crate::data_file::{check_modern, describe, limit};
 use crate::layout::{Layout, is_blank};
 use crate::objects::join;
 use crate::schema::{self, Growth};
@@ -49,12 +49,18 @@ impl Addition {
         ) else {
             return Ok(None);
         };
-        let Fitted { columns, json_ids } = Fitted::of(job, profile).map_err(unfit)?;
+        let Fitted {
+            columns,
+            json_ids,
+            legacy_times,
+        } = Fitted::of(job, profile).map_err(unfit)?;
         let schema = schema::of_files(&columns)?;
         let layout = Layout::of(&batch.spec, job, &schema, &json_ids)?;
         let describe = |(file, statistics): (&File, FileStatistics)| {
             let mut described = describe(&join(folder, &file.path), file, &statistics, &schema)?;
-            described.partition(layout.partition_of(&described.build().map_err(unfit)?)?);
+            let file = described.build().map_err(unfit)?;
+            check_modern(&file, &schema, &legacy_times)?;
+            described.partition(layout.partition_of(&file)?);
             Ok(described)
         };
         let files = manifest.files.iter().zip(statistics).map(describe);

@@ -6,8 +6,9 @@ use iceberg::spec::{
     DataContentType, DataFile, DataFileBuilder, DataFileFormat, Datum, PrimitiveLiteral,
     PrimitiveType, Schema,
 };
-use skysort_engine::Result;
+use skysort_core::table::is_same_name;
 use skysort_engine::result::File;
+use skysort_engine::{ErrorKind, Result};
 use skysort_tables::{FileStatistics, LeafStatistics};
 
 use crate::objects::damaged;
@@ -65,6 +66,30 @@ pub fn describe(
         .lower_bounds(lower)
         .upper_bounds(upper);
     Ok(described)
+}
+
+/// Fails if `file`, which has this `schema`, has a time before 1900 in one of these `columns`.
+pub fn check_modern(file: &DataFile, schema: &Schema, columns: &[String]) -> Result<()> {
+    const MICROS_OF_1900: i64 = -2_208_988_800_000_000;
+    for (&id, least) in file.lower_bounds() {
+        let name = schema.name_by_field_id(id).unwrap_or_default();
+        let mut outer = name
+            .match_indices('.')
+            .map(|it| &name[..it.0])
+            .chain([name]);
+        if matches!(
+            least.data_type(),
+            PrimitiveType::Timestamp | PrimitiveType::Timestamptz
+        ) && *least.literal() < PrimitiveLiteral::Long(MICROS_OF_1900)
+            && outer.any(|name| columns.iter().any(|it| is_same_name(it, name)))
+        {
+            return Err(ErrorKind::Input.error(format!(
+                "column `{name}` has a time before 1900 in Spark's legacy calendar, which Iceberg lacks. Write \
+                 the files again with Spark 3.1 or later, and spark.sql.parquet.int96RebaseModeInWrite=CORRECTED"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Leaves in what is `described` of `file` only the `metrics` that each column may have.
