@@ -18,7 +18,7 @@ use super::fault::{Fault, Result};
 use super::field_ids::field_id;
 use super::keys::natural_type;
 use super::meaning::{Meaning, describe, logical};
-use super::notes::{arrow_fields, has_legacy_calendar};
+use super::notes::{arrow_fields, has_legacy_calendar, interval, is_rebased};
 use super::profile::{Seen, of_input};
 use super::projection::project;
 use super::schema::{Schema, paths_in, physical, repetition, stored_bytes};
@@ -29,6 +29,8 @@ use crate::types::DECIMAL_DIGITS;
 
 /// The note that has [`Fitted::json_ids`].
 const JSON_IDS: &str = "skysort.json-ids";
+/// That which has [`Fitted::legacy_times`], if there are any.
+const LEGACY_TIMES: &str = "skysort.legacy-times";
 
 /// The target that has these `columns`, and has given out the ids up to `last_id`. Strings that hold
 /// JSON are to have that type.
@@ -53,13 +55,19 @@ pub struct Fitted {
     pub columns: Vec<TypePtr>,
     /// The ids of the strings that hold JSON, for which Iceberg has no type.
     pub json_ids: Vec<i32>,
+    /// The columns whose times were INT96 in Spark's legacy calendar, which is Iceberg's only from 1900.
+    pub legacy_times: Vec<String>,
 }
 
 impl Fitted {
     /// Those of the result of `table`, whose rows have this `profile`.
     pub fn of(table: &Table, profile: &Profile) -> std::result::Result<Self, Error> {
         let schema = Seen::of(table, profile)?.schema()?;
+        let note = schema.notes.iter().find(|it| it.key == LEGACY_TIMES);
         Ok(Self {
+            legacy_times: note
+                .and_then(|it| serde_json::from_str(it.value.as_deref()?).ok())
+                .unwrap_or_default(),
             columns: schema.columns().to_vec(),
             json_ids: json_ids(&schema),
         })
@@ -127,27 +135,29 @@ pub(crate) fn paths_in_target(
 
 /// The schema in which the rows of `union`, which are those of `table`, join `target`.
 pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schema> {
-    let is_time = |it| {
-        matches!(
-            it,
-            Meaning::Date | Meaning::Timestamp { .. } | Meaning::Int96
-        )
-    };
-    let mut leaves = union.schema.descriptor.columns().iter();
-    if has_legacy_calendar(&union.schema.notes)
-        && let Some(leaf) = leaves.find(|it| is_time(Meaning::of(it.self_type())))
+    let notes = &union.schema.notes;
+    let legacy = (union.schema.descriptor.columns().iter())
+        .filter(|it| is_rebased(notes, Meaning::of(it.self_type())));
+    // All of Spark 3.0's INT96 is legacy, so that is judged by the new files' bounds. Lists have none.
+    if let Some(leaf) = legacy
+        .clone()
+        .find(|it| has_legacy_calendar(notes) || it.max_rep_level() > 0)
     {
         return Err(Fault::Refused(format!(
             "column `{}` is in Spark's legacy calendar, which Iceberg lacks. Write the files again \
-             with Spark 3",
+             with Spark 3.1 or later",
             leaf.path().string()
         )));
     }
-    if let Some(field) = arrow_fields(&union.schema)?.iter().find(|it| has_unit(it)) {
+    let of_arrow = arrow_fields(&union.schema)?
+        .iter()
+        .find(|it| has_unit(it))
+        .map(|it| it.name().clone());
+    if let Some(name) = of_arrow.or_else(|| interval(&union.schema.notes).map(|it| it.to_string()))
+    {
         return Err(Fault::Refused(format!(
-            "column `{}` has durations or periods, and Iceberg would lose their unit. Leave it out with \
-             --drop, or write it again as numbers",
-            field.name()
+            "column `{name}` has durations or periods, and Iceberg would lose their unit. Leave it out with \
+             --drop, or write it again as numbers"
         )));
     }
     let mut columns = columns_of(target)?;
@@ -170,7 +180,14 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
     let columns = fitter.fit_fields(&root.build()?, &input, Pairing::ByName)?;
     let columns = (columns.iter().map(|it| fitter.stored(it))).collect::<Result<_>>()?;
     let note = KeyValue::new(JSON_IDS.to_owned(), format!("{:?}", fitter.json_ids));
-    let schema = Schema::new(columns, vec![note])?;
+    let legacy = Vec::from_iter(legacy.map(|it| &it.path().parts()[0]));
+    let legacy = (!legacy.is_empty()).then(|| {
+        KeyValue::new(
+            LEGACY_TIMES.to_owned(),
+            serde_json::json!(legacy).to_string(),
+        )
+    });
+    let schema = Schema::new(columns, [note].into_iter().chain(legacy).collect())?;
     union.layouts.has(&schema)?;
     check_partitions(
         table,

@@ -44,6 +44,13 @@ pub(in crate::parquet) fn is_rebased(pairs: &[KeyValue], meaning: Meaning) -> bo
     )
 }
 
+/// A field of intervals in a file with these `pairs`, if it has any.
+pub(in crate::parquet) fn interval(pairs: &[KeyValue]) -> Option<Path> {
+    let types = Note::find(pairs).types.into_iter();
+    let intervals = types.filter(|(_, json)| json.is_string() && needs_note(json));
+    intervals.map(|it| it.0).min()
+}
+
 /// Which of a file's values are counted by the Julian calendar before 1582, and by Java's old
 /// rules for zones before 1900. Spark *rebases* those as it reads them.
 #[derive(Debug, Default, PartialEq)]
