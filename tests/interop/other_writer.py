@@ -1,6 +1,5 @@
 """pyiceberg as another writer of a local table that has no catalog."""
 
-import os
 import uuid
 from pathlib import Path
 
@@ -54,20 +53,27 @@ class DeletesWriter(manifest.ManifestWriterV2):
 
 def delete_row(table, data, position):
     """Commits a delete of the row at `position` in the file `data`, as engines that merge on read do."""
-    name, snapshot = f"{table.location()}/metadata/{uuid.uuid4()}", table.metadata.new_snapshot_id()
     columns = [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
+    add_deletes(table, columns, [data.file_path, position], data.spec_id, data.partition)
+
+
+def add_deletes(table, columns, row, spec_id, partition, equality_ids=None):
+    """Commits a delete file of one `row`, whose `columns` have a name, a type and an id."""
+    name, snapshot = f"{table.location()}/metadata/{uuid.uuid4()}", table.metadata.new_snapshot_id()
     schema = pa.schema(pa.field(it[0], it[1], False, {"PARQUET:field_id": it[2]}) for it in columns)
-    pq.write_table(pa.table([[data.file_path], [position]], schema), f"{name}.parquet")
+    with (stored := table.io.new_output(f"{name}.parquet")).create() as stream:
+        pq.write_table(pa.table([[it] for it in row], schema), stream)
     file = manifest.DataFile.from_args(
-        content=manifest.DataFileContent.POSITION_DELETES,
+        content=manifest.DataFileContent(2 if equality_ids else 1),
+        equality_ids=equality_ids,
         file_path=f"{name}.parquet",
         file_format=manifest.FileFormat.PARQUET,
-        partition=data.partition,
+        partition=partition,
         record_count=1,
-        file_size_in_bytes=os.path.getsize(f"{name}.parquet"),
+        file_size_in_bytes=len(stored),
     )
     output = table.io.new_output(f"{name}-m0.avro")
-    with DeletesWriter(table.specs()[data.spec_id], table.schema(), output, snapshot, "deflate") as deletes:
+    with DeletesWriter(table.specs()[spec_id], table.schema(), output, snapshot, "deflate") as deletes:
         deletes.add(manifest.ManifestEntry.from_args(snapshot_id=snapshot, data_file=file))
     add_manifest(table, snapshot, deletes.to_manifest_file())
 

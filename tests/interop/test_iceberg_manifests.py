@@ -6,12 +6,13 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
-from lakes import Lake
-from other_writer import add_manifest, delete_row, other
+from lakes import NAME, Lake
+from other_writer import add_deletes, add_manifest, delete_row, other
 from pyiceberg.expressions import EqualTo
 from pyiceberg.manifest import ManifestEntry, write_manifest
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, LongType, UUIDType
+from support import serving
 
 
 @pytest.fixture
@@ -120,3 +121,37 @@ def test_a_partition_of_any_type_is_found_by_its_value(lake, values):
     assert lake.compact()["files"] == 2
     assert [lake.ids(EqualTo("k", it)) for it in values] == [[0, 2], [1, 3]]
     assert [row["k"] for row in lake.rows()] == values * 2
+
+
+def test_a_compaction_moves_no_rows_under_a_delete_of_their_new_partition(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path, has_catalog=True)
+    lake.put("1.csv", "id,shop\n1,7\n")
+    lake.append("--local")
+    other(lake).update_spec().add_identity("shop").commit()
+    deleted_ids = [1]
+
+    def answer(exchange):
+        if exchange.command == "POST" and deleted_ids:
+            add_deletes(other(lake), [("id", pa.int64(), "1")], [deleted_ids.pop()], 1, Record(7), [1])
+        exchange.forward(lake.catalog_url)
+
+    with serving(answer) as url:
+        lake.table = [NAME, f"--catalog={url}/_catalog"]
+        lake.compact("--local")
+    # pyiceberg reads no such deletes. They apply to the files of their partition that have a lower number.
+    table = lake.load()
+    entries = [
+        entry for it in table.current_snapshot().manifests(table.io) for entry in it.fetch_manifest_entry(table.io)
+    ]
+    data, delete = sorted(entries, key=lambda it: it.data_file.content.value)
+    assert data.data_file.partition == Record(7) and data.sequence_number >= delete.sequence_number
+
+
+def test_full_metrics_have_no_bounds_that_are_cut(lake):
+    lake.put("1.csv", "id\n1\n")
+    lake.append()
+    other(lake).transaction().set_properties({"write.metadata.metrics.default": "full"}).commit_transaction()
+    lake.put("2.jsonl", [{"id": 2, "short": "y" * 200, "long": "y" * 300}])
+    lake.append()
+    (task,) = lake.load().scan("id = 2").plan_files()
+    assert task.file.lower_bounds == task.file.upper_bounds == {1: (2).to_bytes(8, "little"), 2: b"y" * 200}

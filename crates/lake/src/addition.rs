@@ -18,7 +18,8 @@ pub struct Addition {
     schema: Schema,
     json_ids: Vec<i32>,
     layout: Layout,
-    files: Vec<DataFileBuilder>,
+    /// Each with the ids of the columns whose bounds are cut.
+    files: Vec<(DataFileBuilder, Vec<i32>)>,
 }
 
 /// A table that has been made ready for an addition.
@@ -61,7 +62,8 @@ impl Addition {
             let file = described.build().map_err(unfit)?;
             check_modern(&file, &schema, &legacy_times)?;
             described.partition(layout.partition_of(&file)?);
-            Ok(described)
+            let cut = statistics.leaves.iter().filter(|it| it.is_cut);
+            Ok((described, cut.map(|it| it.id).collect()))
         };
         let files = manifest.files.iter().zip(statistics).map(describe);
         let files = files.collect::<Result<_>>()?;
@@ -129,11 +131,11 @@ impl Addition {
         let ids = self.schema.field_id_to_name_map().keys();
         let metrics = ids.map(|&id| (id, settings::metrics(&table, id))).collect();
         let mut unclaimed_order = None;
-        let listed = |described: &DataFileBuilder| {
+        let listed = |(described, cut): &(DataFileBuilder, Vec<i32>)| {
             let (file, mut described) = (described.build().ok()?, described.clone());
             let is_in_order = self.layout.is_in_icebergs_order(&file, &self.schema);
             unclaimed_order = unclaimed_order.or((!is_in_order).then_some(order_id));
-            limit(&mut described, &file, &metrics);
+            limit(&mut described, &file, cut, &metrics);
             described.sort_order_id(if is_in_order { order_id } else { 0 });
             described.partition_spec_id(spec_id).build().ok()
         };

@@ -180,10 +180,12 @@ async fn replace(
     }
     let old = HashSet::<_>::from_iter(old.iter().map(|it| it.path.clone()));
     let mut draft = Draft::new(&session.objects, &room.table, id);
-    // A delete that another writer has based on the old files must apply to the new.
-    draft
-        .add(room.spec_id, room.files, Some(batch.sequence_number))
-        .await?;
+    // The rows keep their age, but no delete that spares the old files may reach the new, in another partition.
+    let deletes = snapshot::entries(&contents).filter(|it| it.is_by_equality);
+    let age = deletes
+        .map(|it| it.sequence_number)
+        .fold(batch.sequence_number, i64::max);
+    draft.add(room.spec_id, room.files, Some(age)).await?;
     draft.keep_all_but(&contents, old).await?;
     draft.finish(Operation::Replace, room.next).await
 }

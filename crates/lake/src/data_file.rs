@@ -92,8 +92,14 @@ pub fn check_modern(file: &DataFile, schema: &Schema, columns: &[String]) -> Res
     Ok(())
 }
 
-/// Leaves in what is `described` of `file` only the `metrics` that each column may have.
-pub fn limit(described: &mut DataFileBuilder, file: &DataFile, metrics: &HashMap<i32, Metrics>) {
+/// Leaves in what is `described` of `file` only the `metrics` that each column may have. Those with the
+/// ids in `cut` have no whole values for bounds.
+pub fn limit(
+    described: &mut DataFileBuilder,
+    file: &DataFile,
+    cut: &[i32],
+    metrics: &HashMap<i32, Metrics>,
+) {
     let counts = |all: &HashMap<i32, u64>| {
         let kept = all.clone().into_iter();
         kept.filter(|it| metrics[&it.0] != Metrics::None).collect()
@@ -101,17 +107,19 @@ pub fn limit(described: &mut DataFileBuilder, file: &DataFile, metrics: &HashMap
     // The start of a value is below it, so only a lower bound can be cut.
     let bounds = |all: &HashMap<i32, Datum>, may_cut: bool| {
         HashMap::from_iter(all.iter().filter_map(|(&id, bound)| {
-            let Metrics::Bounds(length) = metrics[&id] else {
-                return None;
+            let length = match metrics[&id] {
+                Metrics::Bounds(length) => length,
+                Metrics::Full if !cut.contains(&id) => usize::MAX,
+                _ => return None,
             };
-            let cut = match bound.literal() {
+            let start = match bound.literal() {
                 PrimitiveLiteral::String(it) => {
                     Datum::string(String::from_iter(it.chars().take(length)))
                 }
                 PrimitiveLiteral::Binary(it) => Datum::binary(it.iter().copied().take(length)),
                 _ => bound.clone(),
             };
-            (may_cut || cut.literal() == bound.literal()).then_some((id, cut))
+            (may_cut || start.literal() == bound.literal()).then_some((id, start))
         }))
     };
     described

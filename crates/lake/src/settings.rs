@@ -13,6 +13,8 @@ pub enum Metrics {
     Counts,
     /// Its bounds too, with text and bytes up to this length.
     Bounds(usize),
+    /// Only bounds that are values of it, since readers answer `min` and `max` with them.
+    Full,
 }
 
 /// The URL of the folder for new files of data.
@@ -44,6 +46,7 @@ pub fn metrics(table: &TableMetadata, id: i32) -> Metrics {
     match &*mode.map_or(String::new(), |it| it.trim().to_lowercase()) {
         "none" => Metrics::None,
         "counts" => Metrics::Counts,
+        "full" => Metrics::Full,
         other => {
             let length = other.trim_start_matches("truncate(").trim_end_matches(')');
             Metrics::Bounds(length.parse().unwrap_or(usize::MAX))

@@ -34,6 +34,9 @@ pub struct LeafStatistics {
     pub bounds: Option<[Plain; 2]>,
     /// Whether those are decimals that are stored as big-endian bytes, and not as integers.
     pub is_big_endian: bool,
+    /// Whether either may be only the start of a long value.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut: bool,
 }
 
 /// A value as Parquet's statistics hold it.
@@ -83,6 +86,8 @@ fn of_leaf(footer: &ParquetMetaData, index: usize) -> Option<LeafStatistics> {
         bytes: chunks().map(|it| it.compressed_size() as u64).sum(),
         nulls: is_single.then(|| chunks().map(nulls).sum()).flatten(),
         bounds: (is_single && has_bounds(meaning)).then(widest).flatten(),
+        is_cut: (chunks().filter_map(|it| bounds(it).and(it.statistics())))
+            .any(|it| !it.min_is_exact() || !it.max_is_exact()),
         is_big_endian: matches!(meaning, Meaning::Decimal { .. }),
     })
 }
