@@ -274,6 +274,16 @@ def test_a_tables_location_may_have_another_writers_scheme(lake, scheme):
     assert lake.ids() == [1, 2, 3]
 
 
+def test_no_commit_builds_on_a_damaged_version(stand_in, tmp_path):
+    lake, version = Lake(stand_in, tmp_path), {"Bucket": BUCKET, "Key": "web/clicks/metadata/v1.metadata.json"}
+    add(lake, 1)
+    sound = lake.s3.get_object(**version)["Body"].read()
+    set_faults(lake, "--corrupt-object 100% --damage-keys /v1.")
+    lake.s3.put_object(**version, Body=sound, ChecksumAlgorithm="CRC32")
+    lake.put("2.csv", "id\n2\n")
+    assert "checksum" in lake.refusal()
+
+
 @known_issue
 def test_a_column_that_would_lock_readers_out_is_refused_before_the_sort(lake):
     lake.put("1.parquet", pa.table({"id": [1], "_deleted": [True]}))

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use skysort_core::formats::Damage;
+use skysort_core::input::crc::Hasher;
 use skysort_engine::result::read_statistics;
 use skysort_engine::store::{
     Condition, END, Payload, Store, StoreError, Stores, TEMPORARY, Written,
@@ -56,9 +57,23 @@ impl Objects {
         Ok((self.stores.open(&folder), name.to_owned()))
     }
 
+    /// Checks it by the store's CRC, if there is one, so that no commit copies damage.
     pub async fn read(&self, url: &str) -> Result<Vec<u8>> {
         let (store, name) = self.file(url)?;
-        Ok(store.fetch_unsealed(&name, 0..END).await?)
+        let Some(crc) = store.head(&name).await?.and_then(|it| it.crc) else {
+            return Ok(store.fetch_unsealed(&name, 0..END).await?);
+        };
+        let check = |bytes: &[u8]| {
+            let mut hasher = Hasher::new(crc.kind);
+            hasher.update(bytes);
+            match hasher.crc() == crc.value {
+                true => Ok(bytes.to_vec()),
+                false => Err(Damage::new(
+                    "it does not have the checksum that it was stored with",
+                )),
+            }
+        };
+        Ok(store.fetch(&name, 0..END, check).await?)
     }
 
     /// The `url` of an INPUT with single slashes, if it names the same file so, as it does on MinIO.
