@@ -247,3 +247,16 @@ def test_sparks_intervals_do_not_become_bare_numbers(lake):
     lake.put("1.parquet", pa.table({"id": [1], "term": [86_400_000_000]}, metadata=note))
     assert "`term` has durations" in lake.refusal()
     assert lake.append("--drop=term")["new_columns"] == ["id"]
+
+
+@pytest.mark.parametrize("options", [[], ["--max-bad-rows=1"]])
+@pytest.mark.parametrize("wrap", [lambda it: it, lambda it: {"sku": it}], ids=["values", "objects"])
+def test_the_type_that_a_refusal_advises_may_be_of_a_lists_elements(lake, wrap, options):
+    lake.put("1.jsonl", [{"id": 1, "tags": [wrap("sale")]}])
+    lake.append()
+    lake.put("2.jsonl", [{"id": 2, "tags": [wrap("new"), wrap(2026), None]}, {"id": 3, "tags": []}])
+    name = lake.refusal(*options).split("`")[1]
+    lake.append(f"--type={name}=text", *options)
+    lake.put("3.jsonl", [{"id": 4, "tags": []}])
+    lake.append(f"--type={name}=text", *options)
+    assert [row["tags"] for row in lake.rows()] == [[wrap("sale")], [wrap("new"), wrap("2026"), None], [], []]
