@@ -131,7 +131,10 @@ pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
             .map(|it| it.join(".")),
     );
     match paths.find(|path| {
-        !fields.has_given(path) && !known.contains(path) && table.binding(path).is_none()
+        let outer = path.split(&format!(".{}", shape::ELEMENT)).next();
+        !fields.has_given(path)
+            && !known.iter().any(|it| Some(&**it) == outer)
+            && table.binding(path).is_none()
     }) {
         Some(path) => Err(Fault::Refused(format!(
             "--type names `{path}`, but no record has that field, or the object that has it is kept \

@@ -9,7 +9,7 @@ use skysort_core::word;
 use super::causes::Causes;
 use super::names::Twins;
 use super::settled::Settled;
-use super::shape::{Breadth, Fields, MAX_STRUCT_FIELDS, Shape, position};
+use super::shape::{Breadth, ELEMENT, Fields, MAX_STRUCT_FIELDS, Shape, position};
 use super::{
     MAX_LEAVES, OTHER_NUMBERS, add_named, least_fields, no_common_unit, no_doubles,
     too_many_columns,
@@ -525,8 +525,12 @@ impl<'a> Walk<'a> {
                 })
             }
             (kind::ARRAY, Shape::List(element)) => {
+                let own_path = self.path(path, ELEMENT);
                 while let Some(item) = inside.value() {
-                    self.value(element, item, &mut inside, path);
+                    match own_path {
+                        Some(_) => self.member(element, item, &mut inside, own_path),
+                        None => self.value(element, item, &mut inside, path),
+                    }
                 }
                 true
             }

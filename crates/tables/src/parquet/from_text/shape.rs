@@ -13,6 +13,9 @@ use crate::types::Type::Double;
 use crate::types::fractions::Fractions;
 use crate::types::{Types, given};
 
+/// What stands for a list's elements in a path, as in Parquet.
+pub(super) const ELEMENT: &str = "list.element";
+
 /// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same
 /// line.
 pub(super) const MAX_STRUCT_FIELDS: usize = 200;
@@ -211,7 +214,12 @@ impl Shape {
     fn has_given(&self, path: &str) -> bool {
         match (self, self.scalar()) {
             (Self::Given(..), _) => path.is_empty(),
-            (Self::List(element), None) => element.has_given(path),
+            (Self::List(element), None) => {
+                let inner = path
+                    .strip_prefix('.')
+                    .and_then(|it| it.strip_prefix(ELEMENT));
+                element.has_given(inner.unwrap_or(path))
+            }
             (Self::Struct(fields), None) => {
                 (path.strip_prefix('.')).is_some_and(|path| fields.has_given(path))
             }
