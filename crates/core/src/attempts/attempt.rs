@@ -194,6 +194,11 @@ impl Attempt {
         matches!(self.state, State::Running | State::Exiting)
     }
 
+    /// Whether the request to start it has failed, and no record shows that it runs.
+    pub fn is_doubtful(&self) -> bool {
+        self.state == State::Doubtful
+    }
+
     /// Whether no driver has seen a sign that it began.
     pub(super) fn is_traceless(&self) -> bool {
         self.state == State::Launched && self.entry.billed_s == 0.0
@@ -303,7 +308,10 @@ impl Attempt {
 
 /// `entry`, brought up to what its worker says in `report`.
 pub(super) fn reported(entry: &AttemptEntry, report: &Report) -> AttemptEntry {
-    let billed_s = report.elapsed.as_secs_f32();
+    let billed_s = match entry.error.as_deref().is_some_and(is_timeout) {
+        true => entry.billed_s,
+        false => report.elapsed.as_secs_f32(),
+    };
     let has_ended = report.phase == Phase::Ended;
     let fate = match &report.stop {
         _ if !has_ended || entry.fate == Fate::Lost => entry.fate,
@@ -333,6 +341,11 @@ pub(super) fn reported(entry: &AttemptEntry, report: &Report) -> AttemptEntry {
         error: error.as_deref().map(shorten),
         ..entry.clone()
     }
+}
+
+/// Whether `error` says that Lambda has ended a worker at its time limit. Its words are the only sign.
+pub(crate) fn is_timeout(error: &str) -> bool {
+    error.contains("Task timed out")
 }
 
 pub(super) fn shorten(error: &str) -> String {

@@ -33,7 +33,7 @@ mod uplink;
 #[cfg(test)]
 pub(crate) use attempt::State;
 pub use attempt::Ticket;
-pub(crate) use attempt::{Attempt, Demand, Role};
+pub(crate) use attempt::{Attempt, Demand, Role, is_timeout};
 pub use incidents::{Incident, Setback, setbacks};
 pub use peers::quantile;
 pub use remakes::Remakes;

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 use std::time::Duration;
 
-use super::attempt::{Attempt, State, Ticket, reported, shorten};
+use super::attempt::{Attempt, State, Ticket, is_timeout, reported, shorten};
 use super::bill::Account;
 use super::peers::Peers;
 use super::roster::Roster;
@@ -342,8 +342,8 @@ impl AttemptTable {
             (Some(known), Reply::Reported(report)) => {
                 self.close_replied(ticket, &known, report, false)
             }
-            (Some(known), Reply::Died(error)) if !known.estimated => {
-                self.close(ticket, lost(known, error))
+            (Some(known), Reply::Died(error)) if !known.estimated || is_timeout(error) => {
+                self.close(ticket, self.ended_by(known, error))
             }
             _ => {}
         }
@@ -491,6 +491,15 @@ impl AttemptTable {
         // among them.
         if entry.estimated && entry.kind == Kind::Merge && entry.opened_s == 0.0 {
             entry.requests.get = entry.requests.get.max((course.gets / 2.0) as u64);
+        }
+        self.ended_by(entry, error)
+    }
+
+    /// `entry`, once Lambda has said with `error` that its worker is dead. A time limit needs no timing.
+    fn ended_by(&self, mut entry: AttemptEntry, error: &str) -> AttemptEntry {
+        if is_timeout(error) && self.timeout < Duration::MAX {
+            entry.billed_s = self.timeout.as_secs_f32();
+            entry.end_s = entry.end_s.max(entry.start_s + entry.billed_s);
         }
         lost(entry, error)
     }

@@ -217,6 +217,10 @@ impl Scheduler<'_> {
             self.patience.on_trouble(error, report.held_up);
         }
         let span = attempt.span.clone();
+        let has_given_up = matches!(report.stop, Some(Stop::Wait(_))) && !attempt.is_replayed;
+        // Without records, its successor could show nothing in the rest of the patience.
+        let outage =
+            (has_given_up && self.config.has_records).then(|| report.held_up.min(VANISHED));
         let (has_replaced, started) = (attempt.replace, attempt.started);
         self.table.apply(ticket, Event::Heard(report));
         self.speeds
@@ -226,7 +230,7 @@ impl Scheduler<'_> {
             let verdict = self.repair(series, cell, started, &error);
             self.stop_on(verdict.map(drop));
         }
-        self.mark_done(span.step, &report.done, has_replaced);
+        self.mark_done_before(span.step, &report.done, has_replaced, outage);
         if report.phase == Phase::Ended {
             let stop = report.stop.clone().unwrap_or(Stop::Yield);
             let reason = if stop == Stop::Yield {
@@ -309,6 +313,8 @@ impl Scheduler<'_> {
         // Without records, a worker whose cell is far larger than the others is silent too.
         let is_gone = has_timed_out || has_vanished && self.config.has_records;
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
+        // Lambda most likely started none, and only another try can show whether it works again.
+        let is_unlikely = attempt.is_doubtful() && silence >= Some(self.config.patience / 2);
         if has_cells && (has_vanished || is_gone || self.speculation.take_budget(self.now)) {
             info!(%ticket, span = ?attempt.span, "replacing a silent worker");
             // What became of another driver's workers says nothing of the services now.
@@ -323,7 +329,7 @@ impl Scheduler<'_> {
                 self.patience.on_outage(None);
             }
             self.forget(ticket);
-        } else if has_vanished {
+        } else if has_vanished || is_unlikely {
             self.table.apply(ticket, Event::Overdue);
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Tuning;
+use crate::attempts::is_timeout;
 use crate::step::StepId;
 use crate::task::Stop;
 
@@ -134,6 +135,16 @@ impl Patience {
         self.on_progress();
     }
 
+    /// The same, for cells that were stored before an outage which began so long `ago`.
+    pub fn on_stored_before(&mut self, step: StepId, cells: &[u32], ago: Duration) {
+        let (mut outage, since_progress) = (self.outage.take(), self.since_progress);
+        self.on_stored(step, cells);
+        outage
+            .iter_mut()
+            .for_each(|it| it.lasted = it.lasted.min(ago));
+        (self.outage, self.since_progress) = (outage, since_progress.min(ago));
+    }
+
     /// Returns whether workers had failed at `cell`.
     fn forget_failures(&mut self, step: StepId, cell: u32) -> bool {
         self.out_of_memory.remove(&(step, cell));
@@ -224,8 +235,7 @@ impl Patience {
         if count(&mut self.failures, step, cell) < self.tuning.most_failures {
             return Ok(());
         }
-        // Lambda's words are the only sign that it has ended a worker at its time limit.
-        let is_slow = error.contains("Task timed out") || error == Stop::Yield.to_string();
+        let is_slow = is_timeout(error) || error == Stop::Yield.to_string();
         let advice = if is_slow { SLOW_WORKERS } else { "" };
         Err(Stop::Retry(format!(
             "{} workers failed at the same piece of work{advice}; the last error: {error}",

@@ -76,11 +76,25 @@ impl Scheduler<'_> {
     /// Marks `cells` as stored. A damaged object is listed, and refuses a write, just as a sound
     /// one does, so only an attempt that `has_replaced` it can say that it is done.
     pub(super) fn mark_done(&mut self, step: StepId, cells: &[u32], has_replaced: bool) {
+        self.mark_done_before(step, cells, has_replaced, None);
+    }
+
+    /// The same, for cells of a worker that may since have waited through an `outage`.
+    pub(super) fn mark_done_before(
+        &mut self,
+        step: StepId,
+        cells: &[u32],
+        has_replaced: bool,
+        outage: Option<Duration>,
+    ) {
         let has_replaced = has_replaced || Safeguard::OnlyReplacerRepairs.is_removed();
         let is_sound = |cell: &u32| has_replaced || !self.board.is_damaged(step, *cell);
         let sound: Vec<_> = cells.iter().copied().filter(is_sound).collect();
         if self.board.mark_done(self.now, step, &sound) {
-            self.patience.on_stored(step, &sound);
+            match outage {
+                Some(length) => self.patience.on_stored_before(step, &sound, length),
+                None => self.patience.on_stored(step, &sound),
+            }
         }
     }
 

@@ -54,6 +54,8 @@ pub(super) struct Ledger {
     pub check: Option<Check>,
     /// The queue of a sort's deployment, if it has one.
     pub queue: Option<Queue>,
+    /// Whether the command's drivers run in functions.
+    has_relay: bool,
 }
 
 /// Keeps a table in step with the clock and the store.
@@ -138,6 +140,7 @@ impl Ledger {
             },
             check: None,
             queue: None,
+            has_relay: platform.driver_slots > 0,
         }
     }
 
@@ -247,9 +250,9 @@ impl Ledger {
 
     fn closing_dollars(&self, job: &Job) -> f64 {
         let writes = CLOSING_WRITES.0 + CLOSING_WRITES.1 * job.scratch.count;
-        let mut winding_up = match self.recorder.shift {
-            Some(_) => expected_usage(WINDING_UP.as_secs_f64()),
-            None => Usage::default(),
+        let mut winding_up = match self.has_relay {
+            true => expected_usage(WINDING_UP.as_secs_f64()),
+            false => Usage::default(),
         };
         // It looks for two editions of each partition's file.
         winding_up.requests.get += 2 * job.sampled.as_ref().map_or(0, |it| it.partitions);

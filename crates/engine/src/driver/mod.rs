@@ -25,6 +25,7 @@ mod jobs;
 mod leading;
 mod lease;
 mod ledger;
+mod limit;
 mod manage;
 mod observing;
 mod opening;

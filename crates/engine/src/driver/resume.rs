@@ -166,7 +166,7 @@ impl Client {
 }
 
 /// What the survey that began `job` found, as far as its record tells.
-fn outline(job: &Job, request: &SortRequest) -> Outline {
+pub(super) fn outline(job: &Job, request: &SortRequest) -> Outline {
     let sampled = job.sampled.unwrap_or_default();
     Outline {
         problem: request.problem(&Input::from(&job.files), sampled, &job.form),

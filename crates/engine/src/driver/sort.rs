@@ -27,7 +27,7 @@ use super::committing::Ending;
 use super::lease::Lease;
 use super::ledger::Ledger;
 use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
-use super::relay::{Relay, Subject};
+use super::relay::Subject;
 use super::sessions::{Purpose, Sessions};
 use super::sweeping::Sweep;
 use super::{Client, Event, SortOptions, SortRequest};
@@ -167,6 +167,7 @@ impl Client {
 
     /// Sorts with this process as the driver.
     pub(super) async fn sort_here(&self, request: &SortRequest) -> Result<Sorted> {
+        (self.interruptible(Box::pin(self.refuse_here_if_spent(request)))).await?;
         let opened = self.interruptible(self.open(request, Intent::Sort)).await;
         let (mut open, input, mut ledger) = match opened {
             Err(refusal) if matches!(refusal.kind(), ErrorKind::Input | ErrorKind::Output) => {
@@ -420,22 +421,6 @@ impl Client {
         match ending {
             Some(ending) => Ok(ending),
             None => self.take_part(open, request.spec.waivers(), ledger).await,
-        }
-    }
-
-    /// The cost limit that this command brings to a job which others may be running. It holds for them too.
-    fn new_limit(&self, open: &OpenJob, request: &SortRequest) -> Option<f64> {
-        let is_new_command = self.shift.as_ref().is_none_or(|it| it.is_new_command);
-        let joins = is_new_command && !open.is_new && open.stored.outcome.is_none();
-        request.options.max_dollars.filter(|_| joins)
-    }
-
-    async fn lower_relays_limits(&self, open: &OpenJob, request: &SortRequest) -> Result<()> {
-        match self.new_limit(open, request).zip(open.stored.id()) {
-            Some((limit, job)) => {
-                Box::pin(Relay::lower_limits(&open.output.store, job, limit)).await
-            }
-            None => Ok(()),
         }
     }
 

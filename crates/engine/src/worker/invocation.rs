@@ -10,6 +10,7 @@ mod rehearsal;
 mod tests;
 mod uploads;
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, SystemTime};
@@ -18,6 +19,7 @@ use futures::FutureExt;
 use skysort_core::attempts::Ticket;
 use skysort_core::budget::Budget;
 use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::Leader;
 use skysort_core::names::Series;
 use skysort_core::records::Layout;
@@ -33,7 +35,7 @@ use super::heartbeat::{LeaseHolder, Renewal};
 use super::outbox::{Meter, Outbox, Upload};
 use crate::commit::{RECORD_PATIENCE, read_briefly};
 use crate::fate;
-use crate::store::{Location, Store, Stores};
+use crate::store::{Condition, Location, Store, Stores};
 
 /// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
@@ -180,8 +182,8 @@ impl Invocation {
         if let Some(purse) = &self.purse {
             purse.close();
         }
+        let mut last = self.snapshot(true);
         if let Some(holder) = &mut holder {
-            let mut last = self.snapshot(true);
             // The bill needs this write too, and the look at the outcome that follows it.
             last.usage.requests.put += 1;
             last.usage.requests.get += 1 + u64::from(self.has_written_parts());
@@ -201,7 +203,32 @@ impl Invocation {
         if keeps_receipts && holder.as_ref().is_some_and(LeaseHolder::is_closed) {
             self.report().slim();
         }
-        self.remove_late_writes(holder.as_ref()).await;
+        tokio::select! {
+            biased;
+            () = self.remove_late_writes(holder.as_ref()) => {}
+            never = Box::pin(self.keep_billing(holder.as_ref(), last)) => match never {},
+        }
+    }
+
+    /// Keeps the figures of its `last` record up to date. While OUTPUT does not answer, and with no driver to
+    /// take its reply, they can go nowhere else.
+    async fn keep_billing(&self, holder: Option<&LeaseHolder>, mut last: Report) -> Infallible {
+        loop {
+            sleep(CLOSING_PATIENCE).await;
+            if let Some(name) = holder.filter(|it| it.is_closed()).map(LeaseHolder::name)
+                && let Ok(Some(head)) = self.output.head(name).await
+            {
+                // On average it ends halfway to the next.
+                last.elapsed = self.started.elapsed() + CLOSING_PATIENCE / 2;
+                last.usage = self.stores.usage();
+                last.usage.requests.put += 1;
+                let condition = Condition::Matches(head.etag);
+                let _ = self
+                    .output
+                    .write(name, &seal(&last).into(), &condition)
+                    .await;
+            }
+        }
     }
 
     fn is_complete(&self) -> bool {

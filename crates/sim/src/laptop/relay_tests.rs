@@ -3,6 +3,7 @@
 mod cost;
 mod crowding;
 mod input;
+mod outages;
 mod slowness;
 mod stopping;
 mod waiting;
@@ -140,12 +141,12 @@ fn a_laptop_that_hears_of_its_drivers_death_has_another_lead_before_the_lease_la
     });
 }
 
-/// What a job costs under two sorts, of which the second has a `limit` on that.
-fn dollars_of_two_sorts(limit: Option<f64>) -> f64 {
+/// What a job costs under two sorts, of which the second is so much `more_patient`.
+fn dollars_of_two_sorts(more_patient: Duration) -> f64 {
     run(async {
         let job = job("");
-        let (first, mut second) = (Command::new(&job), Command::new(&job));
-        second.max_dollars = limit;
+        let first = Command::new(&job);
+        let second = Command::with(&job, |it| it.patience += more_patient);
         let (first, second) = futures::try_join!(first.sort(false), second.sort(false)).unwrap();
         assert!(first.manifest == second.manifest && !first.already && !second.already);
         dollars(&job).await
@@ -159,7 +160,7 @@ fn a_second_sort_keeps_a_driver_of_its_own_only_if_it_asks_for_something_else() 
         Command::new(&job).sort(false).await.unwrap();
         dollars(&job).await
     });
-    let [same, other] = [None, Some(100.0)].map(|it| dollars_of_two_sorts(it) / alone);
+    let [same, other] = [Duration::ZERO, SECOND].map(|it| dollars_of_two_sorts(it) / alone);
     assert!(same < 1.03 && other > 1.08, "{same}, {other}");
 }
 

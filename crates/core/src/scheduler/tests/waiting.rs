@@ -333,3 +333,26 @@ fn a_worker_is_not_silent_while_slow_checks_show_that_it_may_not_have_begun() {
     rig.run(5.0);
     assert_eq!(rig.revoked, [Ticket::from(0)]);
 }
+
+#[test]
+fn a_failed_invocation_does_not_hold_the_only_slot_for_all_the_patience() {
+    let mut rig = Rig::new(40, 1);
+    rig.run(0.1);
+    rig.reply(0, Reply::Lost("500 ServiceException".to_owned()));
+    while rig.invoked.len() < 2 {
+        rig.run(1.0);
+        assert_eq!(rig.verdict, None);
+    }
+}
+
+#[test]
+fn a_worker_that_lambda_has_timed_out_is_billed_in_full_although_it_was_given_up() {
+    let mut rig = Rig::new(40, 1);
+    rig.run(0.1);
+    let table = &mut rig.scheduler.table;
+    table.apply(0.into(), crate::attempts::Event::Gone);
+    let death = Reply::Died("Task timed out after 900.00 seconds".to_owned());
+    table.correct_for_reply(0.into(), &death);
+    let timeout = rig.scheduler.patience.function_timeout();
+    assert_eq!(table.entries_of(0)[0].billed_s, timeout.as_secs_f32());
+}

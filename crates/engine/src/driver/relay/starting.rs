@@ -85,7 +85,7 @@ impl Client {
     ) -> Result<Option<Commission>> {
         let examined = Box::pin(self.interruptible(self.examine(request, subject))).await;
         examined.or_else(|error| match error.kind() {
-            ErrorKind::Outage | ErrorKind::Interrupted => Err(error),
+            ErrorKind::Outage | ErrorKind::Interrupted | ErrorKind::CostLimit => Err(error),
             // A driver here meets any other obstacle itself, and knows more of what to do about it.
             _ => {
                 if self.settings.driver == Some(Driver::Cloud) {
@@ -198,6 +198,10 @@ impl Client {
             .is_some_and(is_over)
         {
             return Ok(None);
+        }
+        if let Some(stored) = &latest {
+            let platform = fleet.platform.with_cloud_driver();
+            Box::pin(self.refuse_if_spent(request, &access, stored, &platform)).await?;
         }
         let mut spent = access.stores.usage();
         // The brief's own write is billed too.

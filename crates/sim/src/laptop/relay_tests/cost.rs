@@ -97,3 +97,24 @@ fn that_of_a_later_command_stops_the_job_whoever_leads() {
         });
     }
 }
+
+#[test]
+fn a_job_that_has_reached_it_is_refused_with_no_driver_and_no_survey() {
+    run(async {
+        let job = slow_job("--scratch-buckets 4");
+        let command = || limited(Command::new(&job), LIMIT);
+        while job.world.elapsed() < SECOND || dollars(&job).await < LIMIT - 0.0018 {
+            command().sort(false).await.unwrap_err();
+        }
+        let invocations = job.bill.lock().invocations;
+        set_faults(&job, "--internal-error 100% --fault-keys input-0/");
+        assert_eq!(
+            kind(command().sort(false).await),
+            Some(ErrorKind::CostLimit)
+        );
+        assert_eq!(kind(command().detach().await), Some(ErrorKind::CostLimit));
+        assert_eq!(kind(command().resume().await), Some(ErrorKind::CostLimit));
+        assert_within_limit(&job, "three more tries").await;
+        assert_eq!(job.bill.lock().invocations, invocations);
+    });
+}

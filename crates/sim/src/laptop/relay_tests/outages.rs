@@ -1,0 +1,42 @@
+//! The patience and the bill, when one service fails and the others do not.
+
+use super::*;
+
+/// The GB-seconds that `status` gives, over the true ones.
+async fn share_in_status(job: &Arc<Tenant>) -> f64 {
+    dollars(job).await;
+    let (_, status) = Command::new(job).status().await.unwrap();
+    status.bill.usage.gb_seconds / job.bill.lock().gb_seconds
+}
+
+#[test]
+fn cells_from_before_an_outage_of_the_scratch_buckets_do_not_renew_the_patience() {
+    run(async {
+        let job = job("");
+        let command = Command::with(&job, |it| it.patience = 90 * SECOND);
+        let mut sort = pin!(command.sort(false));
+        within(15 * SECOND, &mut sort).await;
+        set_faults(&job, "--slow-down 100% --fault-keys _work/");
+        let end = within(100 * SECOND, sort).await.expect("it went on");
+        assert_eq!(kind(end), Some(ErrorKind::Outage));
+    });
+}
+
+#[test]
+fn workers_that_wait_for_the_outcome_after_their_driver_has_gone_are_billed() {
+    run(async {
+        let job = job("");
+        let command = on_laptop(&job);
+        let outage = async {
+            sleep(15 * SECOND).await;
+            set_faults(&job, "--slow-down 100% --fault-keys output-0/_job");
+        };
+        interrupted(&command, command.sort(false), outage)
+            .await
+            .unwrap_err();
+        job.world.settle().await;
+        set_faults(&job, "");
+        let share = share_in_status(&job).await;
+        assert!((share - 1.0).abs() < 0.05, "{share}");
+    });
+}
