@@ -2,6 +2,7 @@
 
 import io
 import json
+import os
 import tarfile
 import threading
 import uuid
@@ -109,12 +110,12 @@ def test_the_failure_of_a_colleagues_sort_is_not_swallowed(stand_in, tmp_path):
 
 
 def test_a_first_week_with_no_rows_left_is_taken_and_reported(lake, skysort):
-    lake.put("1.csv", "id,v\n1,$5\n2,7\n")
-    options = ["--by=id", "--type=v=double", "--max-bad-rows=9", "--where=id<>2"]
+    lake.put("1.csv", "id,v,k\n1,$5,a\n2,7,a\n")
+    options = ["--by=id", "--type=v=double", "--max-bad-rows=9", "--where=id<>2", "--partition-by=k"]
     said = skysort(lake.env, "append", lake.raw, lake.location, *options)
     assert "_rejected" in said.stdout + said.stderr
     lake.put("2.csv", "id,k\n3,a\n")
-    lake.append("--partition-by=k")
+    lake.append()
     assert lake.rows() == [{"id": 3, "k": "a"}] and lake.files()[0].partition[0] == "a"
 
 
@@ -260,3 +261,34 @@ def test_the_type_that_a_refusal_advises_may_be_of_a_lists_elements(lake, wrap, 
     lake.put("3.jsonl", [{"id": 4, "tags": []}])
     lake.append(f"--type={name}=text", *options)
     assert [row["tags"] for row in lake.rows()] == [[wrap("sale")], [wrap("new"), wrap("2026"), None], [], []]
+
+
+@pytest.mark.parametrize("new_files", [0, 1])
+def test_a_sort_that_is_old_enough_to_be_removed_as_orphans_is_done_again(lake, new_files):
+    lake.put("1.csv", "id,v\n1,1\n3,4,5\n6,7,8\n")
+    lake.refusal("--max-bad-rows=1")
+    (job,), (record,) = (Path(lake.location).glob(it) for it in ("data/*", "_skysort/open-*"))
+    os.utime(record, (1, 1))
+    for _ in range(new_files):
+        lake.put("2.csv", "id,v\n2,2\n")
+    lake.append("--max-bad-rows=2")
+    assert not job.exists() and len(lake.ids()) == 1 + new_files
+
+
+def test_racing_appends_take_a_file_once_through_its_hard_links(stand_in, isolated, tmp_path):
+    local, lake = Lake(isolated, tmp_path), Lake(stand_in, tmp_path, has_catalog=True)
+    local.put("1.csv", "id\n1\n")
+    (link := tmp_path / "link.csv").hardlink_to(Path(local.raw, "1.csv"))
+    rivals = [link]
+
+    def append(path, catalog):
+        return outcome(lake.start("append", path, NAME, "--by=id", "--catalog", catalog, "--location", local.location))
+
+    def answer(exchange):
+        if b"add-snapshot" in exchange.body and rivals:
+            append(rivals.pop(), lake.catalog_url)
+        exchange.forward(lake.catalog_url)
+
+    with serving(answer) as url:
+        assert append(local.raw, f"{url}/_catalog")["records"] == 0
+    assert lake.ids() == [1]

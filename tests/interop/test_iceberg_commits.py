@@ -284,6 +284,16 @@ def test_no_commit_builds_on_a_damaged_version(stand_in, tmp_path):
     assert "checksum" in lake.refusal()
 
 
+def test_a_hint_that_fails_its_checksum_is_mended(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path)
+    add(lake, 1)
+    set_faults(lake, "--corrupt-object 100% --damage-keys version-hint")
+    lake.s3.put_object(Bucket=BUCKET, Key="web/clicks/metadata/version-hint.text", Body=b"2", ChecksumAlgorithm="CRC32")
+    set_faults(lake, "")
+    add(lake, 2)
+    assert lake.ids() == [1, 2]
+
+
 @known_issue
 def test_a_column_that_would_lock_readers_out_is_refused_before_the_sort(lake):
     lake.put("1.parquet", pa.table({"id": [1], "_deleted": [True]}))

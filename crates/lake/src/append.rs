@@ -9,7 +9,7 @@ use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
 
 use crate::addition::Room;
 use crate::batch::{Batch, Batches};
-use crate::layout::job_for;
+use crate::layout::{is_blank, job_for};
 use crate::session::{Changed, Session};
 use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
@@ -131,7 +131,14 @@ async fn next_batch(
     asked: &JobSpec,
 ) -> Result<Option<Batch>> {
     let table = &session.version.metadata;
-    let mut job = job_for(table, asked)?;
+    let mut job = asked.clone();
+    if is_blank(table) && job.sink.partition_by.is_empty() {
+        let first = session.taken.list.first_partitions.iter();
+        job.sink.partition_by = first
+            .map(|it| it.parse().map_err(crate::unfit))
+            .collect::<Result<_>>()?;
+    }
+    let mut job = job_for(table, &job)?;
     if let Some(target) = &mut job.sink.target {
         let dropped = asked.transform.drop.iter().cloned();
         target.dropped =

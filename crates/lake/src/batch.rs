@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadata;
@@ -27,6 +28,8 @@ use crate::taken::{local_crc, urls};
 pub const RECORDS: &str = "_skysort/";
 const OPEN: &str = "_skysort/open-";
 const LOST: &str = "_skysort/lost-";
+/// Older files that no snapshot lists may be on their way out. Spark's removal of orphans waits three days.
+const MOST_AGE: Duration = Duration::from_hours(24);
 const CRCS_AT_ONCE: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -225,9 +228,15 @@ impl Batches {
             .is_some())
     }
 
-    /// Gives a new `batch` an id that is not lost. A table that has been set back can ask for the same work again.
+    /// Whether anyone may be deleting the files of `batch`, as a loser's or as orphans.
+    pub async fn is_spent(&self, batch: &Batch) -> Result<bool> {
+        let records = self.table.objects(&batch.record()).await?;
+        Ok(records.iter().any(|it| it.age > Some(MOST_AGE)) || self.is_lost(batch).await?)
+    }
+
+    /// Gives a new `batch` an id that is not spent. A table that has been set back can ask for the same work again.
     pub async fn revive(&self, batch: &mut Batch) -> Result<()> {
-        while self.is_lost(batch).await? {
+        while self.is_spent(batch).await? {
             batch.id = fingerprint(batch.id.as_bytes());
         }
         Ok(())

@@ -123,7 +123,7 @@ impl<'a> Session<'a> {
                 && earlier.id != fresh.id
                 && earlier.is_part_of(&fresh)
                 && !self.tried.contains(&(earlier.id.clone(), true))
-                && !self.batches.is_lost(&earlier).await?
+                && !self.batches.is_spent(&earlier).await?
             {
                 earlier.is_inherited = true;
                 return Ok(earlier);

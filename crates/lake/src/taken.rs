@@ -3,6 +3,7 @@
 //! A property of the table names their list. Properties outlive snapshots, so neither the expiry of those
 //! nor a compaction makes the table forget.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -11,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::taken::{List, Mark, Marks, Sieve, Volume, encode};
 use skysort_core::input::{InputFile, Refusal, Roster};
+use skysort_engine::spec::Sink;
 use skysort_engine::taken::{Etags, name_of, read_list, read_volumes};
 use skysort_engine::{ErrorKind, Result};
 
@@ -101,6 +103,18 @@ impl Taken {
         longer
             .unclaimed_orders
             .extend(unclaimed_order.map(|it| (batch.id.clone(), it)));
+        let Sink {
+            target,
+            partition_by,
+            ..
+        } = &batch.spec.sink;
+        let is_first = target.as_ref().is_some_and(|it| it.columns.is_none());
+        longer.first_partitions = Vec::from_iter(
+            partition_by
+                .iter()
+                .filter(|_| is_first)
+                .map(ToString::to_string),
+        );
         longer.dropped.extend(batch.spec.transform.drop.clone());
         for (index, (url, file)) in urls(&batch.roster)
             .filter(|_| !batch.is_rewrite())
@@ -137,7 +151,8 @@ impl Taken {
     /// Whether it has `batch`, or any of its files. If so that batch is never committed, or never again.
     /// Its files must have passed the [`sieve`](Self::sieve).
     pub fn overlaps(&self, batch: &Batch) -> bool {
-        let has = |(url, _)| {
+        let by_inode = LazyCell::new(|| self.by_inode());
+        let has = |(url, _): (String, _)| {
             let real = batch.real_paths.get(&url);
             let is_same = |mark: &Mark| {
                 mark.led_to
@@ -147,6 +162,7 @@ impl Taken {
             };
             self.files.get(&url).is_some_and(is_same)
                 || real.is_some_and(|it| self.files.contains_key(it))
+                || inode(&url).is_some_and(|it| by_inode.contains_key(&it))
         };
         self.has_batch(&batch.id) || !batch.is_rewrite() && urls(&batch.roster).any(has)
     }
@@ -173,13 +189,16 @@ impl Taken {
         Ok(overlaps)
     }
 
+    /// Those of its files that are local, and still there.
+    fn by_inode(&self) -> HashMap<(u64, u64), (&String, &Mark)> {
+        let local = (self.files.iter())
+            .filter(|(url, mark)| mark.crc64.is_some() && !leads_elsewhere(url, mark));
+        local.filter_map(|it| Some((inode(it.0)?, it))).collect()
+    }
+
     /// The files of `listed` that hold bytes, and that it lacks by any link. Fails if one that it has is not as it was.
     pub async fn rest_of(&self, objects: &Objects, listed: &Roster) -> Result<Roster> {
-        let local = self
-            .files
-            .iter()
-            .filter(|(url, mark)| mark.crc64.is_some() && !leads_elsewhere(url, mark));
-        let by_inode: HashMap<_, _> = local.filter_map(|it| Some((inode(it.0)?, it))).collect();
+        let by_inode = self.by_inode();
         let respelt = self
             .files
             .iter()

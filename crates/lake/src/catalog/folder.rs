@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use iceberg::spec::TableMetadata;
 use skysort_core::input::{InputFile, LOG_FOLDERS, TableLogs};
-use skysort_engine::store::{Condition, END, Store, StoreError, Written};
+use skysort_engine::store::{Condition, Store, StoreError, Written};
 use skysort_engine::{Error, ErrorKind, Location, Result};
 
 use super::{Version, blank, hadoop};
@@ -97,10 +97,9 @@ impl Folder {
     }
 
     async fn hint(&self) -> Result<Option<u64>> {
-        match self.store.fetch_unsealed(HINT, 0..END).await {
-            Err(StoreError::Missing(_) | StoreError::Damaged(..) | StoreError::Changed(_)) => {
-                Ok(None)
-            }
+        match self.objects.read(&self.store.url(HINT)).await {
+            // It is missing, damaged, or being replaced.
+            Err(error) if matches!(error.kind(), ErrorKind::Damaged | ErrorKind::Input) => Ok(None),
             bytes => Ok(String::from_utf8_lossy(&bytes?).trim().parse().ok()),
         }
     }
