@@ -1,5 +1,7 @@
 """Without TLS, a listing can change on its way."""
 
+import re
+
 import pytest
 from support import assert_result, client, serving, upload_records
 
@@ -39,3 +41,25 @@ def test_a_named_file_is_not_cut_to_a_misread_size(skysort, stand_in):
         skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", *paths, "--local", "--workers=2")
     assert not misread
     assert_result(s3, "job", "out/", expected)
+
+
+@pytest.mark.parametrize("reading", range(3))
+def test_a_misread_token_skips_no_file(skysort, stand_in, reading):
+    s3 = client("s3", stand_in)
+    s3.create_bucket(Bucket="job")
+    expected = upload_records(s3, "job", [f"in/{number:05}" for number in range(500, 1600)], 2)
+    later = s3.list_objects_v2(Bucket="job", Prefix="in/", StartAfter="in/01550", MaxKeys=1)["NextContinuationToken"]
+    readings = []
+
+    def flip(body):
+        if b"00500<" in body and b"01499<" in body:
+            readings.append(body)
+            if len(readings) == reading + 1:
+                return re.sub(rb"(?<=<NextContinuationToken>)[^<]+", later.encode(), body)
+        return body
+
+    with serving(lambda exchange: exchange.forward(stand_in["AWS_ENDPOINT_URL"], change=flip)) as url:
+        paths = ["s3://job/in/", "s3://job/out/"]
+        skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", *paths, "--local", "--workers=2", "--record-size=100")
+    assert_result(s3, "job", "out/", expected)
+    assert len(readings) >= min(reading + 1, 2)

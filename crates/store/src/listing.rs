@@ -1,6 +1,5 @@
 //! Listing a folder.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::future::try_join_all;
@@ -18,8 +17,6 @@ const PAGES_AT_ONCE: usize = 8;
 /// A client that keeps many reads in flight has the link for more pages too: one for each so many
 /// reads.
 const READS_PER_PAGE: usize = 4;
-/// How many readings of one page may all disagree. Files that come and go make them do so too.
-const MOST_READINGS: usize = 16;
 
 impl Store {
     /// The page of a listing that `token` leads to, or the first. Its names are in bytewise order.
@@ -27,26 +24,6 @@ impl Store {
     pub async fn list_page(&self, query: &Query, token: Option<&str>) -> Result<Page> {
         let stripe = &self.stripes.under(&query.prefix)[0];
         self.page(stripe, query, token, false).await
-    }
-
-    /// The same, for a page that nothing else will check. Without TLS it is read until one reading has only
-    /// what another has.
-    pub async fn list_page_surely(&self, query: &Query, token: Option<&str>) -> Result<Page> {
-        let mut readings: Vec<Page> = Vec::new();
-        while readings.len() < MOST_READINGS {
-            let page = self.list_page(query, token).await?;
-            if !self.stripes.own.backend.is_plain_http()
-                || readings.iter().any(|it| has_all(it, &page))
-            {
-                return Ok(page);
-            }
-            if let Some(at) = readings.iter().position(|it| has_all(&page, it)) {
-                return Ok(readings.swap_remove(at));
-            }
-            readings.push(page);
-        }
-        let cause = "no two listings of it agree".to_owned();
-        Err(StoreError::Damaged(self.url(&query.prefix), cause))
     }
 
     /// Whether its listings have come from a store that leaves out `a/b` if there is an object `a`.
@@ -256,16 +233,4 @@ impl Store {
         page.folders.sort_unstable();
         Ok(page)
     }
-}
-
-/// Whether `whole` lists all that `part` does, and alike.
-fn has_all(whole: &Page, part: &Page) -> bool {
-    let [whole, part] = [whole, part].map(|page| {
-        let objects = page
-            .objects
-            .iter()
-            .map(|it| (&it.path, Some((it.bytes, &it.etag))));
-        BTreeSet::from_iter(objects.chain(page.folders.iter().map(|it| (it, None))))
-    });
-    part.is_subset(&whole)
 }

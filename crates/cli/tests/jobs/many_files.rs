@@ -15,7 +15,7 @@ fn many_files(world: &World) -> Vec<u8> {
     DATA.sorted(&input)
 }
 
-/// How many pages of the input's listing have gone to the driver. Without TLS, each goes twice.
+/// How many pages of the input's listing have gone to the driver.
 fn listed_by_driver(world: &World) -> usize {
     let mut requests = world.requests();
     requests.retain(|request| request["op"] == "list" && request["key"] == "in/");
@@ -27,7 +27,7 @@ fn listed_by_driver(world: &World) -> usize {
 
 #[test]
 fn the_driver_sees_one_page_and_the_job_record_stays_small() {
-    let world = World::cloud("--tls");
+    let world = World::cloud("");
     let expected = many_files(&world);
     let preview = world.run(&format!("{SORT} --dry-run --json")).ok().json();
     assert_eq!(preview["input_files"], FILES);
@@ -78,7 +78,6 @@ fn a_prompt_repetition_leaves_the_comparison_to_a_worker() {
     let mut world = World::cloud("");
     let expected = many_files(&world);
     world.run_until_upload(SORT, "/runs-");
-    world.restart_cloud_with("--tls");
     let before = listed_by_driver(&world);
     world.run(SORT).fails(0, &["resuming"]);
     assert_eq!(listed_by_driver(&world), before + 1);

@@ -1,6 +1,7 @@
 //! Listing folders over many connections at once.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -67,7 +68,39 @@ pub(super) struct Listed {
 }
 
 /// Every file with one of these `names` in each of the `folders`, unless they exceed the `capacity`.
+///
+/// Without TLS a name, a size or a page's token can change on its way, and no later check would tell. So
+/// they are listed again, until a listing has every file on which all those before it agree.
 pub(super) async fn list_all(
+    folders: &[Store],
+    names: &KeyRange,
+    capacity: Capacity,
+) -> Result<Option<Vec<Listed>>, StoreError> {
+    if !folders.iter().any(|it| it.backend().is_plain_http()) {
+        return list_once(folders, names, capacity).await;
+    }
+    let hasher = RandomState::new();
+    let mut agreed: Option<BTreeSet<u64>> = None;
+    while let Some(listings) = list_once(folders, names, capacity).await? {
+        let mut found = BTreeSet::new();
+        for (folder, listed) in listings.iter().enumerate() {
+            found.extend(
+                listed
+                    .files
+                    .iter()
+                    .map(|it| hasher.hash_one((folder, &it.path, it.bytes, &it.etag))),
+            );
+        }
+        agreed = match agreed {
+            Some(agreed) if agreed.is_subset(&found) => return Ok(Some(listings)),
+            Some(agreed) => Some(&agreed & &found),
+            None => Some(found),
+        };
+    }
+    Ok(None)
+}
+
+async fn list_once(
     folders: &[Store],
     names: &KeyRange,
     capacity: Capacity,
@@ -241,7 +274,7 @@ impl Request {
             ..Query::default()
         };
         folders[self.folder]
-            .list_page_surely(&query, self.token.as_deref())
+            .list_page(&query, self.token.as_deref())
             .await
     }
 }
