@@ -64,11 +64,15 @@ impl Cat {
 impl KeyFlags {
     /// The range that the flags give in the result that has this `manifest`.
     pub fn bounds(&self, manifest: &Manifest) -> Result<KeyBounds, Error> {
+        let purpose = match self.key {
+            Some(_) => key::Purpose::Match,
+            None => key::Purpose::End,
+        };
         let encode = |end: &Option<String>| {
             let encoded = match end.as_ref().or(self.key.as_ref()) {
                 None => Ok(Vec::new()),
-                Some(list) if self.json_keys => key::encode_json(manifest, list),
-                Some(written) => key::encode(manifest, written),
+                Some(list) if self.json_keys => key::encode_json(manifest, purpose, list),
+                Some(written) => key::encode(manifest, purpose, written),
             };
             encoded.map_err(|why| ErrorKind::Usage.error(why))
         };

@@ -13,8 +13,17 @@ enum Value {
     Bytes(Vec<u8>),
 }
 
+/// What a key is given for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// To find the rows that have it. A result of text still has its words for nulls, and those find the nulls.
+    Match,
+    /// To end a range. There such a word has its own place, and not that of the nulls.
+    End,
+}
+
 /// The bytes that the keys of the result start with, if they are the one that is `written`.
-pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
+pub fn encode(manifest: &Manifest, purpose: Purpose, written: &str) -> Result<Vec<u8>, String> {
     let values = match manifest.form.table() {
         Some(_) => split(written)?,
         None => vec![Some(written.to_owned())],
@@ -22,20 +31,20 @@ pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
     let values = values
         .into_iter()
         .map(|it| it.map_or(Value::Null, Value::Text));
-    of_values(manifest, &Vec::from_iter(values))
+    of_values(manifest, purpose, &Vec::from_iter(values))
 }
 
 /// The same, for a key whose values are a JSON `list`.
-pub fn encode_json(manifest: &Manifest, list: &str) -> Result<Vec<u8>, String> {
+pub fn encode_json(manifest: &Manifest, purpose: Purpose, list: &str) -> Result<Vec<u8>, String> {
     let values: Vec<Value> = serde_json::from_str(list)
         .map_err(|_| format!("{list} is not a JSON list of strings, nulls and lists of bytes"))?;
-    of_values(manifest, &values)
+    of_values(manifest, purpose, &values)
 }
 
-fn of_values(manifest: &Manifest, values: &[Value]) -> Result<Vec<u8>, String> {
+fn of_values(manifest: &Manifest, purpose: Purpose, values: &[Value]) -> Result<Vec<u8>, String> {
     let start = match (manifest.form.table(), values) {
         (_, []) => return Err("a key needs at least one value".to_owned()),
-        (Some(table), _) => return of_table(manifest, table, values),
+        (Some(table), _) => return of_table(manifest, purpose, table, values),
         (None, [Value::Text(digits)]) if digits.starts_with("0x") => hexadecimal(digits)?,
         (None, [Value::Text(text)]) => text.clone().into(),
         (None, [Value::Bytes(bytes)]) => bytes.clone(),
@@ -52,7 +61,12 @@ fn of_values(manifest: &Manifest, values: &[Value]) -> Result<Vec<u8>, String> {
     Ok(start)
 }
 
-fn of_table(manifest: &Manifest, table: &Table, values: &[Value]) -> Result<Vec<u8>, String> {
+fn of_table(
+    manifest: &Manifest,
+    purpose: Purpose,
+    table: &Table,
+    values: &[Value],
+) -> Result<Vec<u8>, String> {
     if values.len() > table.keys.len() {
         let (count, keys) = (values.len(), Key::list(&table.keys));
         return Err(format!(
@@ -60,9 +74,9 @@ fn of_table(manifest: &Manifest, table: &Table, values: &[Value]) -> Result<Vec<
         ));
     }
     let columns = key_columns(table, manifest.profile.as_ref()).map_err(|it| it.to_string())?;
-    // A result of text still has its words for nulls.
     let is_null = |text: &[u8]| match table.output {
         Format::Parquet => false,
+        _ if purpose == Purpose::End => false,
         Format::Csv | Format::Tsv if text.is_empty() => true,
         _ => table.edits.is_null(text),
     };
