@@ -43,7 +43,7 @@ def test_a_named_file_is_not_cut_to_a_misread_size(skysort, stand_in):
     assert_result(s3, "job", "out/", expected)
 
 
-@pytest.mark.parametrize("reading", range(3))
+@pytest.mark.parametrize("reading", range(4))
 def test_a_misread_token_skips_no_file(skysort, stand_in, reading):
     s3 = client("s3", stand_in)
     s3.create_bucket(Bucket="job")
