@@ -177,9 +177,23 @@ impl Surveyor<'_> {
         }
         check_readable(&roster.folder, &roster.files)?;
         if let Some(request) = request {
-            let files = Vec::from_iter(roster.files.iter().filter(|file| file.bytes > 0));
-            let listing = Listing::new(&roster.folder, &files, &roster.results, request)
-                .map_err(|error| Refusal::Table(error.to_string()))?;
+            let listing_of = |are_empty: bool| {
+                let files = roster
+                    .files
+                    .iter()
+                    .filter(|it| (it.bytes == 0) == are_empty);
+                Listing::new(
+                    &roster.folder,
+                    &Vec::from_iter(files),
+                    &roster.results,
+                    request,
+                )
+            };
+            // Empty files refuse no input, but their folders may be all that a stretch has to go by.
+            let listing = match roster.files.iter().all(|it| it.bytes == 0) {
+                true => listing_of(true).unwrap_or_default(),
+                false => listing_of(false).map_err(|error| Refusal::Table(error.to_string()))?,
+            };
             table::prune(
                 &mut roster.files,
                 Pruner::before_sampling(&listing),
