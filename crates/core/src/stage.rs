@@ -306,23 +306,16 @@ impl StagePlanner<'_> {
         if ties.keep_together {
             let share = (bytes / u64::from(cells)).max(1);
             // Cells that are small only to keep the workers busy are no measure of a file.
-            let (wanted, most) = match expected.together_bytes {
-                Some(_) => {
-                    let lone = budget.lone_cell_bytes(sources.count(), block_bytes);
-                    (
-                        expected.reach_bytes.max(Some(expected.cell_bytes)),
-                        lone.saturating_sub(cell_bytes),
-                    )
-                }
-                None => (expected.reach_bytes, room),
-            };
-            reach.bytes = wanted.unwrap_or(0).min(most).max(cell_bytes);
-            let cuts = (reach.bytes + excess_bytes(sources.count(), block_bytes)).div_ceil(share);
-            let of_short_rows = if self.layout.is_fixed() {
-                0
-            } else {
-                cuts * ROW_SPREAD
-            };
+            reach.bytes = expected.reach_bytes.unwrap_or(0).min(room).max(cell_bytes);
+            // What was asked for is never cut short. A worker that lacks the memory asks for more.
+            reach.file_bytes = expected.together_bytes.map(|asked| asked.min(bytes));
+            if reach.file_bytes.is_some() {
+                reach.bytes = reach.bytes.max(expected.cell_bytes.min(2 * room));
+            }
+            let excess = excess_bytes(sources.count(), block_bytes);
+            let cuts = (reach.most_bytes() + excess).div_ceil(share);
+            let of_short_rows = (reach.file_bytes.filter(|_| !self.layout.is_fixed()))
+                .map_or(0, |asked| (asked * ROW_SPREAD + excess).div_ceil(share));
             // Records that are dropped take no room, only time. The cuts among them are held.
             let held_cuts = budget.index_bytes() / 16 / CutTable::new(sources.count()).row_bytes();
             let dropping = (expected.dropping_bytes).map_or(0, |bytes| bytes.max(2 * room) / share);

@@ -155,3 +155,37 @@ fn so_does_a_value_with_short_rows() {
     world.run(line).ok();
     assert_eq!(rows_of_the_user(&world), [16_000]);
 }
+
+/// Parquet takes more room for each of these rows than its text does.
+#[test]
+fn a_huge_value_does_not_outgrow_its_worker() {
+    let mut text = String::from_iter((0..20).map(|it| format!("c{it},"))) + "k\n";
+    for row in 0..700_000 {
+        (0..20).for_each(|it| write!(text, "{},", scatter(row * 20 + it) % 99_999).unwrap());
+        writeln!(text, "{}", if row % 10 == 0 { row / 10 % 10 } else { 5 }).unwrap();
+    }
+    let world = World::local();
+    world.put("in/a.csv", text.as_bytes());
+    let files = "--to parquet --compress none --file-size 8MB --keep-together";
+    let line = format!("sort in out --by k {files} --workers 3 --memory 160MiB");
+    world.run(&line).ok();
+    assert_eq!(world.manifest("out").records, 700_000);
+}
+
+#[test]
+fn a_long_row_that_the_plan_has_missed_costs_at_most_more_memory() {
+    let mut text = "k,v\n".to_owned();
+    for row in 0..800_000 {
+        writeln!(text, "{},x{row:094}y", 10 + scatter(row) % 10).unwrap();
+        if row == 270_000 {
+            writeln!(text, "99,{}", "x".repeat(1_000_000)).unwrap();
+        }
+    }
+    let world = World::local();
+    world.put("in/a.csv", text.as_bytes());
+    let line = "sort in out --by k --keep-together --file-size 8300kB --workers 3 --memory";
+    world.run(&format!("{line} 64MiB"));
+    world.run(&format!("{line} 256MiB")).ok();
+    let files = world.manifest("out").files;
+    assert!(files.windows(2).all(|it| it[0].last_key != it[1].first_key));
+}

@@ -283,7 +283,8 @@ impl Budget {
     pub fn merge(&self, group: &Group) -> MergeMemory {
         let pool_bytes = self.merge_pool_bytes(group.fan_in(), group.block_bytes);
         let usual = group.bytes.div_ceil(group.cells.into());
-        let largest = usual + group.reach.bytes + excess_bytes(group.fan_in(), group.block_bytes);
+        let largest =
+            usual + group.reach.most_bytes() + excess_bytes(group.fan_in(), group.block_bytes);
         let spare_beside = |record_bytes: u64| {
             pool_bytes.saturating_sub(record_bytes / 15 * 16 + ODD_PAGES * self.page_bytes())
         };

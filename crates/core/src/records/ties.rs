@@ -23,6 +23,9 @@ pub struct Ties {
 pub struct Reach {
     /// For so many bytes of records that are kept,
     pub bytes: u64,
+    /// or if that is further, for so many of what a file holds of them,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_bytes: Option<u64>,
     /// and not past the cut that is so many later. Cuts can lie much closer than a cell's share.
     pub cuts: u32,
 }
@@ -54,10 +57,10 @@ pub struct Divider<'a> {
     /// The key of the last record that was taken after a cut, and its first column.
     key: Vec<u8>,
     group: Vec<u8>,
-    /// The size of those records, less the ones that are dropped.
-    kept_bytes: u64,
+    /// The size of those records, less the ones that are dropped: whole, and as they count for a file.
+    kept_bytes: [u64; 2],
     /// For each cut that has been passed, what that was after the cut's first record.
-    passed: Vec<u64>,
+    passed: Vec<[u64; 2]>,
 }
 
 impl Ties {
@@ -68,9 +71,17 @@ impl Ties {
 }
 
 impl Reach {
-    /// What `record` counts for. No file that is not compressed holds it in less.
-    pub fn bytes_of(layout: &Layout, record: &[u8]) -> u64 {
-        layout.payload(record).len().max(1) as u64
+    /// What `record` counts for against the size of a file.
+    pub fn bytes_of(&self, layout: &Layout, record: &[u8]) -> u64 {
+        match self.file_bytes {
+            Some(_) => layout.payload(record).len().max(1) as u64,
+            None => record.len() as u64,
+        }
+    }
+
+    /// About the most that it adds to a file.
+    pub fn most_bytes(&self) -> u64 {
+        self.bytes.max(self.file_bytes.unwrap_or(0))
     }
 
     /// Whether no cell goes on.
@@ -122,7 +133,7 @@ impl<'a> Divider<'a> {
             next: 0,
             key: Vec::new(),
             group: Vec::new(),
-            kept_bytes: 0,
+            kept_bytes: [0; 2],
             passed: Vec::new(),
         }
     }
@@ -170,14 +181,18 @@ impl<'a> Divider<'a> {
     fn admit(&mut self, cut: usize, record: &[u8], prefixes: impl Fn(&[u8]) -> [&[u8]; 2]) -> bool {
         let [first_column, key] = prefixes(self.layout.key(record));
         let is_dropped = self.ties.unique && key == self.key;
-        let bytes = Reach::bytes_of(&self.layout, record);
-        let kept_bytes = self.kept_bytes + if is_dropped { 0 } else { bytes };
+        let mut kept_bytes = self.kept_bytes;
+        if !is_dropped {
+            kept_bytes[0] += record.len() as u64;
+            kept_bytes[1] += self.reach.bytes_of(&self.layout, record);
+        }
         match self.passed.get(cut) {
             None => first_column.clone_into(&mut self.group),
             Some(at_cut) => {
                 let is_one_record = self.ties.unique && self.group == self.key;
                 let goes_on = self.ties.keep_together && !is_one_record;
-                let fits = kept_bytes - at_cut <= self.reach.bytes;
+                let fits = kept_bytes[0] - at_cut[0] <= self.reach.bytes
+                    || Some(kept_bytes[1] - at_cut[1]) <= self.reach.file_bytes;
                 if !(goes_on && fits && key.starts_with(&self.group)) {
                     return false;
                 }

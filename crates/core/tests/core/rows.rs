@@ -192,7 +192,7 @@ proptest! {
         reach_bytes in 0..20_000_u64,
         reach_cuts in 1..6_u32,
     ) {
-        let reach = Reach { bytes: reach_bytes, cuts: reach_cuts };
+        let reach = Reach { bytes: reach_bytes, file_bytes: None, cuts: reach_cuts };
         let ties = (Ties { unique, keep_together }, if keep_together { reach } else { Reach::default() });
         let longest_bytes = rows.iter().map(Vec::len).max().unwrap_or(0);
         let runs: Vec<_> = (0..run_count)

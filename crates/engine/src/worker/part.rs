@@ -139,7 +139,7 @@ impl PartWriter {
                     if ties.keep_together {
                         part.encoded
                             .edges
-                            .push(Reach::bytes_of(layout, record), begins_group);
+                            .push(self.reach.bytes_of(layout, record), begins_group);
                     }
                     if ties.unique || begins_group {
                         key.clone_into(&mut last_key);

@@ -277,8 +277,8 @@ impl Expected {
                  dropped; sort with only --unique, and then sort that result with --keep-together"
             ),
             false => format!(
-                "the records of {value} fit --file-size, but a worker lacks the memory to keep them \
-                 in one file; give the workers more memory, or pass a smaller --file-size"
+                "the records of {value} fit --file-size, but with their keys they take too much room \
+                 to be kept in one file; sort by fewer columns, or pass a larger --file-size"
             ),
         })
     }
