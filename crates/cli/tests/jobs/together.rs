@@ -176,8 +176,10 @@ fn a_huge_value_does_not_outgrow_its_worker() {
 fn a_long_row_that_the_plan_has_missed_costs_at_most_more_memory() {
     let mut text = "k,v\n".to_owned();
     for row in 0..800_000 {
-        writeln!(text, "{},x{row:094}y", 10 + scatter(row) % 10).unwrap();
-        if row == 270_000 {
+        write!(text, "{},", 10 + scatter(row) % 10).unwrap();
+        (0..12).for_each(|it| write!(text, "{:08x}", scatter(row * 12 + it)).unwrap());
+        text.push('\n');
+        if row == 266_665 {
             writeln!(text, "99,{}", "x".repeat(1_000_000)).unwrap();
         }
     }

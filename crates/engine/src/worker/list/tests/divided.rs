@@ -451,8 +451,8 @@ async fn no_stretch_keeps_a_file_that_is_ruled_out_unless_all_are() {
     for number in 0..60 {
         let name = format!("day={}/{number}.jsonl", ["a", "b", "c"][number % 3]);
         cloud.put(&name, b"{\"id\":1}\n");
+        cloud.put(&format!("day=d/{number}.jsonl"), b"");
     }
-    cloud.put_many("day=d/empty", 0);
     for (day, count) in [("b", 20), ("x", 1)] {
         let words = format!("in/ where day='{day}'");
         let (survey, files) = cloud.survey(&words, None, FEW_FILES).await.unwrap();
