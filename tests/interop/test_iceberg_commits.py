@@ -181,12 +181,18 @@ def test_a_table_with_no_hint_is_sorted(lake):
     assert lake.sort("out") == [1]
 
 
-def test_versions_that_leave_the_log_are_deleted_if_the_table_says_so(lake):
+def test_a_table_that_deletes_old_versions_gets_no_gap_and_no_free_name(lake):
     add(lake, 1)
     settings = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "2"}
     other(lake).transaction().set_properties(settings).commit_transaction()
     add(lake, 2, 3, 4)
-    assert sorted(it.name[:2] for it in Path(lake.location).glob("metadata/*.json")) == ["v3", "v4", "v5"]
+    table, versions = other(lake), [f"{lake.location}/metadata/v{it}.metadata.json" for it in range(1, 6)]
+    assert sorted(map(str, Path(lake.location).glob("metadata/*.json"))) == versions
+    assert [it.metadata_file for it in table.metadata.metadata_log] == versions[:-1]
+    # This writer drops versions from the log, and leaves their files.
+    table.transaction().set_properties(owner="other").commit_transaction()
+    lake.append()
+    assert sorted(it.name[:2] for it in Path(lake.location).glob("metadata/*.json")) == ["v4", "v5", "v6"]
 
 
 def test_hadoops_draft_cannot_be_renamed_over_a_version(lake):

@@ -146,7 +146,7 @@ impl Catalog {
     pub async fn offer(&self, base: &Version, next: TableMetadataBuildResult) -> Result<()> {
         readable::check(&base.metadata, &next.metadata)?;
         match self {
-            Self::Folder(folder) => folder.offer(base, &next.metadata).await,
+            Self::Folder(folder) => folder.offer(base, next).await,
             Self::Rest(rest) => rest.offer(&base.metadata, next.changes).await,
         }
     }

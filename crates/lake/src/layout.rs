@@ -86,7 +86,7 @@ pub fn job_for(table: &TableMetadata, asked: &JobSpec) -> Result<JobSpec> {
 }
 
 /// The current partitions of `table`, as a user would ask for them.
-fn partitions_of(table: &TableMetadata) -> Result<Vec<PartitionRequest>> {
+pub fn partitions_of(table: &TableMetadata) -> Result<Vec<PartitionRequest>> {
     let fields = table.default_partition_spec().fields().iter().map(|field| {
         let column = table.current_schema().name_by_field_id(field.source_id).unwrap_or_default();
         let Some(&(_, period)) = TRANSFORMS.iter().find(|it| it.0 == field.transform) else {

@@ -20,7 +20,7 @@ use crate::objects::Objects;
 use crate::patience::Patience;
 use crate::snapshot::{self, Listed};
 use crate::taken::Taken;
-use crate::{Lake, readable, unfit};
+use crate::{Lake, layout, readable, unfit};
 
 /// What a command has done to a table.
 #[derive(Clone, Debug, Default)]
@@ -63,6 +63,7 @@ impl<'a> Session<'a> {
         let taken = Taken::of(&objects, &version).await?;
         let batches = Batches::of(&objects, &version.metadata)?;
         // What would refuse any commit is to refuse the sort.
+        layout::partitions_of(&version.metadata)?;
         version.rehearse(&version.change()).map_err(unfit)?;
         readable::check_partitions(&objects, &version.metadata).await?;
         Ok(Self {

@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use iceberg::spec::TableMetadata;
+use iceberg::spec::{TableMetadata, TableMetadataBuildResult};
+use serde_json::json;
 use skysort_core::input::{InputFile, LOG_FOLDERS, TableLogs};
 use skysort_engine::store::{Condition, Store, StoreError, Written};
 use skysort_engine::{Error, ErrorKind, Location, Result};
@@ -104,11 +105,10 @@ impl Folder {
         }
     }
 
-    /// Deletes those of the versions with these `numbers` that `table` has dropped, if it asks for that. Its other
-    /// writers delete later ones, and Hadoop's would take a version before such a gap for the current.
+    /// Deletes those of the versions with these `numbers` that someone has dropped from the log of `table`, and
+    /// should have deleted. Hadoop's catalog would take a version before a gap for the current.
     async fn delete_expired(&self, table: &TableMetadata, numbers: Vec<u64>) -> Result<()> {
-        let is_asked = (table.properties().get(DELETES_VERSIONS))
-            .is_some_and(|it| it.eq_ignore_ascii_case("true"));
+        let is_asked = deletes_versions(table);
         let oldest = (table.metadata_log().first()).and_then(|it| number_in(&it.metadata_file));
         for number in numbers
             .into_iter()
@@ -120,8 +120,15 @@ impl Folder {
     }
 
     /// Writes the version again while it is damaged, as long as it is provably this offer's.
-    pub async fn offer(&self, base: &Version, next: &TableMetadata) -> Result<()> {
-        let json = serde_json::to_vec(next).map_err(crate::unfit)?;
+    pub async fn offer(&self, base: &Version, built: TableMetadataBuildResult) -> Result<()> {
+        let next = &built.metadata;
+        let mut json = serde_json::to_value(next).map_err(crate::unfit)?;
+        // To leave a dropped version would make a gap, and to delete it would free its name for a slow writer.
+        if deletes_versions(next) {
+            json["metadata-log"] =
+                json!([&built.expired_metadata_logs, next.metadata_log()].concat());
+        }
+        let json = json.to_string().into_bytes();
         let (name, payload) = (name_of(number_of(base) + 1), json.clone().into());
         let snapshot = next.current_snapshot_id().unwrap_or_default().to_string();
         let mut condition = Condition::Absent;
@@ -181,10 +188,11 @@ impl Folder {
     /// Fails unless a table may be created here. Another writer may be doing that too.
     async fn check_free(&self) -> Result<()> {
         let url = self.store.url("");
-        if let Some((table, _)) = url.rsplit_once(METADATA).filter(|it| it.1.contains(SUFFIX)) {
-            return Err(self.refusal(&format!(
-                "is one version of a table; name its folder, {table}"
-            )));
+        if let Some((table, _)) = url
+            .rsplit_once(METADATA)
+            .filter(|it| it.1.contains(SUFFIX) || url.contains(HINT))
+        {
+            return Err(self.refusal(&format!("is one file of a table; name its folder, {table}")));
         }
         let counts = |it: &InputFile| !it.path.is_empty() && it.path != ".DS_Store";
         let Some(file) = self.store.find(counts).await? else {
@@ -222,6 +230,10 @@ pub async fn is_table(store: &Store) -> Result<bool> {
             .iter()
             .any(|it| it.path == HINT || number_in(&it.path).is_some())),
     }
+}
+
+fn deletes_versions(table: &TableMetadata) -> bool {
+    (table.properties().get(DELETES_VERSIONS)).is_some_and(|it| it.eq_ignore_ascii_case("true"))
 }
 
 fn name_of(number: u64) -> String {
