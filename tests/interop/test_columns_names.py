@@ -5,6 +5,7 @@ import gzip
 import pyarrow as pa
 import pytest
 from lakes import Lake
+from support import expect, known_issue
 
 NESTED = {"id": [1, 2, 3], "u": [{"n": n, "email": "secret"} for n in (30, 10, 20)]}
 DOTTED = {"id": [1, 2, 3], "u.n": [30, 10, 20], "u.email": ["secret"] * 3}
@@ -133,3 +134,25 @@ def test_the_last_of_the_given_names_may_be_a_folders(place):
 def test_a_member_wins_over_its_folder_in_any_case(place):
     place.put("dt=1/a.jsonl", records := [{"id": 1, "dt": 5}, {"id": 2, "DT": 6}])
     assert place.rows("--by id") == records
+
+
+def test_a_folder_above_the_input_fills_no_column_that_only_rows_gave_the_table(lake):
+    lake.raw += "env=prod/"
+    for week in (1, 2):
+        lake.put(f"{week}.jsonl", [{"id": week}, {"id": 10 + week, "env": "browser"}])
+        lake.append()
+    assert lake.ids("env IS NULL") == [1, 2]
+
+
+def test_a_dropped_field_does_not_stay_inside_deep_arrays(place):
+    place.put("a.jsonl", '{"id":1,"u":{"e":1}}\n{"id":2,"u":' + "[" * 99 + '{"e":"secret"}' + "]" * 99 + "}\n")
+    assert "secret" not in place.text("--by id --drop u.e --max-bad-rows 1")
+
+
+@known_issue
+def test_a_real_column_with_a_number_is_taken_for_no_twin(lake):
+    lake.put("1.csv", "id,Address,address_2\n1,a,b\n")
+    lake.append()
+    lake.put("2.csv", "id,address,address_2\n2,c,d\n")
+    (run := lake.start_append()).communicate()
+    expect(run.returncode == 0)

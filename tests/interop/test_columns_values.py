@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from lakes import Lake
+from support import expect, known_issue
 
 MERGE = {"inputs": ["week", "in/2"]}
 SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata"
@@ -188,3 +189,51 @@ def test_sparks_int96_does_not_merge_with_times_that_have_no_zone(place):
     place.put("a.parquet", spark_file(columns, {"ts": "timestamp"}, use_deprecated_int96_timestamps=True))
     place.put("b.parquet", spark_file(columns, {"ts": "timestamp_ntz"}))
     assert "without a zone" in place.refusal("--by ts")
+
+
+@pytest.mark.parametrize("option", ["--drop=s.a", "--select=id,s.b"])
+def test_a_struct_that_loses_all_the_fields_of_one_file_is_not_null(place, option):
+    place.put("a.parquet", {"id": [1, 2], "s": [{"a": [1]}, None]})
+    place.put("b.parquet", {"id": [3], "s": pa.array([{"b": 2}], pa.struct([pa.field("b", pa.int64(), False)]))})
+    assert place.table("--by id", option)["s"].to_pylist() == [{"b": None}, None, {"b": 2}]
+    assert place.table("--by id --drop s.a", inputs=["in/a.parquet"], output="alone").column_names == ["id"]
+
+
+def test_legacy_dates_are_not_widened_to_timestamps(place):
+    table = pa.table({"id": [1], "d": [date(1500, 3, 11)]})
+    pq.write_table(table.replace_schema_metadata({"org.apache.spark.version": "2.4.8"}), file := io.BytesIO())
+    weeks(place, "id,d\n4,2026-03-01 09:00:00\n", {"id": [1]})
+    place.put("2/a.parquet", file.getvalue())
+    assert "legacy calendar" in place.refusal("--by id", **MERGE)
+
+
+@pytest.mark.parametrize("values", [["4.1", "4.10"], ["4.10", "4.1"], ["11000", "12E3"], ["7", "07"]])
+def test_a_later_folder_does_not_lose_its_spelling_in_a_table(isolated, tmp_path, values):
+    lake = Lake(isolated, tmp_path)
+    lake.put(f"k={values[0]}/a.csv", "id\n1\n")
+    lake.append()
+    lake.put(f"k={values[1]}/a.csv", "id\n2\n")
+    assert f"k={values[1]}" in lake.refusal()
+    assert lake.append("--type=k=" + ("double" if "." in values[0] else "int64"))["records"] == 1
+
+
+@pytest.mark.parametrize("null", ["", "NA"])
+def test_a_week_of_csv_may_have_no_times(isolated, tmp_path, null):
+    lake = Lake(isolated, tmp_path)
+    for n, time in enumerate(["2026-01-01T10:00Z", null]):
+        lake.put(f"{n}.csv", f"id,ts\n{n},{time}\n")
+        lake.append()
+    assert lake.ids("ts IS NULL") == [1]
+
+
+@known_issue
+def test_an_empty_string_gets_a_folder_that_spark_can_read(place):
+    place.put("a.jsonl", [{"id": 1, "k": ""}])
+    expect("/k=/" not in place.sort("--by id --partition-by k --to parquet")[0])
+
+
+@known_issue
+def test_polars_reads_a_partition_of_digits_as_the_string_that_it_is(place):
+    place.put("a.jsonl", [{"id": 1, "k": "007"}])
+    place.sort("--by id --partition-by k --to parquet")
+    expect(pl.read_parquet("out/*/*.parquet", hive_partitioning=True)["k"].to_list() == ["007"])

@@ -1,7 +1,9 @@
 """`--where` compares a column as the one type that it has in the job."""
 
+import uuid
 from datetime import date
 
+import pyarrow as pa
 import pytest
 from lakes import Lake
 
@@ -152,3 +154,20 @@ def test_a_folder_above_the_input_rules_out_no_row_that_has_its_own_value(isolat
     lake.put("1.csv", "id,land\n1,DE\n2,FR\n")
     lake.append("--where", "land = 'DE'")
     assert lake.ids() == [1]
+
+
+def test_a_uuid_in_capitals_does_not_just_match_nothing(place):
+    own = uuid.UUID(int=2**127 + 0xABC)
+    place.put("a.parquet", {"id": [1], "x": pa.array([own.bytes], pa.uuid())})
+    assert "in lower case" in place.refusal("--by id --where", f"x = '{str(own).upper()}'")
+    assert place.ids("--by id --where", f"x = '{own}'") == [1]
+
+
+@pytest.mark.parametrize(("other", "condition", "ids"), [("7", "p IS NULL", [1]), ("07", "p IS NOT NULL", [0])])
+def test_folders_that_are_not_in_the_batch_still_show_that_null_is_no_word(isolated, tmp_path, other, condition, ids):
+    lake = Lake(isolated, tmp_path)
+    for n, value in enumerate([other, "NULL"]):
+        lake.put(f"p={value}/1.parquet", pa.table({"id": [n]}))
+    lake.append("--where", condition)
+    lake.append("--where", condition)
+    assert lake.ids() == ids

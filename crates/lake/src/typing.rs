@@ -2,15 +2,12 @@
 //!
 //! One week is too little to guess from: the folder `month=12/` would be a number, and `month=01/` text.
 
-use std::collections::BTreeSet;
-
-use iceberg::spec::{PrimitiveType, Schema};
-use percent_encoding::percent_decode_str;
+use iceberg::spec::PrimitiveType;
 use skysort_core::input::Roster;
-use skysort_core::table::{Table, is_same_name};
+use skysort_core::table::{FolderValues, KeyType, is_same_name};
 use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Transform};
-use skysort_engine::{Result, SortOptions};
-use skysort_tables::Pruner;
+use skysort_engine::{ErrorKind, Result, SortOptions};
+use skysort_tables::{Listing, Pruner, check_numbered_folders, remember_folders};
 
 use crate::batch::Batch;
 use crate::session::Session;
@@ -22,88 +19,130 @@ pub async fn narrow(
     mut job: JobSpec,
     mut new: Roster,
 ) -> Result<Option<Batch>> {
-    let table = &session.version.metadata;
-    let batch_of = |mut job: JobSpec, roster: Roster| {
-        type_folders(&mut job.transform, table.current_schema(), &roster);
-        Batch::new(asked, job, roster, &session.version, session.restart)
+    let batch_of = |job: &JobSpec, roster: Roster| {
+        let job = with_folder_types(session, job, &roster)?;
+        Result::Ok(Batch::new(
+            asked,
+            job,
+            roster,
+            &session.version,
+            session.restart,
+        ))
     };
     // Files that the condition rules out by their folders stay new. The batch is narrowed until its very own
     // job rules out none, so its files are those that the job reads and those that are taken.
-    let mut texts = Vec::new();
     while asked.transform.condition.is_some() && !new.files.is_empty() {
-        let batch = Some((batch_of(job.clone(), new.clone()), asked.clone()));
+        let batch = Some((batch_of(&job, new.clone())?, asked.clone()));
         let planned = session.preview(batch, SortOptions::default()).await?;
         let Some(sampled) = planned.as_ref().and_then(|(_, it)| it.form.table()) else {
             break;
         };
-        if type_compared(&mut job.transform, sampled, &texts) {
-            continue;
-        }
-        texts = compared_text(sampled);
+        let mut values = listing(&job, &new)?.folder_values();
+        values.retain(|it| {
+            sampled
+                .guesses
+                .bindings
+                .iter()
+                .any(|own| is_same_name(&own.name, &it.name))
+                && !asked
+                    .transform
+                    .types
+                    .iter()
+                    .any(|own| is_same_name(&own.name, &it.name))
+        });
         let (mut pruner, count) = (Pruner::exact(sampled, &new.folder), new.files.len());
         new.files.retain(|it| !pruner.skips(&it.table_path()));
         if new.files.len() == count {
             break;
         }
+        if let Some(target) = &mut job.sink.target {
+            target.other_folders = values;
+        }
     }
-    Ok((!new.files.is_empty()).then(|| batch_of(job, new)))
+    (!new.files.is_empty())
+        .then(|| batch_of(&job, new))
+        .transpose()
 }
 
-/// Gives a type in `transform` to each column of `schema` that a folder of `roster` has, even above its INPUT.
-pub fn type_folders(transform: &mut Transform, schema: &Schema, roster: &Roster) {
-    let parents = (roster.files.iter()).filter_map(|it| Some(it.path.rsplit_once('/')?.0));
-    let folders = parents
-        .chain([&*roster.folder])
-        .flat_map(|it| it.split('/'));
-    let names = folders
-        .filter_map(|it| Some(percent_decode_str(it.split_once('=')?.0).decode_utf8_lossy()));
-    let names = BTreeSet::from_iter(names.filter(|_| !transform.no_folder_columns));
-    for field in schema.as_struct().fields() {
+/// Adds the folders that give `batch` columns to those that its table `remembers`.
+pub fn remember(remembers: &mut Option<Vec<FolderValues>>, batch: &Batch) -> Result<()> {
+    if !batch.is_rewrite() {
+        remember_folders(
+            remembers.get_or_insert_default(),
+            &listing(&batch.spec, &batch.roster)?,
+        );
+    }
+    Ok(())
+}
+
+/// What `job` makes of the names in `roster`.
+fn listing(job: &JobSpec, roster: &Roster) -> Result<Listing> {
+    let files = Vec::from_iter(roster.files.iter().filter(|it| it.bytes > 0));
+    let request = job.table_request().unwrap_or_default();
+    Listing::new(&roster.folder, &files, &roster.results, &request)
+        .map_err(|it| ErrorKind::Input.error(it))
+}
+
+/// `job` with the table's type for each column that a folder of `roster` gives. One above its INPUT does, if folders
+/// have given that column before.
+fn with_folder_types(session: &Session<'_>, job: &JobSpec, roster: &Roster) -> Result<JobSpec> {
+    let (listing, remembered) = (listing(job, roster)?, session.taken.list.folders.as_deref());
+    let was_folder = |name: &String| {
+        remembered.is_none_or(|all| all.iter().any(|it| is_same_name(&it.name, name)))
+    };
+    let used = listing.folder_values().into_iter().map(|it| it.name);
+    let names = Vec::from_iter(used.chain(listing.unused_folders().filter(was_folder)));
+    let (
+        Transform {
+            select,
+            drop,
+            types,
+            ..
+        },
+        mut typed,
+    ) = (&job.transform, job.clone());
+    for field in session
+        .version
+        .metadata
+        .current_schema()
+        .as_struct()
+        .fields()
+    {
         let is_it = |name: &String| is_same_name(name, &field.name);
-        let Transform { select, drop, .. } = &*transform;
         let is_kept = (select.is_empty() || select.iter().any(is_it)) && !drop.iter().any(is_it);
-        if let Some(name) = names.iter().map(|it| it.to_string()).find(is_it)
+        if let Some(name) = names.iter().find(|it| is_it(it)).cloned()
             && let Some(column_type) = field.field_type.as_primitive_type().and_then(column_type)
             && is_kept
+            && !types.iter().any(|it| is_it(&it.name))
         {
-            give(transform, name, column_type);
+            if column_type.key_type() == Some(KeyType::Number) {
+                check_numbered_folders(
+                    remembered.unwrap_or_default(),
+                    &listing,
+                    &name,
+                    column_type,
+                )
+                .map_err(|it| ErrorKind::Input.error(it))?;
+            }
+            if let Some(target) = typed
+                .sink
+                .target
+                .as_mut()
+                .filter(|_| column_type == ColumnType::Text)
+            {
+                // These tell whether `NULL` is a word.
+                target.other_folders.extend(
+                    remembered
+                        .into_iter()
+                        .flatten()
+                        .filter(|it| is_it(&it.name))
+                        .cloned(),
+                );
+            }
+            typed.transform.types.push(GivenType { name, column_type });
         }
     }
-}
-
-/// The columns that the condition of `table` compares as text.
-pub fn compared_text(table: &Table) -> Vec<String> {
-    let texts = table
-        .guesses
-        .bindings
-        .iter()
-        .filter(|it| it.domain.is_text());
-    texts.map(|it| it.name.clone()).collect()
-}
-
-/// Has the condition go on comparing the folders that were `texts` among more files as text, though the `sampled`
-/// ones are all figures. Says whether it has given any a type.
-pub fn type_compared(transform: &mut Transform, sampled: &Table, texts: &[String]) -> bool {
-    let (count, still) = (transform.types.len(), compared_text(sampled));
-    for name in texts.iter().filter(|it| !still.contains(it)) {
-        if sampled
-            .guesses
-            .pruning
-            .iter()
-            .any(|it| is_same_name(it, name))
-        {
-            give(transform, name.clone(), ColumnType::Text);
-        }
-    }
-    transform.types.len() > count
-}
-
-/// Gives the column `name` this type, unless it has one.
-fn give(transform: &mut Transform, name: String, column_type: ColumnType) {
-    let types = &mut transform.types;
-    if !types.iter().any(|it| is_same_name(&it.name, &name)) {
-        types.push(GivenType { name, column_type });
-    }
+    Ok(typed)
 }
 
 fn column_type(primitive: &PrimitiveType) -> Option<ColumnType> {

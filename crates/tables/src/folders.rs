@@ -117,7 +117,7 @@ impl Folders {
     }
 
     /// The folders in the root's own path that give no column yet.
-    fn unused_in_root(&self) -> BTreeMap<String, Option<String>> {
+    pub(crate) fn unused_in_root(&self) -> BTreeMap<String, Option<String>> {
         let mut all = in_root(&self.root);
         all.retain(|name, _| !self.has(name));
         all
@@ -179,7 +179,12 @@ impl Folders {
             }
             let is_own = |name: &str| is_same_name(name, &folder.name);
             let is_told_text = (request.types.iter())
-                .any(|it| is_own(&it.name) && it.column_type == ColumnType::Text);
+                .any(|it| is_own(&it.name) && it.column_type == ColumnType::Text)
+                && !request
+                    .target
+                    .iter()
+                    .flat_map(|it| &it.other_folders)
+                    .any(|it| is_own(&it.name));
             let earlier = earlier.iter().filter(|it| is_own(&it.name));
             let earlier = earlier.flat_map(|it| it.parsed.iter().chain(&it.strings));
             let own = (folder.values.iter()).filter(|it| !it.is_empty() && !is_null_word(it));

@@ -41,7 +41,7 @@ pub use parquet::{
 };
 pub use partitions::expected_partitions;
 pub use print::{Reader, print};
-pub use spellings::{lacks_spellings, recall_spellings};
+pub use spellings::{check_numbered_folders, lacks_spellings, recall_spellings, remember_folders};
 pub use text::Duplicates;
 pub use transform::Pruner;
 

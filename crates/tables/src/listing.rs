@@ -8,6 +8,7 @@ use skysort_core::table::{
 };
 
 use crate::folders::{Values, parent};
+use crate::spellings::ends;
 use crate::transform::names;
 use crate::{Error, Folders, Sample};
 
@@ -115,6 +116,14 @@ impl Listing {
                 });
             }
         }
+        for other in request.target.iter().flat_map(|it| &it.other_folders) {
+            let own = listing
+                .folders
+                .all
+                .iter_mut()
+                .filter(|it| is_same_name(&it.name, &other.name));
+            own.for_each(|it| it.values.extend(other.parsed.clone()));
+        }
         let earlier = Vec::from_iter(
             listing
                 .results
@@ -123,6 +132,23 @@ impl Listing {
         );
         listing.folders.settle_null_words(&earlier, request);
         Ok(listing)
+    }
+
+    /// The columns that its folders give, with enough of their values to tell all the ways in which they are spelt.
+    pub fn folder_values(&self) -> Vec<FolderValues> {
+        Vec::from_iter(self.folders.all.iter().map(|it| FolderValues {
+            name: it.name.clone(),
+            parsed: ends(&it.values),
+            ..FolderValues::default()
+        }))
+    }
+
+    /// The names of the folders above its files that would give columns, if an option named them.
+    pub fn unused_folders(&self) -> impl Iterator<Item = String> {
+        self.folders
+            .unused_in_root()
+            .into_keys()
+            .filter(|_| !self.request.no_folder_columns)
     }
 
     /// The columns that `results` may have left to their folders. The folders of a nested field give no column,

@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 use skysort_core::input::InputFile;
 use skysort_core::table::key::{self, Timestamp};
 use skysort_core::table::{ColumnType, FolderColumn, FolderValues, Format, Table, is_same_name};
+use skysort_core::word;
 
 use crate::folders::ADVICE;
 use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::{Typed, column_of_type};
 use crate::types::given;
+use crate::types::value::Printed;
 use crate::{Error, Folders, Listing};
 
 /// One value of a folder.
@@ -96,7 +98,7 @@ fn spans<'a>(values: impl IntoIterator<Item = &'a String>) -> Vec<Span<'a>> {
 }
 
 /// Those of `values` that a manifest has.
-fn ends<'a>(values: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+pub(crate) fn ends<'a>(values: impl IntoIterator<Item = &'a String>) -> Vec<String> {
     let spans = spans(values);
     let mut ends: Vec<_> = (spans.iter().flatten().map(|it| it.text.to_owned())).collect();
     ends.dedup();
@@ -195,6 +197,47 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
         *values = ends(values.iter().chain(&folder.spelt));
     }
     Ok(all)
+}
+
+/// Adds the folders of `listing` to those that a table `remembers`.
+pub fn remember_folders(remembers: &mut Vec<FolderValues>, listing: &Listing) {
+    for folder in &listing.folders.all {
+        let known = entry(remembers, &folder.name);
+        known.parsed = ends(known.parsed.iter().chain(&folder.spelt));
+    }
+}
+
+/// Refuses the folders of `listing` that are called `name`, if a table which `remembers` these could not keep them
+/// apart as numbers of this `column_type`.
+pub fn check_numbered_folders(
+    remembers: &[FolderValues],
+    listing: &Listing,
+    name: &str,
+    column_type: ColumnType,
+) -> Result<(), Error> {
+    let known = remembers.iter().filter(|it| is_same_name(&it.name, name));
+    let own = listing
+        .folders
+        .get(name)
+        .into_iter()
+        .flat_map(|it| &it.spelt);
+    let all = spans(known.flat_map(|it| &it.parsed).chain(own.clone()));
+    for text in own.filter(|it| !it.is_empty()) {
+        let span = [Value::new(text), Value::new(text)];
+        let why = match all.iter().find(|other| may_meet(&span, other)) {
+            Some([other, _]) => format!("others are spelt like {name}={}", other.text),
+            None if Printed::parse(text.as_bytes()).is_some_and(|it| it.may_be_code()) => {
+                "it may be a code".to_owned()
+            }
+            None => continue,
+        };
+        return Err(Error::Input(format!(
+            "the table has `{name}` as numbers, so the folder {name}={text} would lose its spelling, and {why}. \
+             If only its value matters, pass --type {}",
+            word!("{name}={column_type}")
+        )));
+    }
+    Ok(())
 }
 
 /// Whether one of `values` of the folder `name` may be another spelling of a value that one of the

@@ -48,6 +48,9 @@ pub struct List {
     /// The `--partition-by` of the last batch, if the table had no columns before. It may still have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub first_partitions: Vec<String>,
+    /// The folders that have given the batches columns. Releases up to 0.7.0 did not note them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folders: Option<Vec<crate::table::FolderValues>>,
     /// The id of the sort order of each batch whose files could not all claim theirs.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unclaimed_orders: BTreeMap<String, i32>,

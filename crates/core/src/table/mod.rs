@@ -243,6 +243,10 @@ pub struct Target {
     /// The columns that it has been fed without before. Their names are not misspelt, so the input may lack them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped: Vec<String>,
+    /// Values of folders that it has taken before, or that the condition has ruled out. They count towards the
+    /// types of their columns, to which the user has given none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_folders: Vec<FolderValues>,
 }
 
 /// How the parts of one earlier result of text are written.
@@ -310,6 +314,9 @@ pub struct Guesses {
     /// release committed must be made again as it was.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub tells_drift: bool,
+    /// Whether a struct stays one in a file that has none of its kept fields. Earlier releases made a null of it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_structs: bool,
     /// Whether the `strings` are all such columns. A release that did not say may have passed any on.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_all_strings: bool,

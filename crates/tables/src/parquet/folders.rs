@@ -342,8 +342,7 @@ impl Missing {
         }
         let fields = missing.iter().map(|typed| typed.field.clone());
         let all = own.columns().iter().cloned().chain(fields).collect();
-        let mut schema = Schema::new(all, Vec::new())?;
-        schema.notes = notes::with_columns(&own, &schema)?;
+        let mut schema = own.with_columns(all)?;
         schema.notes.extend(modern);
         Ok((
             Self {

@@ -59,6 +59,16 @@ impl Hints {
         )
     }
 
+    /// Those of a schema whose leaves are these `sources` of the own one.
+    pub fn of_leaves(&self, sources: &[usize]) -> Self {
+        let sources = sources.iter().enumerate();
+        Self(
+            sources
+                .filter_map(|(leaf, source)| Some((leaf, *self.0.get(source)?)))
+                .collect(),
+        )
+    }
+
     /// Becomes true of the rows behind `other` too.
     pub fn merge(&mut self, other: &Self) {
         self.0

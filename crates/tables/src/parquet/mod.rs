@@ -21,6 +21,7 @@ mod keys;
 mod layouts;
 mod meaning;
 mod notes;
+mod presence;
 mod profile;
 mod projection;
 mod read;

@@ -15,7 +15,8 @@ use super::hints::Hints;
 use super::keys::check_widened;
 use super::layouts::Layouts;
 use super::meaning::logical;
-use super::notes::{arrow_fields, for_file, with_columns};
+use super::notes::{arrow_fields, for_file};
+use super::presence;
 use super::projection::arranged;
 use super::schema::Schema;
 use super::target::{check_doubles, columns_of, fit};
@@ -216,7 +217,8 @@ fn merge_mixed_files(
     if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, false) =
         (&mut text, kinds.is_empty())
     {
-        let union = Union::of(kinds.iter().map(Kind::member)).map_err(of_input)?;
+        let (plain, _) = unmarked(table, &kinds).map_err(of_input)?;
+        let union = Union::of(plain.iter().map(Kind::member)).map_err(of_input)?;
         fields.conform(union.needed.get_fields(), false);
     }
     kinds.push(Kind {
@@ -268,6 +270,7 @@ fn merge_text_files(
 }
 
 /// The Parquet files that have one schema.
+#[derive(Clone)]
 struct Kind {
     /// The first of them.
     file: String,
@@ -309,6 +312,23 @@ impl Kind {
         Ok(kinds.into_iter().map(kind).collect())
     }
 
+    /// It without its [marks](super::presence), and its schema with them, if it has any.
+    fn unmarked(&self) -> fault::Result<(Self, Option<Schema>)> {
+        let marked = Schema::from_text(&self.schema)?;
+        if !presence::is_marked(&marked) {
+            return Ok((self.clone(), None));
+        }
+        let (schema, hints) = presence::unmarked(&marked, &self.hints)?;
+        Ok((
+            Self {
+                schema: schema.to_text()?,
+                hints,
+                ..self.clone()
+            },
+            Some(marked),
+        ))
+    }
+
     fn member(&self) -> fault::Result<Member<'_>> {
         Ok(Member {
             file: &self.file,
@@ -326,27 +346,42 @@ impl Kind {
     }
 }
 
+/// [`Kind::unmarked`] of each of the `kinds` of `table`.
+fn unmarked(table: &Table, kinds: &[Kind]) -> fault::Result<(Vec<Kind>, Vec<Option<Schema>>)> {
+    match table.edits.projects() {
+        true => kinds.iter().map(Kind::unmarked).collect(),
+        false => Ok((kinds.to_vec(), Vec::new())),
+    }
+}
+
 /// What the files of `table` add up to, if they are of these `kinds`.
 fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
+    let (kinds, marked) = unmarked(table, kinds)?;
     let Some(first) = kinds.first() else {
         return Ok(Seen::Schemas(Vec::new()));
     };
     let mut union = Union::of(kinds.iter().map(Kind::member))?;
     if let Some(target) = &table.target {
         union.schema = fit(table, target, &union)?;
-    } else if !union.is_mixed {
+    } else if !union.is_mixed && marked.iter().all(Option::is_none) {
         return Ok(Seen::Schemas(vec![first.schema.clone()]));
     } else if !table.edits.select.is_empty() {
-        let bare = Schema::new(
-            arranged(union.schema.columns(), &Projection::of(table))?,
-            Vec::new(),
-        )?;
-        union.layouts.has(&bare)?;
-        union.schema = Schema {
-            notes: with_columns(&union.schema, &bare)?,
-            ..bare
-        };
+        union.schema = union
+            .schema
+            .with_columns(arranged(union.schema.columns(), &Projection::of(table))?)?;
     }
+    for schema in marked.iter().flatten() {
+        let columns = presence::with_room(union.schema.columns(), schema.columns())?;
+        if table.target.is_none() {
+            union.schema = union.schema.with_columns(columns)?;
+        } else if columns != union.schema.columns() {
+            return Err(Fault::Refused(
+                "the table requires a field that some files lack".to_owned(),
+            ));
+        }
+        union.layouts.add(schema)?;
+    }
+    union.layouts.has(&union.schema)?;
     for kind in kinds {
         let hollow = kind.hints.hollow(&kind.member()?.schema)?;
         let own = Schema::new(hollow.get_fields().to_vec(), Vec::new())?;

@@ -4,16 +4,18 @@ use parquet::schema::types::TypePtr;
 
 use super::by_id::is_dropped;
 use super::fault::Result;
+use super::presence::mark;
 use super::schema::{leaf_count, members, repetition};
 use super::union::rebuild;
 use crate::transform::Projection;
 
 /// What `projection` keeps of `fields`, whose leaves are numbered from `first`. Those that it keeps are
-/// added to `sources`.
+/// added to `sources`. A struct that loses all its fields is [marked](super::presence) if it `keeps_structs`.
 pub(super) fn project(
     fields: &[TypePtr],
     first: usize,
     projection: &Projection,
+    keeps_structs: bool,
     sources: &mut Vec<usize>,
 ) -> Result<Vec<TypePtr>> {
     let starts = fields.iter().scan(first, |next, it| {
@@ -26,8 +28,14 @@ pub(super) fn project(
             continue;
         }
         if let Some(members) = members(field).filter(|_| !inner.is_whole()) {
-            let members = project(members, start, inner, sources)?;
-            // Parquet has no struct without fields.
+            let (first, mut members) = (
+                &members[0],
+                project(members, start, inner, keeps_structs, sources)?,
+            );
+            if members.is_empty() && keeps_structs {
+                sources.extend(start..start + leaf_count(first));
+                members.push(mark(first)?);
+            }
             if !members.is_empty() {
                 kept.push(rebuild(field, repetition(field), Some(members))?);
             }

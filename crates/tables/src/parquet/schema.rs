@@ -78,6 +78,13 @@ impl Schema {
         Ok(Self { notes, ..bare })
     }
 
+    /// The schema of its rows once they have these `columns`, with the notes that are still true.
+    pub fn with_columns(&self, columns: Vec<TypePtr>) -> Result<Self> {
+        let bare = Self::new(columns, Vec::new())?;
+        let notes = notes::with_columns(self, &bare)?;
+        Ok(Self { notes, ..bare })
+    }
+
     /// The top-level columns.
     pub fn columns(&self) -> &[TypePtr] {
         self.descriptor.root_schema().get_fields()

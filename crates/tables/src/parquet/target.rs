@@ -46,6 +46,7 @@ pub fn target(
         last_id,
         is_source,
         dropped: Vec::new(),
+        other_folders: Vec::new(),
     })
 }
 
@@ -162,7 +163,7 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
     }
     let mut columns = columns_of(target)?;
     if target.is_source {
-        columns = project(&columns, 0, &Projection::of(table), &mut Vec::new())?;
+        columns = project(&columns, 0, &Projection::of(table), false, &mut Vec::new())?;
     }
     let mut spellings = union.spellings.clone();
     spellings.add_of_table(&columns, target.last_id)?;

@@ -11,7 +11,7 @@ use super::fault::{Fault, Result};
 use super::from_text::has_values;
 use super::keys::KeyColumn;
 use super::meaning::{Meaning, logical};
-use super::notes;
+
 use super::profile::Seen;
 use super::schema::Schema;
 
@@ -87,9 +87,7 @@ pub(super) fn of_files(table: &Table, whole: Schema) -> Result<Schema> {
         return Ok(whole);
     }
     let kept = (whole.columns().iter()).filter(|it| !names.contains(&it.name()));
-    let bare = Schema::new(kept.cloned().collect(), Vec::new())?;
-    let notes = notes::with_columns(&whole, &bare)?;
-    Ok(Schema { notes, ..bare })
+    whole.with_columns(kept.cloned().collect())
 }
 
 /// The keys of the partitions that have a column's own values.

@@ -38,7 +38,7 @@ pub(super) struct Widener {
 /// One version of a top-level column.
 #[derive(Default)]
 struct Column {
-    /// Which of the wider schema's columns it is.
+    /// Which of the wider schema's columns it is, if any.
     place: usize,
     leaves: Vec<Leaf>,
     /// One for each leaf of the wider column.
@@ -111,8 +111,16 @@ impl Widener {
                 let respelt =
                     || Pairing::ByName.partner(0, std::slice::from_ref(own), to.columns());
                 let place = places.get(own.name()).copied().or_else(respelt);
-                let place = place.ok_or_else(|| Fault::damaged("the result lacks a column"))?;
-                *column = Column::new(own, &to.columns()[place], place)?;
+                *column = match place {
+                    Some(place) => Column::new(own, &to.columns()[place], place)?,
+                    // No file has a field of it that is kept.
+                    None if own.is_group() => Column {
+                        place: usize::MAX,
+                        leaves: alone(own)?.1,
+                        ..Column::default()
+                    },
+                    None => return Err(Fault::damaged("the result lacks a column")),
+                };
             }
         }
         let nulls = to.columns().iter().map(|column| {
@@ -145,7 +153,9 @@ impl Widener {
         self.found.fill(None);
         for &number in self.layouts.get(id)? {
             let column = &self.columns[number as usize];
-            self.found[column.place] = Some((number, self.datums.len()));
+            if let Some(found) = self.found.get_mut(column.place) {
+                *found = Some((number, self.datums.len()));
+            }
             for leaf in &column.leaves {
                 let start = row.len() - rest.len();
                 self.datums

@@ -1,6 +1,7 @@
 //! The [transform](crate::transform) of a record of text, which gives another record or none.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::ops::Range;
 
 use skysort_core::facts::signs;
@@ -44,6 +45,8 @@ pub struct Editor {
     plan: Option<Plan>,
     /// Whether the user's words for null become nulls of the format. A result of text keeps them.
     replaces_nulls: bool,
+    /// Whether the record in hand may have fields to leave out where none is looked for.
+    is_too_deep: Cell<bool>,
     /// The edited record, and after it the values of its keys.
     text: Vec<u8>,
     values: Vec<Range<usize>>,
@@ -167,6 +170,7 @@ impl Editor {
             fields: Vec::new(),
             outline: Outline::default(),
             plan: None,
+            is_too_deep: Cell::new(false),
             replaces_nulls: converts && !table.edits.nulls.is_empty(),
             text: Vec::new(),
             values: Vec::new(),
@@ -238,6 +242,11 @@ impl Editor {
             json::replace_half_pairs(&mut text);
         }
         self.text = text;
+        if self.is_too_deep.take() {
+            return Err(format!(
+                "--select or --drop names a field inside more than {MAX_DEPTH} arrays and objects"
+            ));
+        }
         if end > MAX_RECORD_BYTES {
             return Err(
                 "with a null for each selected column that it lacks, a record is too long"
@@ -427,7 +436,10 @@ impl Editor {
         let start = out.len() + 1;
         let separate = |out: &mut Vec<u8>| out.extend((out.len() > start).then_some(b','));
         match value.first() {
-            _ if is_unchanged || depth > MAX_DEPTH => out.extend_from_slice(value),
+            _ if is_unchanged || depth > MAX_DEPTH => {
+                self.is_too_deep.update(|it| it || !kept.is_whole());
+                out.extend_from_slice(value)
+            }
             Some(b'{') => {
                 let members = json::written_members(value).filter_map(|(name, value)| {
                     let (rank, kept) = kept.member(&json::unescape(name))?;
@@ -470,6 +482,7 @@ fn each_at(
 ) -> Result<(), String> {
     match (path, value.first()) {
         ([], _) => visit(value),
+
         (_, Some(b'[')) if depth < MAX_DEPTH => {
             json::elements(value).try_for_each(|it| each_at(it, path, depth + 1, visit))
         }

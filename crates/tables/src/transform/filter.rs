@@ -146,7 +146,12 @@ impl Column {
         if basis == Basis::Told {
             return if domain.is_text() { as_text } else { bound };
         }
-        let types = written.types();
+        let types = if is_sure {
+            Written::Field(written.text())
+        } else {
+            written
+        }
+        .types();
         let is_bound = |own: &Kind| *own == bound || own.is_number() && bound.is_number();
         let takes_any = domain.is_text() || basis == Basis::Earlier;
         let Some(own) = figure(types).filter(|own| takes_any || is_bound(own)) else {

@@ -1,6 +1,6 @@
 //! Finding the columns that options name, among those that a sample has.
 
-use skysort_core::table::{KeyRequest, Request, Table, find_columns, is_same_name};
+use skysort_core::table::{Format, KeyRequest, Request, Table, find_columns, is_same_name};
 use skysort_core::word;
 
 use super::{Condition, Projection};
@@ -187,6 +187,9 @@ impl Known {
         table.guesses.excused = dropped.filter(has_one_use).cloned().collect();
         names.iter().try_for_each(|name| self.pin(table, name))?;
         table.edits.clone_from(&request.edits);
+        table.guesses.keeps_structs = table.output == Format::Parquet
+            && request.edits.projects()
+            && table.paths.values().any(|it| it.len() > 1);
         let kept = Projection::of(table);
         for key in &table.keys {
             let mut path = table.path(&key.name).iter();

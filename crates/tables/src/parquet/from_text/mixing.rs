@@ -97,14 +97,13 @@ fn conform(shape: &mut Shape, stored: &Field, is_fixed: bool) {
         }
         (Shape::Scalar(types) | Shape::Fractions(types, _), _) => {
             if let Some(one) = type_of(stored).filter(|&it| types.has(it)) {
-                *shape = Shape::Scalar(
-                    Types::of(&[one])
-                        | if Types::TIMES.has(one) {
-                            *types & NANOS
-                        } else {
-                            Types::NONE
-                        },
-                );
+                // Whether nanoseconds would hold its times gives a hint.
+                let nanos = match one {
+                    Type::Date | Type::LocalMicros => Type::LocalNanos,
+                    Type::UtcMicros => Type::UtcNanos,
+                    other => other,
+                };
+                *shape = Shape::Scalar(*types & Types::of(&[one, nanos]));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! What files must agree on, because their stored values would otherwise mean different things.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use arrow_schema::DataType;
@@ -37,6 +37,8 @@ pub(super) struct Claims {
     all: HashMap<(Path, Aspect), Claim>,
     /// For each date or timestamp that Spark would rebase, the zone in which it does so, if any.
     legacy: HashMap<Path, Option<String>>,
+    /// Those of them that are dates.
+    legacy_dates: HashSet<Path>,
 }
 
 impl Claims {
@@ -83,6 +85,8 @@ impl Claims {
             }
             if let Some(Rebasing::Legacy(zone)) = rebasing {
                 (self.legacy).insert(node.path.clone(), zone.map(str::to_owned));
+                self.legacy_dates
+                    .extend((meaning == Some(Meaning::Date)).then(|| node.path.clone()));
             }
         }
         Ok(())
@@ -102,6 +106,13 @@ impl Claims {
             let Some(zone) = self.legacy.get(path) else {
                 continue;
             };
+            if meaning != Meaning::Date && self.legacy_dates.contains(path) {
+                return Err(disagreement(
+                    &path.to_string(),
+                    "of dates in Spark's legacy calendar",
+                    "of timestamps",
+                ));
+            }
             if !calendar.make_legacy(meaning, zone.as_deref()) {
                 continue;
             }

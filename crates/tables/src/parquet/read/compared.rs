@@ -8,7 +8,7 @@ use skysort_core::table::{Domain, Key, KeyType, Table, is_same_name};
 
 use crate::Error;
 use crate::parquet::datum::{Entry, Leaf};
-use crate::parquet::fault::Result;
+use crate::parquet::fault::{Fault, Result};
 use crate::parquet::hints::{Hint, Hints};
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::{Meaning, logical};
@@ -16,7 +16,7 @@ use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, physical, repetition};
 use crate::parquet::target::columns_of;
 use crate::text::json;
-use crate::transform::{Cell, Filter, Kind, Written};
+use crate::transform::{Cell, Condition, Filter, Kind, Written};
 
 /// A column of the condition, and where one file has it.
 pub(super) struct Compared {
@@ -194,6 +194,24 @@ impl Compared {
         }
         Ok(())
     }
+}
+
+/// Refuses the `condition` of `table` if it compares UUIDs of `schema` with a literal that none is written like.
+pub(super) fn check_uuids(table: &Table, schema: &Schema, condition: &Condition) -> Result<()> {
+    for (name, literals) in condition.literals() {
+        let is_uuid = schema
+            .find(table.path(name))
+            .is_some_and(|it| logical(it.field) == Some(LogicalType::Uuid));
+        let is_respelt = |text: &&[u8]| {
+            text.iter().any(u8::is_ascii_uppercase) || text.len() > 8 && text[8] != b'-'
+        };
+        if is_uuid && literals.iter().any(is_respelt) {
+            return Err(Fault::Refused(format!(
+                "`{name}` has UUIDs. Write them in --where with their hyphens, and in lower case"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// The UUID with these `bytes`, as it is usually written.

@@ -27,6 +27,7 @@ use crate::parquet::guessed::guess_strings;
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::notes::has_noted_unit;
+use crate::parquet::presence::unmarked;
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::{Schema, paths_in, physical};
 use crate::parquet::target::fit;
@@ -152,11 +153,9 @@ pub(crate) fn infer(
     for file in &files {
         let layout = Layout::new(&table, file.schema.clone())
             .map_err(|fault| fault.of_file(&file.sample.name))?;
-        layouts.push((
-            &file.sample.name,
-            layout.hints(&file.footer.hints),
-            layout.kept,
-        ));
+        let (kept, hints) = unmarked(&layout.kept, &layout.hints(&file.footer.hints))
+            .map_err(|fault| fault.of_file(&file.sample.name))?;
+        layouts.push((&file.sample.name, hints, kept));
     }
     let members = (layouts.iter()).map(|(file, hints, kept)| {
         Ok(Member {

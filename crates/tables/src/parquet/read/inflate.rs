@@ -63,21 +63,18 @@ fn fill(mut decoder: impl Read, plain: &mut [u8]) -> io::Result<()> {
     has_stated_size(decoder.read(&mut [0])? == 0)
 }
 
-/// Blocks, each after its plain size. A block is one or more chunks, each after its stored size.
+/// Blocks, each after its plain size. A block is any number of chunks, each after its stored size.
 fn hadoop_lz4(mut stored: &[u8], mut plain: &mut [u8]) -> io::Result<()> {
     while !stored.is_empty() {
         let room = plain.split_off_mut(..stored.try_get_u32()? as usize);
         let mut room = room.ok_or(io::ErrorKind::UnexpectedEof)?;
-        loop {
+        while !room.is_empty() {
             let stored_bytes = stored.try_get_u32()? as usize;
             let chunk = stored
                 .split_off(..stored_bytes)
                 .ok_or(io::ErrorKind::UnexpectedEof)?;
             let bytes = lz4_flex::block::decompress_into(chunk, room).map_err(io::Error::other)?;
             room = &mut room[bytes..];
-            if room.is_empty() {
-                break;
-            }
         }
     }
     has_stated_size(plain.is_empty())
@@ -105,6 +102,7 @@ mod tests {
         for chunk in [b"abc", b"def"].map(|it| lz4_flex::block::compress(it)) {
             stored.extend((chunk.len() as u32).to_be_bytes().iter().chain(&chunk));
         }
+        stored.extend([0; 4]);
         let mut plain = [0; 6];
         hadoop_lz4(&stored, &mut plain).unwrap();
         assert_eq!(&plain, b"abcdef");

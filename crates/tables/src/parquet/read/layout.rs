@@ -4,12 +4,11 @@ use skysort_core::facts::{Shown, key_signs};
 use skysort_core::table::Table;
 
 use super::calendar::{LegacyPartition, check_condition};
-use super::compared::Compared;
+use super::compared::{Compared, check_uuids};
 use crate::parquet::by_id::renamed;
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::hints::{Hint, Hints};
 use crate::parquet::keys::KeyColumn;
-use crate::parquet::notes;
 use crate::parquet::projection::project;
 use crate::parquet::schema::Schema;
 use crate::transform::names::Rival;
@@ -34,7 +33,13 @@ impl Layout {
         let own = renamed(own, table.target.as_deref())?;
         Rival::check(table, own.columns().iter().map(|it| it.name())).map_err(Fault::Refused)?;
         let (projection, mut sources) = (Projection::of(table), Vec::new());
-        let columns = project(own.columns(), 0, &projection, &mut sources)?;
+        let columns = project(
+            own.columns(),
+            0,
+            &projection,
+            table.guesses.keeps_structs,
+            &mut sources,
+        )?;
         let kept = if projection.is_whole() && columns.len() == own.columns().len() {
             own.clone()
         } else if columns.is_empty() {
@@ -42,16 +47,15 @@ impl Layout {
                 "it has none of the columns that are kept. Leave it out of the input".to_owned(),
             ));
         } else {
-            let bare = Schema::new(columns, Vec::new())?;
-            Schema {
-                notes: notes::with_columns(&own, &bare)?,
-                ..bare
-            }
+            own.with_columns(columns)?
         };
         let mut condition = Condition::of(table).map_err(Fault::Refused)?;
         condition
             .iter()
             .try_for_each(|it| check_condition(table, &own, it))?;
+        condition
+            .iter()
+            .try_for_each(|it| check_uuids(table, &own, it))?;
         let names = condition.iter_mut().flat_map(Condition::columns);
         Ok(Self {
             keys: KeyColumn::all(table, &own),
@@ -97,11 +101,6 @@ impl Layout {
 
     /// The hints of the leaves that are kept, given those of the file's `own`.
     pub fn hints(&self, own: &Hints) -> Hints {
-        let sources = self.sources.iter().enumerate();
-        Hints(
-            sources
-                .filter_map(|(leaf, source)| Some((leaf, *own.0.get(source)?)))
-                .collect(),
-        )
+        own.of_leaves(&self.sources)
     }
 }
