@@ -23,3 +23,29 @@ Each bug has its page in [bugs/](bugs/README.md). This one has what they share.
 - Keys still have their own lists of guesses (`doubles`, `rounded`, `booleans`, `unquoted`). They are held to the rows, but not merged into `Binding`.
 - Under `--max-bad-rows`, a word among timestamps is a bad row after the sample, and makes text of its column within it. Such a row is never lost in silence, but the answer depends on the sample.
 - A column's stored type is learnt from the rows that are kept.
+- A conversion can store a value in two ways, so an order can differ before and after it: CSV's `""` and `NA` beside `007` are nulls only to a key, and JSON of mixed kinds keeps its quotes unless it is one.
+- A filter can differ likewise, where a conversion stores figures as strings: `9.5` beside `9.50`, booleans beside `NA`, and times with and without an offset. To bind those as text kept the law, but lost rows in plain use.
+- A table keeps the types of its first week, so only ordinary weeks are held to the law of appending.
+
+## The laws
+
+`cargo test -p skysort-tables --test laws` runs 300 cases of each, and `LAW_SEEDS` names others. Three in five cases have odd values, and the tests bound the share of refusals.
+They found the exceptions above, a double in 17 digits that a filter lost after a conversion, and [a week that was refused](bugs/week-without-times-refused.md).
+
+## Rules that were checked against DuckDB
+
+| input | skysort | DuckDB | verdict |
+| --- | --- | --- | --- |
+| a second line of names, as pandas writes | a row | the same | no bug |
+| `3.10`, `3.11` and `2.7`; `7` and `7.0` | doubles | the same | no bug |
+| `Week 9` and `Week 10` | text | the same | no bug |
+| a cut line that a later quote closes | one record | the same | it is well-formed CSV |
+| an object that is cut before a value | refused | the same | no bug |
+| a leading `#` line | left out, with a note | left out | no bug |
+| `Oslo,,` above the header | a title, with a note | taken for the header | DuckDB is wrong |
+| `"#1"` between tabs | loses its quotes | the same | no bug |
+| the partitions `007` and `""`, and the column `Ship City` | folders that Polars, Spark or DuckDB misread | it writes the same folders | Hive's names cannot say more |
+| `Obst,Farbe` under `--by 1` | a row | a header | a number says that there is none, as to GNU sort |
+| `NA` among numbers | null | makes text of the column | differs; kept, since released commands rely on it |
+| half of a surrogate pair | U+FFFD | refused | differs; kept likewise |
+| `fee` and `Fee` in different records | one column | two | differs; kept likewise |

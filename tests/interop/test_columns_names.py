@@ -156,3 +156,9 @@ def test_a_real_column_with_a_number_is_taken_for_no_twin(lake):
     lake.put("2.csv", "id,address,address_2\n2,c,d\n")
     (run := lake.start_append()).communicate()
     expect(run.returncode == 0)
+
+
+def test_a_file_may_lack_one_of_several_numbered_columns(place):
+    place.put("a.parquet", {"id": [1], "Phone": ["x"], "phone_1": ["y"], "phone_2": ["z"]})
+    place.put("b.parquet", {"id": [2], "Phone": ["x"], "phone_2": ["z"]})
+    assert place.ids("--by id") == [1, 2]

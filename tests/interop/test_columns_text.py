@@ -60,3 +60,9 @@ def test_a_result_with_a_bare_quote_between_tabs_is_an_input(place):
 def test_selected_fields_that_have_their_columns_names_are_a_row(place):
     place.put("a.csv", "key,value,count\nkey,value,3\n")
     assert place.text("--by key --select key,value") == "key,value\nkey,value\n"
+
+
+def test_a_line_that_is_cut_inside_quotes_takes_no_stretch_of_rows_along(place):
+    rows = "".join(f"{n},a,b\n" for n in range(2, 9))
+    place.put("a.csv", f'id,item,note\n1,a,"cut\n{rows}9,27",b\n')
+    assert place.ids("--by id --max-bad-rows 1") == list(range(2, 10))

@@ -237,3 +237,12 @@ def test_polars_reads_a_partition_of_digits_as_the_string_that_it_is(place):
     place.put("a.jsonl", [{"id": 1, "k": "007"}])
     place.sort("--by id --partition-by k --to parquet")
     expect(pl.read_parquet("out/*/*.parquet", hive_partitioning=True)["k"].to_list() == ["007"])
+
+
+@pytest.mark.parametrize(
+    ("name", "text"), [("b.csv", "id,v\n3,\n"), ("b.csv", "id,n\n3,1\n"), ("b.jsonl", [{"id": 3}])]
+)
+def test_a_key_of_floats_sorts_beside_text_that_has_no_value_of_it(place, name, text):
+    place.put("a.parquet", {"id": [1, 2], "v": pa.array([2.2, 0.1], pa.float32())})
+    place.put(name, text)
+    assert place.ids("--by v --to parquet") == [2, 1, 3]

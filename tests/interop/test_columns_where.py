@@ -6,6 +6,7 @@ from datetime import date
 import pyarrow as pa
 import pytest
 from lakes import Lake
+from support import expect, known_issue
 
 CODES = "id,x\n1,7\n2,007\n3,12\n4,A7\n5,100\n6,NA\n7,55\n"
 
@@ -25,7 +26,9 @@ def column(*values):
         (["9.1", "41.5"], None, "x <= 9.0999999999999996", [1]),
         (["Oslo", '""', ""], None, "x <> 'Oslo'", [2]),
         (["Oslo", '""', ""], None, "x IS NULL", [3]),
-        (["3.1", "3.10", "3.9"], None, "x <> '3.1'", [2, 3]),
+        (["true", "false"], None, "x = 1", [1]),
+        (["200", "NA", "ok"], None, "x IN (200, 'NA', 'ok')", [1, 2, 3]),
+        (["01234", "1234"], None, "x = '01234' OR x > 90000", [1]),
         (["NA", "NA", ""], None, "x IS NULL", [3]),
         (["2026-01-05T08:00:00", "2026-01-05T10:00:00", "-"], None, "x > '2026-01-05 09:00'", [2]),
     ],
@@ -171,3 +174,46 @@ def test_folders_that_are_not_in_the_batch_still_show_that_null_is_no_word(isola
     lake.append("--where", condition)
     lake.append("--where", condition)
     assert lake.ids() == ids
+
+
+def test_unevenly_padded_numbers_are_ordered_as_amounts_but_not_equated(place):
+    place.put("a.csv", column("10.5", "9.50", "9.5", "100"))
+    assert place.ids("--by x --where", "x > '20'", output="dear") == [4]
+    assert "x=double" in place.refusal("--by id --where", "x = '9.5'")
+
+
+@known_issue
+def test_they_are_still_ordered_so_once_they_are_stored_as_strings(place):
+    place.put("a.csv", column("9.50", "9.5", "100"))
+    place.sort("--by id --to parquet", output="all")
+    expect(place.ids("--by id --where", "x > '20'", inputs=["all"]) == [3])
+
+
+@pytest.mark.parametrize(("usual", "odd"), [(["7", '""', "NULL"], "A8"), (["TRUE", "FALSE"], "NA")])
+def test_a_row_that_either_type_leaves_out_stops_nothing(place, usual, odd):
+    place.put_unsampled("csv", column(*usual), column(odd))
+    assert place.ids("--by id --where", f"x = '{usual[0]}'") == [1] * 8
+
+
+@pytest.mark.parametrize("others", [["true", "false"], ["2026-01-01 10:00", "2026-01-01T11:00Z"], ["5.0", "7.5"]])
+@pytest.mark.parametrize("more", ["", "--partition-by x"])
+def test_a_word_is_null_among_figures_that_no_one_type_stores(place, others, more):
+    place.put("a.csv", column(*others, "NA"))
+    assert place.ids(f"--by id {more} --where", "x IS NULL") == [3]
+
+
+def test_the_partition_of_nulls_has_nulls(place):
+    place.put("a.csv", column(5, "NA"))
+    place.sort("--by id --partition-by x", output="all")
+    assert place.ids("--by id --where", "x IS NULL", inputs=["all/x=__HIVE_DEFAULT_PARTITION__"]) == [2]
+
+
+def test_an_empty_string_of_json_is_no_bad_number(place):
+    place.put("a.jsonl", [{"id": 1, "x": 7}, {"id": 2, "x": ""}])
+    assert place.ids("--by id --where x>5") == [1]
+
+
+def test_a_condition_may_have_more_columns_than_have_signs_of_their_own(place):
+    names = [f"c{n}" for n in range(40)]
+    place.put("a.csv", f"id,{','.join(names)}\n1{',5' * 20}{',a' * 20}\n2{',NA' * 40}\n")
+    assert place.ids("--by id --where", " AND ".join(f"{name} IS NOT NULL" for name in names)) == [1]

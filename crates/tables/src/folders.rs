@@ -64,7 +64,7 @@ impl Folder {
 
     /// See [`FolderColumn::constant`].
     pub fn constant(&self) -> Option<String> {
-        self.values.first().filter(|_| self.is_in_root).cloned()
+        self.spelt.first().filter(|_| self.is_in_root).cloned()
     }
 
     /// Whether its values may join a column that other files have as `known`, where a number loses

@@ -24,24 +24,22 @@ pub mod signs {
     pub const WORD: u16 = 1 << 3;
     /// A bit for each of the three paddings that a short fraction rules out. Without any, they may be versions.
     pub const UNPADDED: u16 = 0b111 << 4;
-    /// A timestamp has an offset.
-    pub const ZONED: u16 = 1 << 7;
-    /// One has none.
-    pub const ZONELESS: u16 = 1 << 8;
+    /// A number was equal to one in another spelling.
+    pub const EQUATED: u16 = 1 << 7;
     /// A comparison would have had another outcome, had a number not been read as its double.
-    pub const ROUNDED: u16 = 1 << 9;
+    pub const ROUNDED: u16 = 1 << 8;
     /// A number has more digits than a double keeps.
-    pub const DECIMAL: u16 = 1 << 10;
+    pub const DECIMAL: u16 = 1 << 9;
     /// A Parquet file has strings.
-    pub const STORED_TEXT: u16 = 1 << 11;
+    pub const STORED_TEXT: u16 = 1 << 10;
     /// One has floats that are narrower than doubles.
-    pub const STORED_FLOATS: u16 = 1 << 12;
+    pub const STORED_FLOATS: u16 = 1 << 11;
     /// One has values of any other type.
-    pub const STORED_FIGURES: u16 = 1 << 13;
+    pub const STORED_FIGURES: u16 = 1 << 12;
     /// A row has the name only in another case.
-    pub const RESPELT: u16 = 1 << 14;
+    pub const RESPELT: u16 = 1 << 13;
     /// One has it in two.
-    pub const TWINS: u16 = 1 << 15;
+    pub const TWINS: u16 = 1 << 14;
 }
 
 /// What the rows show of a key whose type was guessed.

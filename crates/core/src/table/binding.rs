@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Column, KeyType, Table};
-use crate::facts::{Shown, Sifted, key_signs, signs};
+use crate::facts::{Sifted, key_signs, signs};
 use crate::word;
 
 /// What a column's values are compared as.
@@ -93,8 +93,7 @@ impl Domain {
 
 impl Binding {
     /// Why rows that have shown `all` these [`signs`] were not compared as their column's type calls for.
-    /// They tell nothing for sure if they `are_shared` with another column.
-    fn fault(&self, all: u16, are_shared: bool) -> Option<String> {
+    fn fault(&self, all: u16) -> Option<String> {
         use signs::*;
         let Self {
             name,
@@ -125,7 +124,8 @@ impl Binding {
                 typed("decimal(38,18)")
             ));
         }
-        let has_words = has(WORD) || has(UNPADDED) || has(ZONED | ZONELESS);
+        // Amounts may be padded unevenly too, and only their order makes sense then.
+        let has_words = has(WORD) || has(UNPADDED | EQUATED);
         let stays_text =
             domain.is_text() && (*basis != Basis::Assumed || has(WORD) || !has(FIGURE));
         let is_text = has(STORED_TEXT)
@@ -133,14 +133,14 @@ impl Binding {
                 && !has(STORED_FLOATS)
                 && (stays_text || has_words && !domain.is_text());
         let (taken, found, figures) = match domain {
-            _ if !has(MATTERED) || is_text == domain.is_text() && !are_shared => return None,
+            _ if !has(MATTERED) || is_text == domain.is_text() => return None,
             Domain::Strings | Domain::Text => ("text", "numbers, timestamps or booleans", "TYPE"),
             Domain::Boolean => ("booleans", "text", "boolean"),
             Domain::Decimal | Domain::Double | Domain::Float => ("numbers", "text", "double"),
             Domain::Instant => ("timestamps", "text", "timestamp"),
         };
         Some(format!(
-            "--where compared `{name}` as {taken}, but rows after the sample make {found} of it, and that \
+            "--where compared `{name}` as {taken}, but some of its values make {found} of it, and that \
              changes which rows are kept. Pass {} or {}, and --max-bad-rows N if some values do not fit that",
             typed("text"),
             typed(figures)
@@ -180,10 +180,7 @@ impl Table {
             }
         }
         for (index, binding) in guesses.bindings.iter().enumerate() {
-            let are_shared = index % Shown::COLUMNS + Shown::COLUMNS < guesses.bindings.len();
-            binding
-                .fault(*shown.compared(index), are_shared)
-                .map_or(Ok(()), Err)?;
+            binding.fault(*shown.compared(index)).map_or(Ok(()), Err)?;
         }
         (0..self.keys.len()).try_for_each(|index| self.check_key(index, *shown.key(index)))
     }

@@ -220,6 +220,7 @@ fn merge_mixed_files(
         let (plain, _) = unmarked(table, &kinds).map_err(of_input)?;
         let union = Union::of(plain.iter().map(Kind::member)).map_err(of_input)?;
         fields.conform(union.needed.get_fields(), false);
+        fields.widen_keys(table, &union.schema);
     }
     kinds.push(Kind {
         file: (telling.last()).map_or("the files of text".to_owned(), |it| it.file.clone()),

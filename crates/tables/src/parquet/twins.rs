@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use parquet::schema::types::TypePtr;
 
-use skysort_core::table::Target;
+use skysort_core::table::{Target, is_same_name};
 
 use super::fault::{Fault, Result};
 use super::profile::of_input;
@@ -53,7 +53,11 @@ impl Spellings {
                     .entry(stem.to_owned())
                     .or_insert_with(|| name.to_owned());
                 // Under another number it would become a second column.
-                if !own.contains(known) {
+                let plain = columns.iter().position(|it| is_same_name(it.name(), stem));
+                if !own.contains(known)
+                    && !self.all.contains(name)
+                    && number.parse().ok() > plain.map(|it| it + 1)
+                {
                     self.all.insert(stem.to_owned());
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use skysort_core::table::{Basis, Format, KeyType, Request, Table};
+use skysort_core::table::{Basis, Format, KeyType, Table};
 
 use super::editor::Place;
 use super::fault::Stop;
@@ -22,7 +22,7 @@ pub type Places = HashSet<(usize, usize)>;
 /// than the `bad` ones.
 pub fn bind(
     table: &mut Table,
-    request: &Request,
+
     listing: &Listing,
     heads: &[Head<'_>],
     bad: &Places,
@@ -52,13 +52,16 @@ pub fn bind(
         }
         Ok(evidence)
     };
-    table.guesses.bindings = transform::bind(table, request, listing.is_mixed, evidence)?;
+    table.guesses.bindings = transform::bind(table, &listing.request, listing.is_mixed, evidence)?;
     Ok(())
 }
 
 /// What all the folders called `name` show, whether or not their files are read.
 fn of_folders(table: &Table, listing: &Listing, name: &String) -> Result<Evidence, Error> {
     let mut evidence = Evidence::default();
+    evidence.partitioned_as = listing
+        .partition_types(name)
+        .find(|&it| it != KeyType::Text);
     let column = table
         .folders
         .iter()

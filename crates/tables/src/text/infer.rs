@@ -118,7 +118,7 @@ pub fn infer(
     table.guesses.pruning = Pruner::before_sampling(listing).into_folders();
     name_edits(&mut table, request, &known, heads)?;
     table.target.clone_from(&request.target);
-    evidence::bind(&mut table, request, listing, heads, &Default::default())?;
+    evidence::bind(&mut table, listing, heads, &Default::default())?;
     let has_kept_rows = has_rows(&table, heads)?;
     if !has_kept_rows {
         // The rows that fail a condition still show the types of the others.
@@ -129,7 +129,7 @@ pub fn infer(
     if table.edits.sets_aside && table.edits.condition.is_some() {
         // Such rows leave no trace in the types.
         let bad = evidence::bad_rows(&table, heads)?;
-        evidence::bind(&mut table, request, listing, heads, &bad)?;
+        evidence::bind(&mut table, listing, heads, &bad)?;
     }
     if (table.format, table.output) == (Format::Jsonl, Format::Parquet) {
         table.guesses.leads = sample_leads(&table, heads);

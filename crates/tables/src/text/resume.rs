@@ -9,6 +9,7 @@
 
 use skysort_core::table::Format;
 
+use super::csv::title::resembles_row;
 use super::csv::{Scanner, Syntax};
 use super::fault::Stop;
 use super::json::boundary::find_seam;
@@ -16,15 +17,21 @@ use super::json::grammar::{skip_space, skip_value};
 use super::scanner::{MAX_REST_BYTES, Record};
 use crate::MAX_RECORD_BYTES;
 
-/// Where the malformed record ends that starts `text`, or nothing if more is needed to tell.
+/// Where the malformed record ends that starts `text`, or nothing if more is needed to tell. Text that is
+/// `delimited` has a syntax, and so many fields in a row.
 pub fn end_of_malformed(
     format: Format,
-    syntax: Option<Syntax>,
+    delimited: Option<(Syntax, usize)>,
     text: &[u8],
     is_last: bool,
 ) -> Option<usize> {
-    if let Some(syntax) = syntax.filter(|it| it.has_quotes()) {
+    if let Some((syntax, width)) = delimited.filter(|it| it.0.has_quotes()) {
         let sound = quoted_bytes(syntax, text, is_last)?;
+        let sound = if joins_rows(syntax, width, &text[..sound]) {
+            0
+        } else {
+            sound
+        };
         return Some(sound + end_of_malformed(format, None, &text[sound..], is_last)?);
     }
     let mut endings = memchr::memchr_iter(b'\n', text).map(|at| at + 1).peekable();
@@ -41,6 +48,19 @@ pub fn end_of_malformed(
         .or(last);
     let end = find_seam(text, end.unwrap_or(text.len())).or(end)?;
     Some(start_after_cut(&text[..end]).unwrap_or(end))
+}
+
+/// Whether `record` is rather a line that is cut inside quotes, and the rows up to a chance quote. It is if it
+/// has the wrong `width`, and most of its other lines, and more than a short value has, could be rows.
+fn joins_rows(syntax: Syntax, width: usize, record: &[u8]) -> bool {
+    const MOST_BY_CHANCE: usize = 2;
+    let starts = || memchr::memchr_iter(b'\n', record).map(|at| at + 1);
+    let rows = starts()
+        .filter(|&at| resembles_row(record, at, true, syntax, width))
+        .count();
+    syntax.written_fields(record).count() != width
+        && rows > MOST_BY_CHANCE
+        && 2 * rows > starts().count()
 }
 
 /// The size of the record that starts `text` if its quotes are sound, whatever its fields are, and otherwise 0.

@@ -184,7 +184,7 @@ impl Scanner {
                     rest => break rest,
                 };
             start = self.first_record(text, start).min(at);
-            match end_of_malformed(self.format, self.syntax, &text[start..], is_last) {
+            match end_of_malformed(self.format, self.delimited(), &text[start..], is_last) {
                 Some(bytes) if bytes <= MAX_REST_BYTES + 1 => {
                     let range =
                         start..start + lines::without_line_feed(&text[start..start + bytes]).len();
@@ -204,13 +204,21 @@ impl Scanner {
         Err(Stop::Row { at, what, later })
     }
 
+    /// Its syntax and how many fields a row has, if it is of CSV or TSV.
+    fn delimited(&self) -> Option<(csv::Syntax, usize)> {
+        match &self.kind {
+            Kind::Csv(scanner) => Some((self.syntax?, scanner.width())),
+            _ => None,
+        }
+    }
+
     /// Refuses `text`, which is cut short, if the quote that is open in its `rest` may hide whole rows.
     pub fn check_cut(&self, text: &[u8], rest: usize) -> Result<(), Stop> {
-        let (Kind::Csv(scanner), Some(syntax)) = (&self.kind, self.syntax) else {
+        let Some((syntax, width)) = self.delimited() else {
             return Ok(());
         };
         let mut starts = memchr::memchr_iter(b'\n', &text[rest..]).map(|at| rest + at + 1);
-        if !starts.any(|at| csv::title::resembles_row(text, at, false, syntax, scanner.width())) {
+        if !starts.any(|at| csv::title::resembles_row(text, at, false, syntax, width)) {
             return Ok(());
         }
         Err(Stop::fault(

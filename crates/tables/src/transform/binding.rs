@@ -7,8 +7,6 @@ use skysort_core::table::{
 use super::written::figure;
 use super::{Condition, Kind, Written};
 use crate::Error;
-use crate::types::fractions::Fractions;
-use crate::types::{Type, Types};
 
 /// What a sample shows of one column.
 #[derive(Default)]
@@ -17,35 +15,32 @@ pub struct Evidence {
     pub stored: Option<Domain>,
     /// Whether some row has its name in two cases.
     pub has_twin: bool,
-    /// The types that fit all its written values, if there are any.
-    types: Option<Types>,
-    fractions: Fractions,
+    /// The type by which a result of text is partitioned by it.
+    pub partitioned_as: Option<KeyType>,
+    /// The type of all its written values, if there are any.
+    sampled: Option<Domain>,
 }
 
 impl Evidence {
     pub fn add(&mut self, written: Written<'_>) {
-        let all = self.types.unwrap_or(Types::OF_COLUMN);
-        self.types = Some(match written {
-            Written::Null | Written::Field([]) => return,
-            Written::Field(text) => all.fitting_among(text, &mut self.fractions),
-            other => all.shared_with(other.types()),
+        use Domain::{Boolean, Decimal, Double, Instant, Text};
+        let own = match figure(written.types()) {
+            _ if matches!(written, Written::Null) || written.is_vacant() => return,
+            Some(Kind::Boolean) => Boolean,
+            Some(Kind::Double) => Double,
+            Some(Kind::Number) => Decimal,
+            Some(Kind::Instant) => Instant,
+            _ => Text,
+        };
+        self.sampled = Some(match (self.sampled.unwrap_or(own), own) {
+            (Double, Decimal) | (Decimal, Double) => Decimal,
+            (all, own) if all == own => own,
+            _ => Text,
         });
-    }
-
-    /// The type that a conversion would give the written values.
-    fn domain(&self) -> Option<Domain> {
-        let types = self.types.filter(|it| !it.are_null_words())?;
-        Some(match figure(types) {
-            None => Domain::Text,
-            Some(Kind::Boolean) => Domain::Boolean,
-            Some(Kind::Instant) => Domain::Instant,
-            Some(_) if types.best() == Type::Decimal => Domain::Decimal,
-            Some(_) => Domain::Double,
-        })
     }
 }
 
-/// The bindings of `table`, which has its keys and edits from `request`, and whose sample gives this `evidence`
+/// The bindings of `table`, which has its keys and edits from the user's own `request`, and whose sample gives this `evidence`
 /// of a column. Its input may have Parquet files if it `is_mixed`.
 pub fn bind(
     table: &Table,
@@ -64,7 +59,7 @@ pub fn bind(
     let bindings = condition.column_cells().map(|cell| {
         let name = condition.values.names[cell].clone().unwrap_or_default();
         let (evidence, path) = (evidence(&name)?, table.path(&name));
-        let sampled = evidence.domain();
+        let sampled = evidence.sampled;
         let numbers = match sampled {
             Some(own @ (Domain::Decimal | Domain::Double)) => own,
             _ => numbers,
@@ -77,12 +72,17 @@ pub fn bind(
         let mut keys = table.keys.iter().zip(&request.keys);
         let sorted_as =
             keys.find_map(|(key, asked)| asked.key_type.filter(|_| table.path(&key.name) == path));
-        let sorted_as = sorted_as.map(|key_type| match key_type {
-            KeyType::Text => Domain::Strings,
-            KeyType::Number => numbers,
-            KeyType::Timestamp => Domain::Instant,
-        });
-        let mut literals = condition.partners(cell).into_iter().filter(|it| it.1);
+        let sorted_as = sorted_as
+            .or(evidence.partitioned_as)
+            .map(|key_type| match key_type {
+                KeyType::Text => Domain::Strings,
+                KeyType::Number => numbers,
+                KeyType::Timestamp => Domain::Instant,
+            });
+        let partners = condition.partners(cell);
+        let may_be_text =
+            condition.has_pattern_for(&name) || partners.iter().any(|it| it.0.kind >= Kind::Text);
+        let mut literals = partners.into_iter().filter(|it| it.1 && !may_be_text);
         let known = [
             (given_type(table, &name).map(domain_of), Basis::Told),
             (crate::parquet::domain_in_target(table, path)?, Basis::Told),

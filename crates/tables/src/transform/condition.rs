@@ -120,7 +120,7 @@ impl Condition {
     /// The cells that `cell` is compared with, and whether each is a literal.
     pub(super) fn partners(&self, cell: usize) -> Vec<(&Cell, bool)> {
         let mut all = Vec::new();
-        self.test.any_part(&mut |part| {
+        self.test.any_part(Truth::True, &mut |part, _| {
             match *part {
                 Test::Compare([a, b], _) if a == cell || b == cell => all.push(a + b - cell),
                 Test::In(own, ref list) if own == cell => {
@@ -155,16 +155,28 @@ impl Condition {
                 .iter()
                 .any(|it| is_same_name(it, name))
         };
-        self.test
-            .any_part(&mut |part| matches!(*part, Test::Like(cell, _) if is_it(cell)))
+        self.test.any_part(
+            Truth::True,
+            &mut |part, _| matches!(*part, Test::Like(cell, _) if is_it(cell)),
+        )
     }
 
     /// Whether any test of `cell` would have another outcome, if that and perhaps its partner had their `other`
-    /// kinds.
-    pub(super) fn hinges_on(&mut self, cell: usize, other: impl Fn(usize) -> Option<Kind>) -> bool {
+    /// kinds. Tests such as `<` are passed over unless it `counts_order`.
+    pub(super) fn hinges_on(
+        &mut self,
+        cell: usize,
+        counts_order: bool,
+        other: impl Fn(usize) -> Option<Kind>,
+    ) -> bool {
         let values = &mut self.values;
-        self.test.any_part(&mut |part| {
+        self.test.any_part(Truth::True, &mut |part, hoped| {
             let partner = match *part {
+                Test::Compare(_, is_meant)
+                    if !counts_order && is_meant(Ordering::Less) != is_meant(Ordering::Greater) =>
+                {
+                    return false;
+                }
                 Test::Compare([a, b], _) if a == cell || b == cell => a + b - cell,
                 Test::In(own, _) | Test::IsNull(own) | Test::Like(own, _) if own == cell => cell,
                 _ => return false,
@@ -180,7 +192,7 @@ impl Condition {
                 values.cells[it].kind = kind;
                 values
                     .judge(part, Truth::True)
-                    .is_ok_and(|truth| truth != usual)
+                    .is_ok_and(|truth| (truth == hoped) != (usual == hoped))
             });
             own.into_iter()
                 .for_each(|(it, kind)| values.cells[it].kind = kind);
@@ -216,12 +228,15 @@ impl Condition {
 }
 
 impl Test {
-    /// Whether `is_wanted` holds of any of its parts that has none of its own.
-    fn any_part(&self, is_wanted: &mut impl FnMut(&Self) -> bool) -> bool {
+    /// Whether `is_wanted` holds of any of its parts that has none of its own. It gets the truth of that
+    /// part which would help the whole to be as `hoped`.
+    fn any_part(&self, hoped: Truth, is_wanted: &mut impl FnMut(&Self, Truth) -> bool) -> bool {
         match self {
-            Self::All(tests) | Self::Any(tests) => tests.iter().any(|it| it.any_part(is_wanted)),
-            Self::Not(test) => test.any_part(is_wanted),
-            part => is_wanted(part),
+            Self::All(tests) | Self::Any(tests) => {
+                tests.iter().any(|it| it.any_part(hoped, is_wanted))
+            }
+            Self::Not(test) => test.any_part(hoped.opposite(), is_wanted),
+            part => is_wanted(part, hoped),
         }
     }
 }

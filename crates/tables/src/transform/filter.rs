@@ -6,7 +6,7 @@ use skysort_core::table::{Basis, Binding, ColumnType, Domain, Table};
 use super::binding::{assumed, given_type};
 use super::written::figure;
 use super::{Cell, Condition, Kind, Written};
-use crate::types::{Type, Types, value};
+use crate::types::{Types, value};
 
 /// A condition whose columns are bound.
 pub struct Filter {
@@ -98,15 +98,22 @@ impl Filter {
         for (index, column) in columns.iter().enumerate() {
             let (all, cell) = (shown.compared(index), column.cell);
             *all |= column.signs & !signs::ROUNDED;
+            if column.signs & signs::FIGURE != 0
+                && column.other.is_some()
+                && *all & signs::EQUATED == 0
+                && condition.hinges_on(cell, false, other)
+            {
+                *all |= signs::EQUATED;
+            }
             if column.signs & !*all & signs::ROUNDED != 0
-                && condition.hinges_on(cell, |it| (it == cell).then_some(Kind::Number))
+                && condition.hinges_on(cell, true, |it| (it == cell).then_some(Kind::Number))
             {
                 *all |= signs::ROUNDED;
             }
             let mattered = signs::MATTERED | if is_kept { signs::MATTERED_IF_KEPT } else { 0 };
             if column.other.is_some()
                 && *all & mattered != mattered
-                && condition.hinges_on(cell, other)
+                && condition.hinges_on(cell, true, other)
             {
                 *all |= mattered;
             }
@@ -138,12 +145,10 @@ impl Column {
                 (Kind::Null, as_text)
             };
             self.other = Some(other).filter(|_| !is_sure);
-            if domain == Domain::Boolean && !written.text().is_empty() {
-                self.signs = signs::WORD;
-            }
+
             return kind;
         }
-        if basis == Basis::Told {
+        if basis == Basis::Told && !written.text().is_empty() {
             return if domain.is_text() { as_text } else { bound };
         }
         let types = if is_sure {
@@ -152,12 +157,19 @@ impl Column {
             written
         }
         .types();
-        let is_bound = |own: &Kind| *own == bound || own.is_number() && bound.is_number();
+        let is_bound = |own: &Kind| {
+            *own == bound
+                || bound.is_number() && (own.is_number() || is_sure && *own == Kind::Boolean)
+        };
         let takes_any = domain.is_text() || basis == Basis::Earlier;
         let Some(own) = figure(types).filter(|own| takes_any || is_bound(own)) else {
-            self.signs = signs::WORD;
+            // A column that is known to be text needs no sign, which it might share with another.
+            if !domain.is_text() || basis == Basis::Assumed {
+                self.signs = signs::WORD;
+            }
             // Digits may be the first of a column of codes. A timestamp or a boolean is seldom chance.
             if domain.is_text()
+                || written.text().is_empty()
                 || basis > Basis::Sample
                 || basis == Basis::Sample && bound.is_number()
             {
@@ -193,11 +205,7 @@ impl Column {
 fn signs_of_figure(types: Types, kind: Kind) -> u16 {
     signs::FIGURE
         | match kind {
-            Kind::Boolean => 0,
-            Kind::Instant if types.has(Type::UtcMicros) || types.has(Type::UtcNanos) => {
-                signs::ZONED
-            }
-            Kind::Instant => signs::ZONELESS,
+            Kind::Boolean | Kind::Instant => 0,
             Kind::Number => signs::DECIMAL,
             _ => types.ruled_out_paddings() << signs::UNPADDED.trailing_zeros(),
         }

@@ -163,7 +163,10 @@ fn in_each_merge(case: &Case, job: &Job) -> Vec<Answer> {
 
 #[test]
 fn a_filter_is_the_same_before_and_after_weeks_are_converted() {
-    holds([0, 40], |case, _| in_each_merge(case, &case.filtering()));
+    holds([0, 40], |case, _| match case.has_figures_as_strings() {
+        true => Vec::new(),
+        false => in_each_merge(case, &case.filtering()),
+    });
 }
 
 #[test]

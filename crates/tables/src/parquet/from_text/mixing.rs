@@ -8,7 +8,7 @@ use super::shape::{Fields, Shape};
 use crate::parquet::cast::is_utc;
 use crate::parquet::hints::{Hint, Hints, are_null_words};
 use crate::parquet::meaning::{Meaning, logical};
-use crate::parquet::schema::{members, physical};
+use crate::parquet::schema::{Schema, members, physical};
 use crate::parquet::target::columns_of;
 use crate::types::{Type, Types};
 
@@ -22,6 +22,18 @@ impl Fields {
         for (name, shape) in &mut self.0 {
             if let [index] = find_columns(&names, name)[..] {
                 conform(shape, &stored[index], are_fixed);
+            }
+        }
+    }
+
+    /// Makes doubles of each key of `table` that was sorted as those, and has values only in the `stored` floats.
+    pub fn widen_keys(&mut self, table: &Table, stored: &Schema) {
+        for path in table.guesses.doubles.iter().map(|name| table.path(name)) {
+            let meaning = stored.find(path).map(|it| Meaning::of(it.field));
+            if let (Some(Meaning::Float { .. }), Some(shape @ Shape::Null)) =
+                (meaning, self.get_mut(path))
+            {
+                *shape = Shape::Scalar(Types::of(&[Type::Double]));
             }
         }
     }
