@@ -53,6 +53,23 @@ fn so_is_one_behind_a_link() {
 }
 
 #[test]
+fn even_if_it_has_lost_all_its_parts() {
+    let world = World::local();
+    partitioned(&world);
+    std::fs::create_dir(world.path("links")).unwrap();
+    for folder in ["p=0", "p=1"] {
+        symlink(
+            world.path("r").join(folder),
+            world.path("links").join(folder),
+        )
+        .unwrap();
+    }
+    delete_all(&world, &["r/p=0/part-"]);
+    let words = ["links/p=0/part-", "does not exist"];
+    world.run("sort links out --by k").fails(1, &words);
+}
+
+#[test]
 fn a_link_to_a_part_of_a_partition_is_checked() {
     let world = World::local();
     partitioned(&world);

@@ -25,8 +25,16 @@ pub(super) fn targets(roster: &Roster) -> Vec<Location> {
 /// Whether a link under `input`, behind which the `matcher` may choose files, leads to `folder` or
 /// to a folder above it.
 pub(super) fn lead_to(input: &Location, matcher: &Matcher, folder: &Location) -> bool {
+    let names = to_folders(input, matcher).into_iter();
+    let mut links =
+        names.filter_map(|it| input.path()?.join(it).to_str()?.parse::<Location>().ok());
+    links.any(|target| target.contains(folder))
+}
+
+/// The names of the links to folders under `input`, behind which the `matcher` may choose files.
+pub(super) fn to_folders(input: &Location, matcher: &Matcher) -> Vec<String> {
     let Some(root) = input.path() else {
-        return false;
+        return Vec::new();
     };
     let may_count = |entry: &DirEntry| {
         let name = entry.path().strip_prefix(root).unwrap_or(entry.path());
@@ -37,6 +45,6 @@ pub(super) fn lead_to(input: &Location, matcher: &Matcher, folder: &Location) ->
     let entries = walk.into_iter().filter_entry(may_count).flatten();
     entries
         .filter(DirEntry::path_is_symlink)
-        .filter_map(|link| link.path().to_str()?.parse::<Location>().ok())
-        .any(|target| target.contains(folder))
+        .filter_map(|link| Some(link.path().strip_prefix(root).ok()?.to_str()?.to_owned()))
+        .collect()
 }

@@ -9,10 +9,10 @@ use skysort_core::input::{
     InputFile, KeyRange, Matcher, Refusal, Results, Roster, is_bookkeeping, is_named_as_file,
     is_part,
 };
-use skysort_core::names::{Generation, MANIFEST, RECORDS, split_partition};
+use skysort_core::names::{Generation, JobId, MANIFEST, RECORDS, Series, split_partition};
 use skysort_core::records::Layout;
 
-use super::{SurveyError, earlier};
+use super::{SurveyError, earlier, links};
 use crate::store::{Location, Query, Store, StoreError, Stores, optional};
 
 /// As many links as Linux follows in a row.
@@ -102,6 +102,22 @@ pub(super) async fn check_parts<'a>(
     for (location, is_file, Roster { folder, files, .. }) in rosters {
         // The names in the manifests of what lies below each way into a result.
         let mut ways = BTreeMap::<_, BTreeSet<_>>::new();
+        // No part leads to the manifest of a linked partition that has lost them all.
+        let mut bare = BTreeSet::from_iter(links::to_folders(location, matcher));
+        for path in files.iter().map(|it| &it.path) {
+            path.match_indices('/')
+                .for_each(|(end, _)| drop(bare.take(&path[..end])));
+        }
+        for link in bare {
+            let path = format!("{link}/{}", Series::Parts.name(JobId([0; 6]), 0));
+            if let Ok(part) = format!("{folder}{path}").parse()
+                // Other tools write manifests too.
+                && let Ok(Some((home, name))) = homes.of(&part, false).await
+                && let Some(way) = way_in(location, &path, &name)
+            {
+                ways.entry((home, way)).or_default();
+            }
+        }
         for file in files.iter_mut().filter(|file| file.proof.is_none()) {
             let url = format!("{folder}{}", file.path);
             let target = location
