@@ -8,7 +8,7 @@ mod slowness;
 
 use std::time::Duration;
 
-pub use crowding::{Crowding, has_room};
+pub use crowding::{Crowding, Room, has_room};
 pub use endurance::{Endurance, Exhaustion};
 use serde::{Deserialize, Serialize};
 pub use slowness::Slowness;

@@ -8,7 +8,7 @@ use super::{DRIVER_SLOTS, SILENT};
 
 /// How long a job is starved before its standby leaves, and before its other driver should.
 const STARVATION: (Duration, Duration) = (SILENT, Duration::from_secs(30));
-/// How long that standby's slot is left to workers.
+/// How long that standby's slot is left to workers, unless the quota has room again.
 const RESPITE: Duration = Duration::from_secs(30);
 
 /// Whether one more relay beside so many `others` leaves half the `quota` to workers.
@@ -16,21 +16,45 @@ pub fn has_room(others: u32, quota: u32) -> bool {
     (others + 1) * DRIVER_SLOTS <= quota / 2
 }
 
+/// What the relays that came before one in the queue leave it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Room {
+    /// Slots for both its drivers.
+    #[default]
+    Both,
+    /// They take half the quota, so it gets a slot for one.
+    One,
+    /// They take three quarters.
+    Neither,
+}
+
+impl Room {
+    /// That which so many `earlier` relays leave of `quota`.
+    pub fn after(earlier: u32, quota: u32) -> Self {
+        match (has_room(earlier, quota), earlier < quota / 2) {
+            (true, _) => Self::Both,
+            (false, true) => Self::One,
+            (false, false) => Self::Neither,
+        }
+    }
+}
+
 /// How far a relay is in the way of workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Crowding {
-    /// Whether the relays that came before it in the queue leave no [room](has_room) for it.
-    pub is_surplus: bool,
+    /// What the queue leaves it.
+    pub room: Room,
     /// For how long the quota has allowed its job no worker, since it last got on.
     starved: Duration,
     respite: Duration,
 }
 
 impl Crowding {
-    /// Takes in that `time` has passed, in which the job was `starved` or was not.
-    pub fn pass(&mut self, time: Duration, starved: bool) {
-        self.respite = self.respite.saturating_sub(time);
-        if starved {
+    /// Takes in that `time` has passed, and to how many workers the quota has `held` the job, if it has.
+    pub fn pass(&mut self, time: Duration, held: Option<u32>) {
+        self.respite = held.map_or(Duration::ZERO, |_| self.respite.saturating_sub(time));
+        if held == Some(0) {
             self.starved = self.starved.saturating_add(time);
             if self.starved >= STARVATION.0 {
                 self.respite = RESPITE;
@@ -45,16 +69,30 @@ impl Crowding {
 
     /// Whether the relay is to do without a standby.
     pub fn spares_standby(&self) -> bool {
-        self.is_surplus || !self.respite.is_zero()
+        self.room != Room::Both || !self.respite.is_zero()
     }
 
     /// Whether a laptop that watches it is to drive in its place.
     pub fn lacks_room(&self) -> bool {
-        self.is_surplus || self.starved >= STARVATION.1
+        self.room == Room::Neither || self.starved >= STARVATION.1
     }
 
     /// Whether there is nothing to tell.
     pub fn is_clear(&self) -> bool {
         *self == Self::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standby_stays_away_only_while_the_quota_holds_its_job_back() {
+        let mut crowding = Crowding::default();
+        for (held, is_spared) in [(Some(0), true), (Some(1), true), (None, false)] {
+            crowding.pass(SILENT, held);
+            assert_eq!(crowding.spares_standby(), is_spared);
+        }
     }
 }

@@ -10,6 +10,8 @@ use super::{LONGEST_LIFE, LOST, WINDING_UP, affordable_time, dollars};
 const MOST_IDLE_SHIFTS: u32 = 3;
 /// The share of what is left of a cost limit that drivers spend on waiting out one outage.
 const OUTAGE_SHARE: f64 = 0.1;
+/// The same if no laptop would start others after it.
+const DETACHED_OUTAGE_SHARE: f64 = 0.5;
 
 /// What a relay has lived through. A driver's own patience begins anew with its shift, so this is
 /// what ends a relay whose drivers get nowhere.
@@ -97,8 +99,12 @@ impl Endurance {
     }
 
     /// How long a driver under a cost `limit` stays while it can store nothing.
-    pub fn outage_wait(&self, limit: f64) -> Duration {
-        affordable_time((limit - self.dollars()) * OUTAGE_SHARE).max(WINDING_UP)
+    pub fn outage_wait(&self, limit: f64, is_detached: bool) -> Duration {
+        let share = match is_detached {
+            true => DETACHED_OUTAGE_SHARE,
+            false => OUTAGE_SHARE,
+        };
+        affordable_time((limit - self.dollars()) * share).max(WINDING_UP)
     }
 
     /// Whether enough shifts in a row have been wasted to end the relay, if the present one is too.

@@ -1,4 +1,4 @@
-//! The deployment that a preview assumes where it can use none.
+//! The deployment that a command assumes where it can use none.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
 use super::Fleet;
+use crate::error::Error;
 use crate::invoker::Invoker;
 use crate::invoker::offer::{DEFAULT_MEMORY_MIB, TIMEOUT_SECONDS};
 
@@ -23,7 +24,9 @@ pub(super) fn fleet(workers: Option<u32>) -> Fleet {
     let quota = DEFAULT_QUOTA.max(workers.unwrap_or(0));
     let memory_bytes = (DEFAULT_MEMORY_MIB as u64) << 20;
     Fleet {
-        invoker: Arc::new(Nobody),
+        invoker: Arc::new(Nobody(Stop::Wait(
+            "the deployment is only assumed".to_owned(),
+        ))),
         platform: Platform {
             smaller_sizes: MemorySizes::below(memory_bytes),
             scratch_buckets: SUGGESTED_SCRATCH_BUCKETS,
@@ -39,12 +42,21 @@ pub(super) fn fleet(workers: Option<u32>) -> Fleet {
     }
 }
 
+/// The same for a job that has ended. If that needs a worker after all, it stops with the `cause` of having none.
+pub(super) fn for_ended_job(cause: &Error) -> Fleet {
+    Fleet {
+        invoker: Arc::new(Nobody(Stop::Halt(cause.to_string()))),
+        scratch: Scratch::default(),
+        ..fleet(None)
+    }
+}
+
 /// Starts no worker, so the driver lists a large input by itself.
-struct Nobody;
+struct Nobody(Stop);
 
 #[async_trait]
 impl Invoker for Nobody {
     async fn invoke_sized(&self, _: u64, _: Vec<u8>) -> Result<Reply, Stop> {
-        Err(Stop::Wait("the deployment is only assumed".to_owned()))
+        Err(self.0.clone())
     }
 }

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::committing::{Committer, Ending};
 use super::lease::{Lease, PERIOD};
 use super::ledger::Ledger;
+use super::limit::LaterLimits;
 use super::opening::OpenJob;
 use super::sessions::{Purpose, Sessions};
 use super::{Client, Event};
@@ -33,6 +34,7 @@ impl Client {
         ledger: &mut Ledger,
     ) -> Result<Ending> {
         let mut watch = Watch::new(open.stored.job()?, ledger.recorder.clock.now());
+        let later = LaterLimits::new(open.stored.job()?, ledger.recorder.sessions());
         let mut is_following = false;
         // Whether another driver has been at work since the outcome was looked for.
         let mut is_behind = false;
@@ -64,7 +66,8 @@ impl Client {
             } else {
                 (is_following, open.is_new) = (false, false);
             }
-            ledger.look(Purpose::Follow).await?;
+            let limit = later.lowest(ledger.look(Purpose::Follow).await?);
+            ledger.recorder.heed_limit(&mut ledger.table, limit);
             is_behind = true;
         }
     }
@@ -110,6 +113,7 @@ impl Client {
         }
         self.note_lead();
         ledger.recorder.term = Some(lease.term());
+        open.comparison.take_if(|it| it.has_passed());
         let committer = Committer::new(self, open, waivers, ledger)?;
         let ending = tokio::select! {
             biased;
@@ -121,7 +125,6 @@ impl Client {
             open.fleet.invoker.stop().await;
             ledger.end_run();
             ledger.recorder.term = None;
-            open.comparison.take_if(|it| it.has_passed());
         }
         Ok(ending)
     }
@@ -141,11 +144,10 @@ impl Client {
 
 impl OpenJob {
     /// Makes the comparison of the input, if the command still owes it, with no worker.
-    pub(super) async fn compare_here(&mut self) -> Result<()> {
+    pub(super) async fn compare_here(&self) -> Result<()> {
         if let Some(comparison) = self.comparison.as_ref().filter(|it| !it.has_passed()) {
             Box::pin(comparison.make_here(&self.output.store, &self.stored.job()?.files)).await?;
         }
-        self.comparison = None;
         Ok(())
     }
 

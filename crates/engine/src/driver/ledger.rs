@@ -461,20 +461,23 @@ impl Recorder {
         Some(saved)
     }
 
-    /// Takes on a lower cost limit, if a later command has asked the leader for one.
-    fn heed_limit(&mut self, table: &mut AttemptTable) {
-        if let (Some(term), Some(request)) = (&self.term, &mut self.session.request)
-            && term.max_dollars() < request.max_dollars.unwrap_or(f64::INFINITY)
+    /// Takes on the cost `limit` of a later command, if that is lower.
+    pub fn heed_limit(&mut self, table: &mut AttemptTable, limit: f64) {
+        if let Some(request) = &mut self.session.request
+            && limit < request.max_dollars.unwrap_or(f64::INFINITY)
         {
-            request.max_dollars = Some(term.max_dollars());
-            table.set_limit(Some(term.max_dollars() - self.closing_dollars));
+            request.max_dollars = Some(limit);
+            table.set_limit(Some(limit - self.closing_dollars));
         }
     }
 
     /// Under a cost limit, looks in the background for workers that `table` lacks, such as those that
     /// were run twice. Without one, it is enough to find them when the job ends.
     pub fn look_around(&mut self, table: &mut AttemptTable) {
-        self.heed_limit(table);
+        self.heed_limit(
+            table,
+            self.term.as_ref().map_or(f64::INFINITY, Term::max_dollars),
+        );
         let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
         let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
         let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));

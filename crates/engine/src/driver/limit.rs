@@ -4,6 +4,7 @@ use skysort_core::formats::job::Job;
 use skysort_core::platform::Platform;
 use tokio::time::Instant;
 
+use super::lease::Lease;
 use super::ledger::Ledger;
 use super::opening::{Estimate, OpenJob, with_retrieval};
 use super::output::StoredJob;
@@ -73,23 +74,63 @@ impl Client {
         Ok(())
     }
 
-    /// The cost limit that this command brings to a job which others may be running. It holds for them too.
-    pub(super) fn new_limit(&self, open: &OpenJob, request: &SortRequest) -> Option<f64> {
-        let is_new_command = self.shift.as_ref().is_none_or(|it| it.is_new_command);
-        let joins = is_new_command && !open.is_new && open.stored.outcome.is_none();
-        request.options.max_dollars.filter(|_| joins)
-    }
-
-    pub(super) async fn lower_relays_limits(
+    /// Has the commands that are running the job keep to this one's limit, if that is lower. They are its
+    /// relays, and any laptop that leads among its `sessions`.
+    pub(super) async fn tell_limit(
         &self,
         open: &OpenJob,
         request: &SortRequest,
+        sessions: &Sessions,
     ) -> Result<()> {
-        match self.new_limit(open, request).zip(open.stored.id()) {
-            Some((limit, job)) => {
-                Box::pin(Relay::lower_limits(&open.output.store, job, limit)).await
+        let OpenJob { output, stored, .. } = open;
+        let joins = !open.is_new
+            && stored.outcome.is_none()
+            && self.shift.as_ref().is_none_or(|it| it.owes_limit());
+        if let Some(limit) = request.options.max_dollars.filter(|_| joins) {
+            let relays = Relay::allowing_more(&output.store, stored.job()?.id, limit).await?;
+            let asks_laptop = sessions.laptop_allows_more(limit);
+            // A command that is refused changes nothing.
+            if asks_laptop || !relays.is_empty() {
+                open.compare_here().await?;
             }
-            None => Ok(()),
+            for relay in relays {
+                relay.lower_limit(limit).await?;
+            }
+            if asks_laptop {
+                Lease::ask(&output.store, stored.generation, limit).await?;
+            }
         }
+        self.shift.iter().for_each(|it| it.note_limit_told());
+        Ok(())
+    }
+}
+
+/// Tells the limits of later commands from those that a command has found at its job.
+pub(super) struct LaterLimits {
+    /// That of each session, as it was found.
+    found: Vec<(u32, f64)>,
+    /// Those of the commands that were running, whose next drivers have them too.
+    running: Vec<f64>,
+}
+
+impl LaterLimits {
+    pub fn new(job: &Job, sessions: &Sessions) -> Self {
+        let unsaved = job.request.as_ref().filter(|_| !sessions.are_stored());
+        let running = sessions.limits().filter(|(id, _)| sessions.may_go_on(*id));
+        Self {
+            found: sessions.limits().collect(),
+            running: running
+                .map(|(_, limit)| limit)
+                .chain(unsaved.and_then(|it| it.max_dollars))
+                .collect(),
+        }
+    }
+
+    /// The lowest that the `sessions` now show.
+    pub fn lowest(&self, sessions: &Sessions) -> f64 {
+        let later = sessions
+            .limits()
+            .filter(|it| !self.found.contains(it) && !self.running.contains(&it.1));
+        later.map(|(_, limit)| limit).fold(f64::INFINITY, f64::min)
     }
 }

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::names::JobId;
 use skysort_core::queue::{Need, QUEUE, QueueEntry, Turn};
-use skysort_core::relay::has_room;
+use skysort_core::relay::Room;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -142,14 +142,14 @@ impl Queue {
         Some(turn)
     }
 
-    /// Whether the relays that joined before this job leave its own no room in `quota`.
-    pub fn is_surplus(&self, quota: u32) -> bool {
+    /// What the relays that joined before this job leave its own of `quota`.
+    pub fn room(&self, quota: u32) -> Room {
         let arrival = |it: &QueueEntry| ((it.since * 1e3).round(), it.job.0);
         let own = self.own.as_ref().map(arrival);
         let others = self.view.others.values().map(|it| &it.entry);
         let earlier =
             others.filter(|it| it.need.has_relay && !it.need.is_call && Some(arrival(it)) < own);
-        !has_room(earlier.count() as u32, quota)
+        Room::after(earlier.count() as u32, quota)
     }
 
     /// Deletes the entry of the `job`, which has ended, once no write of it is under way.

@@ -16,8 +16,8 @@ use super::opening::{OpenJob, Outline, occupant};
 use super::output::StoredJob;
 use super::queue::Queue;
 use super::relay::Subject;
-use super::{Access, Client, SortOptions, SortRequest, Sorted};
-use crate::error::Result;
+use super::{Access, Client, SortOptions, SortRequest, Sorted, assumed};
+use crate::error::{ErrorKind, Result};
 use crate::fate;
 use crate::store::Location;
 
@@ -142,7 +142,12 @@ impl Client {
     ) -> Result<Sorted> {
         let output = access.output().of(&stored);
         let outline = outline(stored.job()?, request);
-        let fleet = self.interruptible(self.fleet(&access)).await?;
+        let fleet = match self.interruptible(self.fleet(&access)).await {
+            Err(cause) if stored.outcome.is_some() && cause.kind() == ErrorKind::Setup => {
+                assumed::for_ended_job(&cause)
+            }
+            fleet => fleet?,
+        };
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         let entries = output.store.first_of(&fleet.scratch);
         ledger.queue = entries.map(|it| Queue::watch(it, Clock::new(self)));

@@ -225,6 +225,18 @@ impl Sessions {
             && self.leader().is_none_or(allows_more)
     }
 
+    /// The cost limit of each other session that has one.
+    pub fn limits(&self) -> impl Iterator<Item = (u32, f64)> {
+        (self.stored.iter())
+            .filter_map(|(&id, (it, _))| Some((id, it.request.as_ref()?.max_dollars?)))
+    }
+
+    /// Whether the session `id` has not ended, or was the last to lead and so may have handed over.
+    pub fn may_go_on(&self, id: u32) -> bool {
+        self.leader.is_some_and(|it| it.session == id)
+            || self.stored.get(&id).is_some_and(|(it, _)| !it.ended)
+    }
+
     /// What started that leader, if a watcher did.
     pub fn leaders_call(&self) -> Option<Call> {
         self.leader?.call

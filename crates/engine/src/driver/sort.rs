@@ -12,7 +12,7 @@ use skysort_core::formats::manifest::Overview;
 use skysort_core::formats::session::{Asked, Request};
 use skysort_core::input::{Input, Share};
 use skysort_core::lifecycle::Command;
-use skysort_core::names::MANIFEST;
+use skysort_core::names::{MANIFEST, SUCCESS};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast};
 use skysort_core::platform::Platform;
@@ -24,7 +24,6 @@ use skysort_units as units;
 use tokio::time::timeout;
 
 use super::committing::Ending;
-use super::lease::Lease;
 use super::ledger::Ledger;
 use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
 use super::relay::Subject;
@@ -189,8 +188,6 @@ impl Client {
         outline: &Outline,
         mut ledger: Ledger,
     ) -> Result<Sorted> {
-        self.interruptible(self.lower_relays_limits(open, request))
-            .await?;
         self.note_job(&open.stored, open.comparison.is_none());
         let sorted = self
             .conclude(open, request, Some(outline), &mut ledger)
@@ -317,7 +314,13 @@ impl Client {
         if let Err(error) = cleaned {
             // Readers wait for that marker, so it is no mere part of the clean-up.
             if etags.is_some() && stored.protocol() == Protocol::CURRENT {
-                let marked = timeout(TIME_TO_MARK, output.declare_success()).await;
+                let mark = async {
+                    match output.file(SUCCESS).await? {
+                        Some(_) => Ok(()),
+                        None => output.declare_success().await,
+                    }
+                };
+                let marked = timeout(TIME_TO_MARK, mark).await;
                 if !matches!(marked, Ok(Ok(()))) {
                     return Err(error.resumable());
                 }
@@ -382,12 +385,8 @@ impl Client {
                 false => Purpose::Follow,
             };
             ledger.replay(&mut sessions, purpose).await?;
-            if let Some(limit) = self.new_limit(open, request)
-                && sessions.laptop_allows_more(limit)
-            {
-                Lease::ask(&output.store, stored.generation, limit).await?;
-            }
         }
+        Box::pin(self.tell_limit(open, request, &sessions)).await?;
         let resumable = check_resumable(job, platform);
         let ending = match (open.ending(resumable.is_ok(), &sessions).await?, resumable) {
             (Some(ending), _) if sessions.have_cleaned() => return Ok(ending),

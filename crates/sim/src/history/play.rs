@@ -13,7 +13,7 @@ use skysort_core::cost::{Bill, Usage};
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{Generation, MANIFEST, PART, WORK};
+use skysort_core::names::{Generation, MANIFEST, PART, SUCCESS, WORK};
 use skysort_engine::{Error, Result, Sorted};
 
 use super::draw::{Action, Mishap, Script, Turn};
@@ -201,6 +201,14 @@ impl<'a> Play<'a> {
         match result {
             Ok(sorted) if self.manifest().map(Into::into).as_ref() != Some(&sorted.manifest) => {
                 self.fail("success was reported without the job's manifest".to_owned())
+            }
+            Ok(_)
+                if self
+                    .tenant
+                    .read(&(self.tenant.output() + SUCCESS))
+                    .is_none() =>
+            {
+                self.fail("success was reported without its marker".to_owned())
             }
             Err(error) if is_final(result) && !self.may_fail_for_good() => self.fail(format!(
                 "a job failed for good, after faults that it should survive: {error}"

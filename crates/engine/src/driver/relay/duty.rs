@@ -68,6 +68,7 @@ impl<'a> Duty<'a> {
         let mut bulletin = last.unwrap_or_else(|| Bulletin {
             begun_at: now - tenure.age().as_secs_f64(),
             has_compared: brief.has_compared,
+            has_told_limit: brief.has_compared,
             ..Bulletin::default()
         });
         // So much of the silence may have been a driver's wait for the store.
@@ -133,6 +134,7 @@ impl<'a> Duty<'a> {
             return relay.remove().await.map(|()| None);
         };
         shift.state().events = events;
+        shift.state().bulletin.max_dollars = brief.options.max_dollars;
         if shift.is_rescue {
             let notice = "a cloud driver has died or fallen silent, and another has taken over";
             shift.hear(Event::Notice(notice.to_owned()));
@@ -275,7 +277,7 @@ impl Member<'_> {
 
     fn time_up(&self, brief: &Brief, bulletin: &Bulletin) -> Option<Leave> {
         self.meter
-            .note_limit(brief.options.max_dollars, &bulletin.endurance);
+            .set_outage_wait(brief.outage_wait(&bulletin.endurance));
         let shift_end = match bulletin.has_standby {
             true => self.timetable.hands_over,
             false => self.timetable.resigns,

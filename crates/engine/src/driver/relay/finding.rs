@@ -160,8 +160,8 @@ impl Relay {
         }))
     }
 
-    /// Has every relay of `job` keep it to `max_dollars`.
-    pub async fn lower_limits(store: &Store, job: JobId, max_dollars: f64) -> Result<()> {
+    /// The relays that would take `job` past `max_dollars`.
+    pub async fn allowing_more(store: &Store, job: JobId, max_dollars: f64) -> Result<Vec<Self>> {
         let mut relays = Self::all(store).await?;
         relays.retain(|it| {
             it.job() == Some(job)
@@ -169,11 +169,7 @@ impl Relay {
                     .open_brief()
                     .is_some_and(|it| it.allows_more(max_dollars))
         });
-        try_join_all(Vec::from_iter(
-            relays.iter().map(|it| it.relay.lower_limit(max_dollars)),
-        ))
-        .await?;
-        Ok(())
+        Ok(relays.into_iter().map(|it| it.relay).collect())
     }
 
     /// Deletes the records of the other relays whose drivers have ended or are lost. The `meter` gets the

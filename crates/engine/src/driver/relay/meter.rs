@@ -4,7 +4,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::{DriverLine, Roster, Sequel};
-use skysort_core::relay::{BEAT, Call, Endurance, SILENT, STANDBY_BEAT};
+use skysort_core::relay::{BEAT, Call, SILENT, STANDBY_BEAT};
 use tokio::time::{Instant, sleep};
 
 use super::records::{JobName, Relay};
@@ -177,18 +177,22 @@ impl Meter {
         self.tenure.age().saturating_sub(self.state().told_after)
     }
 
-    /// Takes in how near a relay with this `endurance` is to its job's cost `limit`.
-    pub(super) fn note_limit(&self, limit: Option<f64>, endurance: &Endurance) {
-        self.state().outage_wait = limit.map(|it| endurance.outage_wait(it));
+    pub(super) fn set_outage_wait(&self, wait: Option<Duration>) {
+        self.state().outage_wait = wait;
     }
 
     /// Ends when the driver has stored nothing for longer than its job can afford.
     pub(super) async fn await_cut_off(&self) {
-        loop {
+        let is_overdue = || {
             let wait = self.state().outage_wait;
-            match wait.map(|it| it.saturating_sub(self.untold_time())) {
-                Some(Duration::ZERO) => return,
-                left => sleep(left.unwrap_or(SILENT).min(SILENT)).await,
+            wait.is_some_and(|it| self.untold_time() + STANDBY_BEAT >= it)
+        };
+        loop {
+            // One that was only frozen gets the time to write again.
+            let was_overdue = is_overdue();
+            sleep(STANDBY_BEAT).await;
+            if was_overdue && is_overdue() {
+                return;
             }
         }
     }

@@ -29,8 +29,9 @@ pub(super) struct Summons {
     pub relay: u32,
     pub patience: Duration,
     pub log: Option<String>,
+    /// How long it may wait for the store, until it knows what the job has cost.
     #[serde(default)]
-    pub max_dollars: Option<f64>,
+    pub outage_wait: Option<Duration>,
     /// Unless it is an event.
     #[serde(default)]
     pub call: Option<Call>,
@@ -104,6 +105,15 @@ pub(super) struct Bulletin {
     /// Whether one of its drivers has found the input to be that job's.
     #[serde(default)]
     pub has_compared: bool,
+    /// Whether one has passed its cost limit on to the job's other commands.
+    #[serde(default)]
+    pub has_told_limit: bool,
+    /// That limit, which a later command may have lowered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_dollars: Option<f64>,
+    /// Whether it needs its laptop no more.
+    #[serde(default)]
+    pub is_under_way: bool,
     /// Whether one of its drivers has taken that job's lease.
     #[serde(default)]
     pub has_led: bool,
@@ -180,6 +190,17 @@ impl Brief {
         gist(self) == gist(other) && (other.is_detached || !self.is_detached)
     }
 
+    /// How long its drivers stay while they can store nothing, if it has a cost limit.
+    pub fn outage_wait(&self, endurance: &Endurance) -> Option<Duration> {
+        (self.options.max_dollars).map(|it| endurance.outage_wait(it, self.is_detached))
+    }
+
+    /// Takes on the limit of a relay that has worked for it, if a later command has lowered that.
+    pub fn keep_to(&mut self, max_dollars: Option<f64>) {
+        let lower = max_dollars.filter(|it| self.allows_more(*it));
+        self.options.max_dollars = lower.or(self.options.max_dollars);
+    }
+
     pub fn allows_more(&self, max_dollars: f64) -> bool {
         self.options.max_dollars.is_none_or(|it| it > max_dollars)
     }
@@ -231,7 +252,7 @@ impl Relay {
             output: self.store.url(""),
             relay: self.id,
             patience: brief.settings.patience,
-            max_dollars: brief.options.max_dollars,
+            outage_wait: brief.outage_wait(&Endurance::default()),
             log: brief.settings.log.clone(),
             call,
         };
@@ -255,7 +276,7 @@ impl Relay {
     }
 
     /// Puts `max_dollars` in its brief, unless that is gone or has a lower limit.
-    pub(super) async fn lower_limit(&self, max_dollars: f64) -> Result<()> {
+    pub async fn lower_limit(&self, max_dollars: f64) -> Result<()> {
         while let Some(etag) = self.briefs_etag().await?
             && let Some(mut brief) = self.brief().await?.filter(|it| it.allows_more(max_dollars))
         {

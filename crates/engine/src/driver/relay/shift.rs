@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use skysort_core::attempts::{AttemptTable, Sequel};
 use skysort_core::formats::session::Limit;
-use skysort_core::relay::{BEAT, Call, beat};
+use skysort_core::relay::{BEAT, Call, Room, beat};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -25,8 +25,6 @@ pub(in crate::driver) struct Shift {
     pub(super) news: Notify,
     /// Told when there is an event to store.
     pub(super) new_event: Notify,
-    /// Whether no earlier driver of the command has got past its checks.
-    pub is_new_command: bool,
     /// Whether an earlier driver of the relay has worked on the job.
     pub(super) continues: bool,
     /// Whether the driver before died or fell silent, and did not hand over.
@@ -119,7 +117,6 @@ impl Shift {
     ) -> Self {
         Self {
             continues: bulletin.job.is_some(),
-            is_new_command: !bulletin.has_compared,
             is_rescue: bulletin.deaths.is_some(),
             begun: dated,
             meter: member.meter.clone(),
@@ -183,9 +180,23 @@ impl Shift {
         self.state().bulletin.endurance.note_bill(dollars, feared);
     }
 
-    /// Takes in whether the queue has no room for the relay.
-    pub fn note_surplus(&self, is_surplus: bool) {
-        self.state().bulletin.crowding.is_surplus = is_surplus;
+    /// Takes in what `room` the queue has for the relay.
+    pub fn note_room(&self, room: Room) {
+        let was = std::mem::replace(&mut self.state().bulletin.crowding.room, room);
+        if room == Room::One && was != room {
+            let notice =
+                "the job has no standby driver while other jobs' drivers take half the quota";
+            self.hear(Event::Notice(notice.to_owned()));
+        }
+    }
+
+    /// Whether the command has yet to pass its cost limit on to others.
+    pub fn owes_limit(&self) -> bool {
+        !self.state().bulletin.has_told_limit
+    }
+
+    pub fn note_limit_told(&self) {
+        self.state().bulletin.has_told_limit = true;
     }
 
     pub(super) fn vacate(&self) {
@@ -219,10 +230,15 @@ impl Shift {
         (bulletin.beat, bulletin.is_first) = (bulletin.beat + 1, false);
         bulletin.seconds += time.as_secs_f64();
         bulletin.endurance.pass(time);
-        let is_starved = |it: &Progress| {
-            it.limit == Some(Limit::Quota) && it.running == 0 && it.waits_for.is_empty()
-        };
-        (bulletin.crowding).pass(time, bulletin.progress.as_ref().is_some_and(is_starved));
+        let is_held = |it: &&Progress| it.limit == Some(Limit::Quota) && it.waits_for.is_empty();
+        (bulletin.crowding).pass(
+            time,
+            bulletin
+                .progress
+                .as_ref()
+                .filter(is_held)
+                .map(|it| it.running),
+        );
         bulletin.drivers = self.meter.roster();
         let (pause, line) = (
             self.pause_after(bulletin),
@@ -233,7 +249,10 @@ impl Shift {
         }
         Bulletin {
             // A laptop that detaches leaves when it reads this, and should have shown the plan by then.
-            has_standby: bulletin.has_standby && bulletin.events >= events.len(),
+            is_under_way: (bulletin.has_standby || bulletin.crowding.room == Room::One)
+                && bulletin.has_compared
+                && bulletin.progress.is_some()
+                && bulletin.events >= events.len(),
             ..bulletin.clone()
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Sequel;
-use skysort_core::relay::{BEAT, Endurance, SILENT, STANDBY_BEAT, Silence, Slowness, Timetable};
+use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Slowness, Timetable};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -63,7 +63,7 @@ impl Client {
                 stores: stores.clone(),
             };
             let meter = Arc::new(Meter::new(tenure, Clock::new(self)));
-            meter.note_limit(summons.max_dollars, &Endurance::default());
+            meter.set_outage_wait(summons.outage_wait);
             Result::<_>::Ok(Member {
                 client: self,
                 relay: Relay {
@@ -165,7 +165,7 @@ impl Member<'_> {
                     self.meter.note_job(bulletin.job);
                     self.meter.merge(&bulletin.drivers);
                     self.meter
-                        .note_limit(brief.options.max_dollars, &bulletin.endurance);
+                        .set_outage_wait(brief.outage_wait(&bulletin.endurance));
                 }
                 let own = writes.borrow().slowness();
                 let is_held = move |it: &Bulletin| {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use skysort_core::attempts::{DriverLine, Roster};
 use skysort_core::cost::{InputReads, Prices, Usage};
-use skysort_core::relay::{LEAST_QUOTA, ROOMY_QUOTA, SILENT, has_room};
+use skysort_core::relay::{LEAST_QUOTA, ROOMY_QUOTA, SILENT, STANDBY_BEAT, has_room};
 use tokio::time::{Instant, timeout};
 
 use super::Driver;
@@ -14,6 +15,7 @@ use super::summoning::undeployed;
 use super::watching::{Until, Watcher};
 use crate::driver::opening::occupant;
 use crate::driver::output::StoredJob;
+use crate::driver::sessions::Sessions;
 use crate::driver::{Access, Client, Fleet, Settings, SortOptions, SortRequest, Sorted, queue};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::invoker::Drivers;
@@ -259,14 +261,18 @@ impl Client {
             };
             let (job, twin) = (watcher.job(), watcher.twin());
             let has_compared = watcher.bulletin().is_some_and(|it| it.has_compared);
+            let max_dollars = watcher.bulletin().and_then(|it| it.max_dollars);
             drop(watcher);
+            brief.keep_to(max_dollars);
             if let Some(job) = job {
                 self.own_job.get_or_init(|| job.id);
             }
             // The next relay deletes them too.
             let _ = timeout(SILENT, relay.remove()).await;
             if let Some(twin) = twin {
-                match (self.interruptible(Box::pin(self.watch_twin(&twin, started, until)))).await?
+                match (self
+                    .interruptible(Box::pin(self.watch_twin(&twin, &mut brief, started, until))))
+                .await?
                 {
                     Some(its_end) => (end, has_followed) = (its_end, true),
                     None => return Ok(Course::Begun),
@@ -274,7 +280,17 @@ impl Client {
             }
             let was_stopped = (end.as_ref()).is_err_and(|it| it.kind() == ErrorKind::Interrupted);
             if !was_stopped || self.interrupt.is_cancelled() {
-                let (sorted, watching) = (end?, access.stores.usage().without(billed));
+                let watching = access.stores.usage().without(billed);
+                // Whoever goes on under the same limit must count those reads too.
+                if let (Err(error), Some(JobName { generation, id })) = (&end, job)
+                    && error.kind() == ErrorKind::CostLimit
+                {
+                    let mut lines = Roster::default();
+                    lines.hear(!relay.id, DriverLine::apart(watching));
+                    let sessions = Sessions::new(&relay.store, generation, id);
+                    let _ = timeout(STANDBY_BEAT, sessions.leave(relay.id, lines)).await;
+                }
+                let sorted = end?;
                 let watching = Prices::s3().bill(watching, InputReads::default());
                 return Ok(Course::Ended(Box::new(Sorted {
                     bill: [sorted.bill, watching].into_iter().sum(),
@@ -302,6 +318,7 @@ impl Client {
     async fn watch_twin(
         &self,
         twin: &Relay,
+        own: &mut Brief,
         started: Instant,
         until: Until,
     ) -> Result<Option<Result<Sorted>>> {
@@ -315,7 +332,9 @@ impl Client {
             return Ok(Some(Err(Error::interrupted())));
         };
         let mut watcher = Watcher::new(self, twin, brief, started).succeeding(found);
-        Ok(match watcher.watch(until).await? {
+        let end = watcher.watch(until).await?;
+        own.keep_to(watcher.bulletin().and_then(|it| it.max_dollars));
+        Ok(match end {
             Some(Ok(sorted)) => Some(Ok(Sorted {
                 seconds: sorted.seconds.min(started.elapsed().as_secs_f64()),
                 ..sorted

@@ -157,9 +157,7 @@ impl<'a> Watcher<'a> {
                 Some(end) => return Ok(Some(end)),
                 None => {}
             }
-            let has_begun =
-                |it: &Bulletin| it.has_compared && it.has_standby && it.progress.is_some();
-            if until == Until::Begun && self.bulletin.as_ref().is_some_and(has_begun)
+            if until == Until::Begun && self.bulletin.as_ref().is_some_and(|it| it.is_under_way)
                 || until != Until::Ended && self.is_crowded_out()
             {
                 return Ok(None);

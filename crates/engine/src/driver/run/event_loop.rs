@@ -228,7 +228,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         {
             self.scheduler.take_turn(&turn);
             if let Some(shift) = &self.client.shift {
-                shift.note_surplus(queue.is_surplus(quota));
+                shift.note_room(queue.room(quota));
             }
         }
     }

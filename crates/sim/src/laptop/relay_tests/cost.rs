@@ -118,3 +118,42 @@ fn a_job_that_has_reached_it_is_refused_with_no_driver_and_no_survey() {
         assert_eq!(job.bill.lock().invocations, invocations);
     });
 }
+
+#[test]
+fn it_also_holds_for_a_command_that_was_following() {
+    for command in [Command::new, on_laptop] {
+        run(async {
+            let job = slow_job("");
+            let sort = async |seconds| {
+                sleep(seconds * SECOND).await;
+                kind(command(&job).sort(false).await)
+            };
+            let resume = async {
+                sleep(15 * SECOND).await;
+                kind(limited(Command::new(&job), LIMIT).resume().await)
+            };
+            let ends: [_; 3] = futures::join!(sort(0_u32), sort(5), resume).into();
+            assert_within_limit(&job, "a follower").await;
+            assert_eq!(ends, [Some(ErrorKind::CostLimit); 3]);
+        });
+    }
+}
+
+#[test]
+fn a_detached_job_that_can_afford_it_outlasts_an_outage_or_a_freeze() {
+    let freeze = "--pause-driver 100% --pause-for 60s --strike-drivers-after 20s";
+    for (from_start, later) in [("", "--outage"), (freeze, "--drop-event 100%")] {
+        run(async {
+            let job = job(from_start);
+            limited(Command::new(&job), 2.0 * LIMIT)
+                .detach()
+                .await
+                .unwrap();
+            set_faults(&job, later);
+            sleep(60 * SECOND).await;
+            set_faults(&job, "");
+            job.await_drivers().await;
+            assert!(job.committed_at().is_some(), "{from_start} {later}");
+        });
+    }
+}

@@ -49,7 +49,7 @@ fn those_that_detach_together_commit_or_are_refused() {
             let ends = within(180 * SECOND, join_all(all.iter().map(commits)))
                 .await
                 .unwrap();
-            assert!(ends.iter().filter(|it| **it).count() >= 4, "{ends:?}");
+            assert!(ends.iter().filter(|it| **it).count() >= 8, "{ends:?}");
         });
     }
 }
@@ -71,5 +71,23 @@ fn a_job_that_a_laptop_drives_makes_way_for_the_driver_of_a_small_one() {
             _ = long.sort(false) => panic!("the long job was first"),
             end = small.sort_at(at, None) => assert!(end.unwrap().unwrap().seconds < 40.0),
         }
+    });
+}
+
+#[test]
+fn six_long_jobs_that_detach_together_all_commit() {
+    run(async {
+        let world = World::new(Scenario {
+            jobs: 6,
+            ..scenario("--concurrency 16 --delay-event 100% --delay-event-for 5s")
+        });
+        let all = Vec::from_iter((0..6).map(|number| Tenant::new(&world, number, false)));
+        join_all(all.iter().map(async |job| {
+            Command::new(job).detach().await.unwrap();
+            assert!(world.elapsed() < 30 * SECOND);
+            job.await_drivers().await;
+            assert!(job.committed_at().is_some());
+        }))
+        .await;
     });
 }

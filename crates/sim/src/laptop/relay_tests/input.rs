@@ -87,3 +87,16 @@ fn so_does_one_whose_first_driver_is_killed() {
         });
     }
 }
+
+#[test]
+fn a_command_that_is_refused_lowers_no_limit() {
+    run(async {
+        let job = job("");
+        Command::new(&job).detach().await.unwrap();
+        add_file(&job);
+        let mut command = Command::new(&job);
+        command.max_dollars = Some(0.005);
+        assert_refused(command.resume().await);
+        Command::new(&job).wait().await.unwrap();
+    });
+}
