@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use tokio::time::{Instant, sleep_until};
 
 use super::*;
 use crate::store::{
@@ -31,6 +32,8 @@ struct Folder {
     is_denied: bool,
     /// A name that its listings leave out.
     omits: Option<&'static str>,
+    /// If it serves one page a second, awaited or not, when it will be free.
+    busy_until: Option<std::sync::Mutex<Instant>>,
     pages: AtomicUsize,
     /// How many more reads go wrong, each in its own way.
     misreads: AtomicUsize,
@@ -53,6 +56,16 @@ impl Backend for Folder {
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
         if self.is_denied {
             return Err(Fault::Refused("access is denied".to_owned()));
+        }
+        if let Some(busy_until) = &self.busy_until {
+            let served = busy_until
+                .lock()
+                .map(|mut until| {
+                    *until = Instant::now().max(*until) + Duration::from_secs(1);
+                    *until
+                })
+                .unwrap();
+            sleep_until(served).await;
         }
         if self.loses_its_place
             && query
@@ -240,4 +253,30 @@ async fn a_file_that_every_listing_omits_is_noticed() {
     let examined = find_in(folder, Waivers::default(), Capacity::FEW).await;
     let is_short = examined.is_ok_and(|it| it.unwrap().roster.files.len() < 3);
     assert!(!is_short, "known issue: the file is left out");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn many_connections_list_a_small_server_about_as_soon_as_one() {
+    let mut times = Vec::new();
+    for connections in [1, 64] {
+        let started = Instant::now();
+        let folder = Arc::new(Folder {
+            sizes: names(5000).into_iter().map(|name| (name, 100)).collect(),
+            busy_until: Some(started.into()),
+            ..Folder::default()
+        });
+        let backends = move |_: &Location| folder.clone() as Arc<dyn Backend>;
+        let stores = Stores::with_backends(backends, Duration::from_secs(3600), Box::new(drop), 0);
+        let folders = [stores.open(&"s3://bucket/in/".parse().unwrap())];
+        let capacity = Capacity {
+            connections,
+            ..Capacity::ANY
+        };
+        super::names::list_all(&folders, &Default::default(), capacity)
+            .await
+            .unwrap();
+        times.push(started.elapsed());
+    }
+    assert!(times[1] < 2 * times[0], "known issue: {times:?}");
 }
