@@ -106,6 +106,22 @@ fn a_manifest_that_does_not_read_back_is_no_success() {
 }
 
 #[test]
+fn one_that_is_damaged_is_stored_again_though_it_names_no_part_of_its_job() {
+    for (records, field) in [(0, "\"records\":"), (50, "part-")] {
+        let mut world = World::cloud("");
+        let expected = world.input(records);
+        let line = "sort @in/ @out/";
+        crate::evidence::run_until_mark(&mut world, line);
+        world.edit("out/_manifest.json", |bytes| {
+            let at = String::from_utf8_lossy(bytes).find(field).unwrap();
+            bytes[at + field.len()] ^= 1;
+        });
+        world.run(line).ok();
+        world.assert_result("out", &expected);
+    }
+}
+
+#[test]
 fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
     let world = World::cloud("--reads-per-second 50000 --writes-per-second 50000");
     let expected = world.input(60_000);

@@ -97,8 +97,16 @@ fn is_whole(bytes: &[u8]) -> bool {
     Manifest::is_sealed(bytes) && Manifest::decode(bytes).is_ok()
 }
 
+/// Whether `bytes` differ from `payload` in fewer places than the ids of two jobs do.
+fn is_nearly(bytes: &[u8], payload: &Payload) -> bool {
+    const MOST_DIFFERENCES: usize = 2;
+    let pairs = bytes.iter().zip(payload.chunks.iter().flatten());
+    bytes.len() as u64 == payload.bytes()
+        && pairs.filter(|(a, b)| a != b).count() <= MOST_DIFFERENCES
+}
+
 /// Fails unless the stored manifest is `payload`. It is written once more if the store has lost
-/// it, or holds a damaged one that lists parts with the job's `prefix`.
+/// it, or holds a damaged one that lists parts with the job's `prefix`, or is nearly `payload`.
 pub(super) async fn read_manifest_back(
     store: &Store,
     payload: &Payload,
@@ -110,8 +118,10 @@ pub(super) async fn read_manifest_back(
         result => return result,
     };
     // A whole one may list other editions, if the outcome that chose them has been lost.
-    let is_own =
-        |bytes: &[u8]| Ok(String::from_utf8_lossy(bytes).contains(prefix) && !is_whole(bytes));
+    let is_own = |bytes: &[u8]| {
+        let names_job = String::from_utf8_lossy(bytes).contains(prefix);
+        Ok((names_job || is_nearly(bytes, payload)) && !is_whole(bytes))
+    };
     let condition = match store.head(MANIFEST).await? {
         None => Condition::Absent,
         Some(head) if store.fetch(MANIFEST, 0..END, is_own).await? => Condition::Matches(head.etag),
