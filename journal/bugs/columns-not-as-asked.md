@@ -1,7 +1,7 @@
 # A result's columns were not those that were asked for
 
 - **Found by:** an independent tester (a model).
-- **How it showed:** `--select id,a,b` gave `id,b,a` if the first file lacked `a`. A dropped column stayed if it had a `--type`, or the INPUT was an
+- **How it showed:** `--select id,a,b` gave `id,b,a` if the first file lacked `a`, or had no kept record of JSON. A dropped column stayed if it had a `--type`, or the INPUT was an
   empty result.
 - **Cause:** Each file was projected, but not their union, the given types or an empty schema.
 - **Fix:** Those are too.

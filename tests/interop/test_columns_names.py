@@ -105,6 +105,12 @@ def test_selected_columns_keep_their_order_though_the_first_file_lacks_one(place
     assert place.table("--by id --select id,a,b").column_names == ["id", "a", "b"]
 
 
+def test_they_keep_it_though_the_first_file_has_no_kept_record(place):
+    for n in (1, 2):
+        place.put(f"{n}.jsonl", [{"id": n, "a": n}])
+    assert place.table("--by id --select a,id --where id=2 --to parquet").column_names == ["a", "id"]
+
+
 def test_a_dropped_column_does_not_come_back(place):
     place.put("a.jsonl", [{"id": 1, "w": 3}])
     place.put("a.csv", "id,w\n1,3\n")

@@ -18,7 +18,7 @@ use crate::parquet::profile::Seen;
 use crate::text::csv::Field;
 use crate::text::fault::excerpt;
 use crate::text::json;
-use crate::transform::SET_ASIDE;
+use crate::transform::{Projection, SET_ASIDE};
 use crate::typed::{Class, Holding, Item, Leads, Parsed, Reader, Typer, kind};
 use crate::types::{Type, Types, given, value};
 
@@ -192,6 +192,12 @@ impl Profiler {
             apart,
             ..
         } = std::mem::replace(self, Self::new(&self.table));
+        // Without a record, the keys would come before the other selected columns.
+        if fields.0.is_empty() {
+            for (_, name) in Projection::of(&self.table).selected() {
+                fields.find_or_add(name, 0);
+            }
+        }
         add_named(&self.table, &mut fields);
         let mut alike = fields.twins();
         let is_json = self.table.format == Format::Jsonl;
