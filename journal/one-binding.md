@@ -7,10 +7,21 @@ Each bug has its page in [bugs/](bugs/README.md). This one has what they share.
 
 - **A name** is resolved once, among the sampled text, the sampled Parquet and the table. Every record and footer is then watched for a column that would have won it.
 - **A compared column** has one `Binding`: its type, and where that is from. One function makes it for all formats. It replaces five lists of guesses, which only old manifests still have.
-- **Each split reports 16 bits for such a column**, from filtered rows too. Some say what it saw: a word, a padding, a file of strings. One says that a comparison would have come out otherwise under the other type.
+- **Each split reports a few bits for such a column**, from filtered rows too. Some say what it saw: a word, a padding, a file of strings. One says that a comparison would have come out otherwise under the other type.
   The job stops only if the guess was wrong *and* that mattered. So a late `abc` under `code = '7'` stops nothing.
 - **A key** is made again from each converted row in the last pass, and must be the one that the row was sorted by.
 - **Statistics** are compared only in their own order. They never become a value.
+
+## What it costs
+
+Measured: user CPU seconds of a local `sort --by user_id,ts --workers 2` on `gen --size 200MB`, the median of five, with release builds on a loaded 32-core machine.
+The later build has other fixes too, and lacks the binding's last corrections. The filter is `user_id > 5 AND ts >= '2020-01-01'`.
+
+| input | plain | `--to parquet` | filtered |
+| --- | --- | --- | --- |
+| CSV | 0.66 to 0.70 | 1.97 to 1.98 | 0.99 to 1.21 |
+| JSON Lines | 0.44 to 0.47 | 0.88 to 0.94 | 0.81 to 0.87 |
+| Parquet | 1.20 to 1.25 | | 1.53 to 1.52 |
 
 ## What was rejected
 
@@ -22,6 +33,7 @@ Each bug has its page in [bugs/](bugs/README.md). This one has what they share.
 
 - Keys still have their own lists of guesses (`doubles`, `rounded`, `booleans`, `unquoted`). They are held to the rows, but not merged into `Binding`.
 - Under `--max-bad-rows`, a word among timestamps is a bad row after the sample, and makes text of its column within it. Such a row is never lost in silence, but the answer depends on the sample.
+- Beyond 16 columns, those of a condition share their bits, so one can stop the job for another's values.
 - A column's stored type is learnt from the rows that are kept.
 - A conversion can store a value in two ways, so an order can differ before and after it: CSV's `""` and `NA` beside `007` are nulls only to a key, and JSON of mixed kinds keeps its quotes unless it is one.
 - A filter can differ likewise, where a conversion stores figures as strings: `9.5` beside `9.50`, booleans beside `NA`, and times with and without an offset. To bind those as text kept the law, but lost rows in plain use.

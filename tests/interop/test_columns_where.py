@@ -75,6 +75,13 @@ def test_late_text_that_changes_the_answer_stops_the_job(place, usual, odd, cond
     assert len(place.ids("--by id --restart --type x=text --where", condition)) == kept
 
 
+@known_issue
+def test_a_word_among_the_samples_timestamps_is_a_bad_row_as_a_later_one_is(place):
+    place.put("a.csv", column("2026-01-01", "03/15/2026 10:00", "2026-03-15"))
+    place.sort("--by id --max-bad-rows 1 --where", "x >= '2026-03-01'")
+    expect(place.manifest["filtered"] == 1)
+
+
 def test_late_text_that_changes_nothing_stops_nothing(place):
     place.put_unsampled("csv", column("5"), column("abc", "7", "007"))
     assert place.ids("--by id --where", "x = '7' AND x IS NOT NULL") == [2]

@@ -20,6 +20,8 @@ struct Column {
     cell: usize,
     /// Whether it is compared with anything that has no type of its own.
     meets_text: bool,
+    /// Whether it is compared with a literal that a double may not keep.
+    meets_long_literal: bool,
     /// The [`signs`] of the value in hand.
     signs: u16,
     /// The kind that this would have, if the binding were wrong about text.
@@ -34,7 +36,7 @@ impl Filter {
         };
         let columns = condition.column_cells().map(|cell| {
             let name = condition.values.names[cell].clone().unwrap_or_default();
-            let mut partners = condition.partners(cell).into_iter();
+            let partners = condition.partners(cell);
             Column {
                 given: given_type(table, &name),
                 binding: table.binding(&name).unwrap_or_else(|| Binding {
@@ -44,7 +46,10 @@ impl Filter {
                     has_twin: false,
                 }),
                 cell,
-                meets_text: partners.any(|(it, is_literal)| !is_literal || it.kind >= Kind::Text),
+                meets_long_literal: partners.iter().any(|it| !value::is_short(&it.0.text)),
+                meets_text: partners
+                    .into_iter()
+                    .any(|(it, is_literal)| !is_literal || it.kind >= Kind::Text),
                 signs: 0,
                 other: None,
             }
@@ -138,7 +143,7 @@ impl Column {
             matches!(basis, Basis::Told | Basis::Usage),
             Kind::of(domain),
         );
-        if written.is_vacant() {
+        if written.is_vacant() || is_sure && written.text().is_empty() {
             let (kind, other) = if domain.is_text() {
                 (as_text, Kind::Null)
             } else {
@@ -148,7 +153,7 @@ impl Column {
 
             return kind;
         }
-        if basis == Basis::Told && !written.text().is_empty() {
+        if basis == Basis::Told {
             return if domain.is_text() { as_text } else { bound };
         }
         let types = if is_sure {
@@ -193,7 +198,9 @@ impl Column {
             Kind::Double if domain == Domain::Decimal || basis == Basis::Earlier => {
                 return Kind::Number;
             }
-            Kind::Double if !value::is_short(written.text()) => self.signs |= signs::ROUNDED,
+            Kind::Double if self.meets_long_literal || !value::is_short(written.text()) => {
+                self.signs |= signs::ROUNDED
+            }
             _ => {}
         }
         own

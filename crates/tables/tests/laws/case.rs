@@ -46,7 +46,7 @@ pub struct Case {
     pub weeks: Vec<Vec<Option<&'static str>>>,
     /// Whether every week has a value that shows the type, and none has an odd one.
     pub is_ordinary: bool,
-    pub is_json: bool,
+    is_json: bool,
     usual: (&'static [&'static str], bool),
     by: &'static str,
     is_unique: bool,

@@ -177,15 +177,28 @@ fn an_order_is_the_same_before_and_after_weeks_are_converted() {
     });
 }
 
+/// Fails if any of the cases that `are_exempt` from a law breaks it under its `job`.
+fn holds_of_exempt(are_exempt: fn(&Case) -> bool, job: fn(&Case) -> Job) {
+    let cases = (0..3000).map(|seed| Case::new(&mut StdRng::seed_from_u64(seed)));
+    for case in cases.filter(are_exempt) {
+        let given = Vec::from_iter(in_each_merge(&case, &job(&case)).into_iter().flatten());
+        assert!(
+            given.iter().all(|it| *it == given[0]),
+            "known issue: {case:?}"
+        );
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn an_empty_string_of_csv_sorts_alike_before_and_after_it_is_converted() {
-    let mut case = Case::new(&mut StdRng::seed_from_u64(0));
-    (case.weeks, case.is_json) = (vec![vec![Some("a"), Some("")]], false);
-    let [together, converted, ..] = &in_each_merge(&case, &case.sorting())[..] else {
-        unreachable!()
-    };
-    assert!(together == converted, "known issue");
+fn values_that_are_stored_in_two_ways_sort_alike() {
+    holds_of_exempt(Case::is_stored_in_two_ways, Case::sorting);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn figures_that_are_stored_as_strings_are_filtered_alike() {
+    holds_of_exempt(Case::has_figures_as_strings, Case::filtering);
 }
 
 #[test]
