@@ -300,8 +300,11 @@ def test_a_hint_that_fails_its_checksum_is_mended(stand_in, tmp_path):
     assert lake.ids() == [1, 2]
 
 
-@known_issue
-def test_a_column_that_would_lock_readers_out_is_refused_before_the_sort(lake):
-    lake.put("1.parquet", pa.table({"id": [1], "_deleted": [True]}))
-    assert "`_deleted`" in lake.refusal()
-    expect(not list(Path(lake.location).rglob("part-*")))
+@pytest.mark.parametrize("name", ["_deleted", pytest.param("dt", marks=known_issue)])
+def test_a_column_that_would_lock_readers_out_is_refused_before_the_sort(lake, name):
+    lake.put("1.csv", "id,ts\n1,2026-01-02T00:00:00Z\n")
+    lake.append("--partition-by=dt=day(ts)")
+    other(lake).update_spec().remove_field("dt").commit()
+    lake.put("2.parquet", pa.table({"id": [2], name: [True]}))
+    assert name in lake.refusal()
+    expect(len(list(Path(lake.location).rglob("part-*"))) == 1)

@@ -1,39 +1,20 @@
 //! What other engines ask of a table's version, beyond what the library does. One that they cannot load
 //! locks them out, even of undoing it.
 
-use std::collections::BTreeSet;
-
 use iceberg::spec::{PrimitiveType, TableMetadata, Type};
 use skysort_engine::Result;
 
 use crate::objects::Objects;
 use crate::{snapshot, unfit};
 
-/// The columns that Iceberg's readers add to any table.
-const METADATA_COLUMNS: [&str; 7] = [
-    "_file",
-    "_pos",
-    "_deleted",
-    "_spec_id",
-    "_partition",
-    "_row_id",
-    "_last_updated_sequence_number",
-];
-
-/// The names that no new column of `table` may have: Iceberg's own, and those of all partitions that it has had.
-pub fn reserved_names(table: &TableMetadata) -> BTreeSet<String> {
-    let partitions = table.partition_specs_iter().flat_map(|it| it.fields());
-    let names = partitions.map(|it| &*it.name).chain(METADATA_COLUMNS);
-    names.map(str::to_owned).collect()
-}
-
 /// Fails unless whoever can load `base` can load its `next` version.
 pub fn check(base: &TableMetadata, next: &TableMetadata) -> Result<()> {
-    for name in reserved_names(base) {
-        let column = next.current_schema().field_by_name(&name);
+    let partitions = base.partition_specs_iter().flat_map(|it| it.fields());
+    for name in partitions.map(|it| &it.name) {
+        let column = next.current_schema().field_by_name(name);
         if column.is_some_and(|it| it.id > base.last_column_id()) {
             return Err(unfit(format!(
-                "Spark could not read it with a new column `{name}`, since Iceberg or a present or former \
+                "Spark could not read it with a new column `{name}`, since a present or former \
                  partition has that name. Leave it out with --drop, or rename it in the input"
             )));
         }

@@ -31,6 +31,16 @@ use crate::types::DECIMAL_DIGITS;
 const JSON_IDS: &str = "skysort.json-ids";
 /// That which has [`Fitted::legacy_times`], if there are any.
 const LEGACY_TIMES: &str = "skysort.legacy-times";
+/// The columns that Iceberg's readers add to any table.
+const METADATA_COLUMNS: [&str; 7] = [
+    "_file",
+    "_pos",
+    "_deleted",
+    "_spec_id",
+    "_partition",
+    "_row_id",
+    "_last_updated_sequence_number",
+];
 
 /// The target that has these `columns`, and has given out the ids up to `last_id`. Strings that hold
 /// JSON are to have that type.
@@ -390,6 +400,12 @@ impl Fitter {
             return Err(Fault::Refused(format!(
                 "two columns are called `{}`, if case is ignored as most engines do. Rename one",
                 input.path
+            )));
+        }
+        if METADATA_COLUMNS.contains(&&*input.path) {
+            return Err(Fault::Refused(format!(
+                "Spark could not read a table with a column `{name}`, since Iceberg has one of that name. \
+                 Leave it out with --drop, or rename it in the input"
             )));
         }
         siblings.push(self.new_field(name, Repetition::OPTIONAL, input)?);
