@@ -125,14 +125,10 @@ impl Taken {
                 bytes: file.bytes,
                 etag: file.etag.clone(),
                 crc64: batch.crcs.get(index).copied(),
-                led_to: None,
             };
             // The file is still known once its link is gone.
-            let led_to = batch.real_paths.get(&url).cloned();
-            longer
-                .latest
-                .extend(led_to.clone().map(|it| (it, mark.clone())));
-            longer.latest.insert(url, Mark { led_to, ..mark });
+            let paths = batch.real_paths.get(&url).cloned().into_iter().chain([url]);
+            longer.latest.extend(paths.map(|it| (it, mark.clone())));
         }
         if longer.latest.len() > MOST_LATEST {
             let shares = stream::iter(std::mem::take(&mut longer.latest)).chunks(VOLUME_FILES);
@@ -155,13 +151,7 @@ impl Taken {
         let by_inode = LazyCell::new(|| self.by_inode());
         let has = |(url, _): (String, _)| {
             let real = batch.real_paths.get(&url);
-            let is_same = |mark: &Mark| {
-                mark.led_to
-                    .as_ref()
-                    .zip(real)
-                    .is_none_or(|(then, now)| then == now)
-            };
-            self.files.get(&url).is_some_and(is_same)
+            self.files.contains_key(&url)
                 || real.is_some_and(|it| self.files.contains_key(it))
                 || inode(&url).is_some_and(|it| by_inode.contains_key(&it))
         };
@@ -192,8 +182,7 @@ impl Taken {
 
     /// Those of its files that are local, and still there.
     fn by_inode(&self) -> HashMap<(u64, u64), (&String, &Mark)> {
-        let local = (self.files.iter())
-            .filter(|(url, mark)| mark.crc64.is_some() && !leads_elsewhere(url, mark));
+        let local = (self.files.iter()).filter(|(_, mark)| mark.crc64.is_some());
         local.filter_map(|it| Some((inode(it.0)?, it))).collect()
     }
 
@@ -213,17 +202,14 @@ impl Taken {
             _ => Result::<_>::Ok(etags.is_of(&objects.stores, mark, (url, file)).await?),
         };
         for (url, file) in urls(listed) {
-            if let Some(mark) = self.files.get(&url) {
-                if is_of(mark, &url, file).await? {
-                    continue;
-                } else if !leads_elsewhere(&url, mark) {
-                    return Err(Refusal::ChangedSinceTaken(url).into());
-                }
-            }
-            match inode(&url).and_then(|it| by_inode.get(&it)) {
+            let linked = || by_inode.get(&inode(&url)?).copied();
+            match self.files.get_key_value(&url).or_else(linked) {
                 None if respelt.get(&url) == Some(&&file.etag) => {}
                 None => files.extend((file.bytes > 0).then(|| file.clone())),
                 Some((_, mark)) if is_of(mark, &url, file).await? => {}
+                Some((taken, _)) if *taken == url => {
+                    return Err(Refusal::ChangedSinceTaken(url).into());
+                }
                 Some((taken, _)) => {
                     let url = format!("{url}, which is the same file as {taken},");
                     return Err(Refusal::ChangedSinceTaken(url).into());
@@ -259,13 +245,6 @@ async fn store(objects: &Objects, location: &str, bytes: Vec<u8>) -> Result<Stri
     let name = format!("{RECORDS}{}", name_of(&bytes));
     let url = join(location, &name);
     objects.create(&url, bytes).await.map(|()| url)
-}
-
-/// Whether `url` is a symbolic link that has been given another file since it got this `mark`.
-fn leads_elsewhere(url: &str, mark: &Mark) -> bool {
-    let path = Path::new(url);
-    (mark.led_to.as_ref())
-        .is_some_and(|then| path.is_symlink() && path.canonicalize().is_ok_and(|now| now != *then))
 }
 
 /// What all links to the file at `url` have in common, if it is a local one and exists.

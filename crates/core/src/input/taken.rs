@@ -25,9 +25,6 @@ pub struct Mark {
     /// That of a local file, whose ETag changes even with its permissions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crc64: Option<u64>,
-    /// Where its path led, if that had a symbolic link in it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub led_to: Option<String>,
 }
 
 /// What a table has taken.
