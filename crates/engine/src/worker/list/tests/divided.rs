@@ -213,15 +213,7 @@ impl Cloud {
         for (number, files) in Vec::from_iter(objects.clone()).chunks(7).enumerate() {
             let marks = Marks::from_iter(files.iter().map(|(url, bytes)| {
                 let (bytes, etag, crc64) = (bytes.len() as u64, String::new(), None);
-                (
-                    url.clone(),
-                    Mark {
-                        bytes,
-                        etag,
-                        crc64,
-                        led_to: None,
-                    },
-                )
+                (url.clone(), Mark { bytes, etag, crc64 })
             }));
             let url = format!("{TAKEN}-{number}/{}", name_of(&encode(&marks)));
             objects.insert(url.clone(), encode(&marks));
