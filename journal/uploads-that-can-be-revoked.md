@@ -31,7 +31,7 @@ It failed 10 of the simulator's tests, and 13 of the 161 tests of whole jobs tha
 - The planner, the allowances and the estimates of killed workers all count one write for a part. A calm job was stopped by a limit of 1.5 times its forecast.
 - An overloaded store failed its test, and a resume after an interrupt took 37 s for 32. No request of such an upload is hedged.
 
-It has also to be tried on MinIO, and needs a way for stores that lack conditional completion. There was no time to mend all that and test it, and every job would depend on it.
+It has also to be tried on MinIO, and needs a way for stores that lack conditional completion. There was no time to mend all that and test it, and every job would depend on it. [The prototype](uploads-that-can-be-revoked.patch) is kept as a patch.
 
 ## Other options
 

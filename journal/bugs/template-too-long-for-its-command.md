@@ -5,5 +5,5 @@
 - **Cause:** The command had no `--s3-bucket`.
 - **Fix:** It names the bucket that the worker goes to.
 - **Test:** The test of templates in `tests/interop/test_deploy_options.py`.
-- **Not shown:** The finder's script cannot judge the fix. The AWS CLI uploads the template, but moto takes `127` in its URL for the bucket.
+- **Wrong guess:** That moto could not judge the fix, since it takes `127` in the template's URL for the bucket. An independent checker (a model) made that bucket: 53,481 bytes failed before, and 53,403 pass now.
 - **Cost:** None.
