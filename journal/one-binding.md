@@ -48,7 +48,7 @@ They found the exceptions above, a double in 17 digits that a filter lost after 
 
 | input | skysort | DuckDB | verdict |
 | --- | --- | --- | --- |
-| a second line of names, as pandas writes | a row | the same | no bug |
+| a second line of names, as pandas writes | a row | the same | both are wrong; a known issue |
 | `3.10`, `3.11` and `2.7`; `7` and `7.0` | doubles | the same | no bug |
 | `Week 9` and `Week 10` | text | the same | no bug |
 | a cut line that a later quote closes | one record | the same | it is well-formed CSV |
@@ -58,6 +58,6 @@ They found the exceptions above, a double in 17 digits that a filter lost after 
 | `"#1"` between tabs | loses its quotes | the same | no bug |
 | the partitions `007` and `""`, and the column `Ship City` | folders that Polars, Spark or DuckDB misread | it writes the same folders | Hive's names cannot say more |
 | `Obst,Farbe` under `--by 1` | a row | a header | a number says that there is none, as to GNU sort |
-| `NA` among numbers | null | makes text of the column | differs; kept, since released commands rely on it |
-| half of a surrogate pair | U+FFFD | refused | differs; kept likewise |
-| `fee` and `Fee` in different records | one column | two | differs; kept likewise |
+| `NA` among numbers | null | makes text of the column | a known issue; not changed, since released commands rely on it |
+| half of a surrogate pair | U+FFFD | refused | likewise |
+| `fee` and `Fee` in different records | one column | two | likewise |
