@@ -292,3 +292,12 @@ def test_racing_appends_take_a_file_once_through_its_hard_links(stand_in, isolat
     with serving(answer) as url:
         assert append(local.raw, f"{url}/_catalog")["records"] == 0
     assert lake.ids() == [1]
+
+
+def test_the_inputs_own_folder_gives_a_column_that_the_table_has_from_elsewhere(lake):
+    lake.put("1.csv", "id,dt\n1,2026-01-01\n")
+    lake.append()
+    lake.put("dt=2026-01-02/2.csv", "id\n2\n")
+    lake.raw += "dt=2026-01-02/"
+    lake.append()
+    assert lake.ids("dt = '2026-01-02'") == [2]

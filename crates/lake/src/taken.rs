@@ -116,7 +116,7 @@ impl Taken {
                 .map(ToString::to_string),
         );
         longer.dropped.extend(batch.spec.transform.drop.clone());
-        crate::typing::remember(&mut longer.folders, batch)?;
+        crate::typing::remember(&mut longer, batch)?;
         for (index, (url, file)) in urls(&batch.roster)
             .filter(|_| !batch.is_rewrite())
             .enumerate()

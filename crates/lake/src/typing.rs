@@ -4,7 +4,8 @@
 
 use iceberg::spec::PrimitiveType;
 use skysort_core::input::Roster;
-use skysort_core::table::{FolderValues, KeyType, is_same_name};
+use skysort_core::input::taken::List;
+use skysort_core::table::{KeyType, is_same_name};
 use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Transform};
 use skysort_engine::{ErrorKind, Result, SortOptions};
 use skysort_tables::{Listing, Pruner, check_numbered_folders, remember_folders};
@@ -64,13 +65,12 @@ pub async fn narrow(
         .transpose()
 }
 
-/// Adds the folders that give `batch` columns to those that its table `remembers`.
-pub fn remember(remembers: &mut Option<Vec<FolderValues>>, batch: &Batch) -> Result<()> {
+/// Adds the folders of `batch` to those that its table's `list` remembers.
+pub fn remember(list: &mut List, batch: &Batch) -> Result<()> {
     if !batch.is_rewrite() {
-        remember_folders(
-            remembers.get_or_insert_default(),
-            &listing(&batch.spec, &batch.roster)?,
-        );
+        let listing = listing(&batch.spec, &batch.roster)?;
+        remember_folders(list.folders.get_or_insert_default(), &listing);
+        list.unused_folders.extend(listing.unused_folders());
     }
     Ok(())
 }
@@ -83,15 +83,20 @@ fn listing(job: &JobSpec, roster: &Roster) -> Result<Listing> {
         .map_err(|it| ErrorKind::Input.error(it))
 }
 
-/// `job` with the table's type for each column that a folder of `roster` gives. One above its INPUT does, if folders
-/// have given that column before.
+/// `job` with the table's type for each column that a folder of `roster` gives. One above its INPUT does, unless the
+/// table has only ever passed over such folders.
 fn with_folder_types(session: &Session<'_>, job: &JobSpec, roster: &Roster) -> Result<JobSpec> {
     let (listing, remembered) = (listing(job, roster)?, session.taken.list.folders.as_deref());
-    let was_folder = |name: &String| {
-        remembered.is_none_or(|all| all.iter().any(|it| is_same_name(&it.name, name)))
+    let may_give = |name: &String| {
+        let mut unused = session.taken.list.unused_folders.iter();
+        remembered
+            .into_iter()
+            .flatten()
+            .any(|it| is_same_name(&it.name, name))
+            || !unused.any(|it| is_same_name(it, name))
     };
     let used = listing.folder_values().into_iter().map(|it| it.name);
-    let names = Vec::from_iter(used.chain(listing.unused_folders().filter(was_folder)));
+    let names = Vec::from_iter(used.chain(listing.unused_folders().filter(may_give)));
     let (
         Transform {
             select,

@@ -48,6 +48,9 @@ pub struct List {
     /// The folders that have given the batches columns. Releases up to 0.7.0 did not note them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folders: Option<Vec<crate::table::FolderValues>>,
+    /// The names of those at or above an INPUT that have given none.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unused_folders: BTreeSet<String>,
     /// The id of the sort order of each batch whose files could not all claim theirs.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unclaimed_orders: BTreeMap<String, i32>,
