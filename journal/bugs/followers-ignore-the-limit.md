@@ -7,4 +7,6 @@
   job's briefs, and into the lease if a laptop leads.
 - **Test:** `it_holds_however_often_the_job_is_detached`, `that_of_a_later_command_stops_the_job_whoever_leads`, in
   `crates/sim/src/laptop/relay_tests/cost.rs`.
+  An older test had a second sort keep its driver because its limit was lower. Those two are now twins, which
+  `a_second_sort_whose_lower_limit_the_first_takes_on_keeps_no_driver` shows, so that test's sorts differ in their patience instead.
 - **Cost:** A lower limit costs one handover, and stops the earlier command too.

@@ -1,4 +1,4 @@
-# Six slips in the fixes of the relay
+# Slips in the fixes of the relay
 
 - **Found by:** an independent tester (a model), who was asked to break them. None was released.
 - **How it showed:** `wait` on a finished job needed Lambda. A command that was following dropped a later command's lower limit, and a refused command
@@ -12,3 +12,7 @@
   `a_command_that_is_refused_lowers_no_limit`, `a_detached_job_that_can_afford_it_outlasts_an_outage_or_a_freeze`,
   `six_long_jobs_that_detach_together_all_commit` and `a_standby_stays_away_only_while_the_quota_holds_its_job_back`.
 - **Cost:** Sorts that start together can leave their workers a quarter of the quota.
+
+Two more came later. A lone job moved to its laptop because strangers had filled the quota, which it now does only with no queue to tell
+(`a_starved_job_stays_in_the_cloud_if_the_queue_shows_room`). And `sort` failed for want of a second write of `_SUCCESS`, which it now looks for first
+(`a_sort_whose_marker_is_stored_succeeds_although_no_more_can_be_written`).

@@ -304,3 +304,11 @@ fn the_laptop_drives_where_no_function_can_and_then_cannot_detach() {
         assert!(drivers(&world).is_empty());
     }
 }
+
+#[test]
+fn a_sort_ends_if_each_of_its_drivers_dies_at_its_first_bulletin() {
+    let world = cloud("--kill-after-put 100% --kill-keys .bulletin");
+    world.input(100);
+    let ran = world.run("sort @in/ @out/ --patience 5s");
+    ran.fails(1, &["in a row", "--driver laptop"]);
+}

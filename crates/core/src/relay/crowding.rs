@@ -20,8 +20,10 @@ pub fn has_room(others: u32, quota: u32) -> bool {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Room {
-    /// Slots for both its drivers.
+    /// There is no queue to tell.
     #[default]
+    Unknown,
+    /// Slots for both its drivers.
     Both,
     /// They take half the quota, so it gets a slot for one.
     One,
@@ -69,12 +71,13 @@ impl Crowding {
 
     /// Whether the relay is to do without a standby.
     pub fn spares_standby(&self) -> bool {
-        self.room != Room::Both || !self.respite.is_zero()
+        matches!(self.room, Room::One | Room::Neither) || !self.respite.is_zero()
     }
 
-    /// Whether a laptop that watches it is to drive in its place.
+    /// Whether a laptop that watches it is to drive in its place. If the queue shows room, it is not drivers
+    /// that fill the quota.
     pub fn lacks_room(&self) -> bool {
-        self.room == Room::Neither || self.starved >= STARVATION.1
+        self.room == Room::Neither || self.room == Room::Unknown && self.starved >= STARVATION.1
     }
 
     /// Whether there is nothing to tell.
@@ -93,6 +96,18 @@ mod tests {
         for (held, is_spared) in [(Some(0), true), (Some(1), true), (None, false)] {
             crowding.pass(SILENT, held);
             assert_eq!(crowding.spares_standby(), is_spared);
+        }
+    }
+
+    #[test]
+    fn a_starved_job_stays_in_the_cloud_if_the_queue_shows_room() {
+        for (room, moves) in [(Room::Both, false), (Room::Unknown, true)] {
+            let mut crowding = Crowding {
+                room,
+                ..Crowding::default()
+            };
+            crowding.pass(STARVATION.1, Some(0));
+            assert_eq!(crowding.lacks_room(), moves);
         }
     }
 }

@@ -50,6 +50,9 @@ const FIRST_ROUND_S: f64 = 1.0;
 /// A job is long if its work would take the whole quota more than this.
 const LONG_JOB_S: f64 = 30.0;
 
+/// What the name of an entry ends with, if it is that of a [call](Need::is_call).
+const CALL: &str = ".call.json";
+
 pub(super) struct Queue {
     store: Store,
     clock: Clock,
@@ -157,21 +160,25 @@ impl Queue {
         drop(self.round);
         let leave = async {
             join_all(self.writes).await;
-            self.store.delete(&[QueueEntry::name(job)]).await
+            let name = self.own.as_ref().map_or(QueueEntry::name(job), name_of);
+            self.store.delete(&[name]).await
         };
         let _ = timeout(LEAVING_PATIENCE, leave).await;
     }
 
     fn start_round(&mut self) {
         let (store, clock) = (self.store.clone(), self.clock.clone());
-        let own = self.own.clone().map(|it| (it.job, self.start_write(&it)));
+        let own = self
+            .own
+            .clone()
+            .map(|it| (name_of(&it), self.start_write(&it)));
         let round = round(store, clock, own, self.view.clone());
         self.round = Some(AbortOnDropHandle::new(tokio::spawn(round)));
     }
 
     /// Gives the ETag of `entry`, if it is stored.
     fn start_write(&mut self, entry: &QueueEntry) -> oneshot::Receiver<String> {
-        let (store, name) = (self.store.clone(), QueueEntry::name(entry.job));
+        let (store, name) = (self.store.clone(), name_of(entry));
         let payload = seal(entry).into();
         let condition = (self.view.etag.clone()).map_or(Condition::Absent, Condition::Matches);
         let (stored, etag) = oneshot::channel();
@@ -191,16 +198,23 @@ impl Queue {
 async fn round(
     store: Store,
     clock: Clock,
-    own: Option<(JobId, oneshot::Receiver<String>)>,
+    own: Option<(String, oneshot::Receiver<String>)>,
     mut view: View,
 ) -> View {
-    let name = own.as_ref().map(|(job, _)| QueueEntry::name(*job));
+    let name = own.as_ref().map(|(name, _)| name.clone());
     let write = async { briefly(own?.1).await };
     let look = async {
         let now = clock.now();
         let listed = briefly(store.objects(QUEUE)).await?;
         let (own, others): (Vec<_>, Vec<_>) =
             (listed.into_iter()).partition(|it| Some(&it.path) == name.as_ref());
+        // No job's end deletes the entry of a command that was killed while it waited for its driver.
+        let is_litter =
+            |it: &&Object| it.path.ends_with(CALL) && it.age.is_some_and(|age| age > LAPSE);
+        let litter = Vec::from_iter(others.iter().filter(is_litter).map(|it| it.path.clone()));
+        if !litter.is_empty() {
+            briefly(store.delete(&litter)).await;
+        }
         let see = async |object: Object| {
             let left = LAPSE.checked_sub(object.age?)?;
             let entry = match view.others.get(&object.path) {
@@ -230,6 +244,13 @@ async fn round(
     view.etag = written.or(view.etag);
     view.has_written = name.is_some();
     view
+}
+
+fn name_of(entry: &QueueEntry) -> String {
+    match entry.need.is_call {
+        true => format!("{QUEUE}{}{CALL}", entry.job),
+        false => QueueEntry::name(entry.job),
+    }
 }
 
 /// The entry called `name`.

@@ -356,3 +356,21 @@ fn a_worker_that_lambda_has_timed_out_is_billed_in_full_although_it_was_given_up
     let timeout = rig.scheduler.patience.function_timeout();
     assert_eq!(table.entries_of(0)[0].billed_s, timeout.as_secs_f32());
 }
+
+/// Nothing tells a worker that was never invoked from one that is frozen before its first record.
+#[test]
+#[should_panic(expected = "known issue")]
+fn invocations_that_never_left_a_killed_driver_do_not_hold_up_the_next() {
+    let mut table = inherited([0..5, 5..10]);
+    for attempt in table.open.values_mut() {
+        let unheard = crate::attempts::Attempt::new(attempt.launch, attempt.started);
+        (attempt.state, attempt.entry, attempt.report) =
+            (unheard.state, unheard.entry, unheard.report);
+    }
+    let mut rig = Rig::with_table(table, 10, 2);
+    while rig.invoked.is_empty() {
+        rig.run(1.0);
+        assert_eq!(rig.verdict, None);
+    }
+    assert!(rig.now.as_secs() < 30, "known issue: {:?}", rig.now);
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use skysort_core::names::JobId;
+use skysort_core::names::{JobId, RELAYS};
 use skysort_core::spec::JobSpec;
 use tokio::time::{Instant, timeout};
 
@@ -13,10 +13,12 @@ use super::records::Relay;
 use super::watching::Watcher;
 use crate::driver::Client;
 use crate::error::{Error, ErrorKind, Remedy, Result};
-use crate::store::Location;
+use crate::store::{Location, Store};
 
 /// How long someone who has pressed Ctrl-C waits for a store that does not answer.
-const TIME_TO_FIND: Duration = Duration::from_secs(4);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(5);
+/// And for one that does, however slow their link.
+const TIME_TO_FIND: Duration = Duration::from_secs(30);
 
 impl Client {
     /// Runs a `command` that sorts by `spec`, or else resumes whichever job is in `output`. An interrupt
@@ -37,8 +39,13 @@ impl Client {
             Err(error) if error.kind() == ErrorKind::Interrupted && output.is_s3() => error,
             end => return end,
         };
-        let stop = self.stop_relays(output, spec, job.get().copied());
-        let Ok(Ok((stopped, going_on))) = timeout(TIME_TO_FIND, stop).await else {
+        let stop = async {
+            let store = self.access(output, &[]).await.ok()?.output().store;
+            let stop = self.stop_relays(&store, spec, job.get().copied());
+            timeout(TIME_TO_ANSWER, store.head(RELAYS)).await.ok()?.ok();
+            stop.await.ok()
+        };
+        let Ok(Some((stopped, going_on))) = timeout(TIME_TO_FIND, stop).await else {
             self.notice(format!(
                 "the store did not answer, so any cloud drivers of the job at {output} may still be at work"
             ));
@@ -60,12 +67,11 @@ impl Client {
     /// Gives the relays that it has stopped, and the URL of `output` if a detached one goes on.
     async fn stop_relays(
         &self,
-        output: &Location,
+        store: &Store,
         spec: Option<&JobSpec>,
         job: Option<JobId>,
     ) -> Result<(Vec<Found>, Option<String>)> {
-        let store = self.access(output, &[]).await?.output().store;
-        let mut relays = Relay::all(&store).await?;
+        let mut relays = Relay::all(store).await?;
         relays.retain(
             |found| match (found.open_brief(), job.zip(found.job()), spec) {
                 (None, ..) => false,

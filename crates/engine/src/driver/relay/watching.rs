@@ -191,6 +191,7 @@ impl<'a> Watcher<'a> {
     pub async fn stop(&mut self) -> Result<Sorted> {
         if let Ok(Ok(())) = timeout(SILENT, self.relay.stop()).await {
             self.await_rest().await;
+            self.summoner.leave_queue().await;
         }
         self.end().unwrap_or(Err(Error::interrupted()))
     }

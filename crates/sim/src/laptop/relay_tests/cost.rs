@@ -157,3 +157,36 @@ fn a_detached_job_that_can_afford_it_outlasts_an_outage_or_a_freeze() {
         });
     }
 }
+
+/// A try must read the store to know that it is refused.
+#[test]
+#[should_panic(expected = "known issue")]
+fn any_number_of_refused_tries_keep_to_it() {
+    run(async {
+        let job = slow_job("");
+        for _ in 0..300 {
+            limited(Command::new(&job), LIMIT)
+                .sort(false)
+                .await
+                .unwrap_err();
+        }
+        assert_within_limit(&job, "300 tries, a known issue").await;
+    });
+}
+
+#[test]
+fn a_second_sort_whose_lower_limit_the_first_takes_on_keeps_no_driver() {
+    run(async {
+        let job = job("");
+        let (first, second) = (Command::new(&job), limited(Command::new(&job), 100.0));
+        let later = async {
+            sleep(5 * SECOND).await;
+            let mut sort = pin!(second.sort(false));
+            within(20 * SECOND, &mut sort).await;
+            assert_eq!(job.drivers.len(), 2);
+            sort.await
+        };
+        let (first, second) = futures::try_join!(first.sort(false), later).unwrap();
+        assert!(first.manifest == second.manifest && !first.already && !second.already);
+    });
+}

@@ -91,3 +91,26 @@ fn six_long_jobs_that_detach_together_all_commit() {
         .await;
     });
 }
+
+#[test]
+fn the_entry_of_a_command_that_was_killed_while_it_waited_is_deleted() {
+    run(async {
+        let world = World::new(Scenario {
+            jobs: 2,
+            workers: None,
+            worker_link: Some(200e3),
+            bytes: 400_000_000,
+            ..scenario_at("--link 200kB --concurrency 20")
+        });
+        let [first, second] = [0, 1].map(|number| Tenant::new(&world, number, false));
+        let entries = || world.tickets.lock().starting_at(Bound::Unbounded).count();
+        let killed = async {
+            sleep(5 * SECOND).await;
+            within(2 * SECOND, Command::new(&second).sort(false)).await;
+            assert_eq!((entries(), second.commands()), (2, 1));
+        };
+        let sort = on_laptop(&first);
+        futures::join!(sort.sort(false), killed).0.unwrap();
+        assert_eq!(entries(), 0);
+    });
+}

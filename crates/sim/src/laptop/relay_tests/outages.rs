@@ -40,3 +40,16 @@ fn workers_that_wait_for_the_outcome_after_their_driver_has_gone_are_billed() {
         assert!((share - 1.0).abs() < 0.05, "{share}");
     });
 }
+
+#[test]
+fn a_sort_whose_marker_is_stored_succeeds_although_no_more_can_be_written() {
+    run(async {
+        let job = job("");
+        let outage = async {
+            await_key(&job, "/_SUCCESS").await;
+            set_faults(&job, "--request-timeout 100%");
+        };
+        let sort = on_laptop(&job);
+        futures::join!(sort.sort(false), outage).0.unwrap();
+    });
+}

@@ -80,6 +80,21 @@ fn ctrl_c_stops_the_drivers_that_a_killed_sort_has_left() {
 }
 
 #[test]
+fn it_does_so_from_far_away_too() {
+    run(async {
+        let mut distant = scenario("");
+        distant.conditions.client_round_trip = 2 * SECOND;
+        let job = Tenant::new(&World::new(distant), 0, false);
+        within(30 * SECOND, Command::new(&job).sort(false)).await;
+        let again = Command::new(&job);
+        interrupted(&again, again.sort(false), sleep(SECOND))
+            .await
+            .unwrap_err();
+        assert!(within(5 * SECOND, job.await_drivers()).await.is_some());
+    });
+}
+
+#[test]
 fn it_spares_a_detached_job_that_an_outage_has_silenced() {
     run(async {
         let job = job("");
