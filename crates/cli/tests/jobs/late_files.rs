@@ -43,8 +43,8 @@ fn a_part_of_an_unknown_job_is_found_behind_many_of_the_jobs_own() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_manifest_that_is_held_up_lists_no_part_that_is_lost_meanwhile() {
-    let world = World::cloud("");
-    world.input(10_000);
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
     let driver = world.start_until_upload(&sort(), "_manifest");
     let part = world.names("out/part-").remove(0);
     world.settle();
@@ -52,5 +52,12 @@ fn a_manifest_that_is_held_up_lists_no_part_that_is_lost_meanwhile() {
     world.set_faults("--request-timeout 100% --fault-keys part-");
     until(|| !world.names("_manifest").is_empty());
     drop(driver);
-    assert!(!world.names(&part).is_empty(), "known issue");
+    world.restart_cloud();
+    let is_listed_and_lost = world.names(&part).is_empty();
+    let status = world.run("status @out/ --json").json();
+    assert_ne!(status["state"], "committed");
+    assert_eq!(world.names("_SUCCESS"), [""; 0]);
+    world.run(&sort()).ok();
+    world.assert_result("out", &expected);
+    assert!(!is_listed_and_lost, "known issue");
 }
