@@ -47,15 +47,14 @@ impl Client {
         if sessions.silence().is_some_and(|it| it < sessions.lapse()) {
             return Ok(());
         }
-        let forecast = Estimate::new(
-            job,
-            &outline(job, request).problem,
-            platform,
-            ledger.prices(),
-        );
+        let outline = outline(job, request);
+        let estimate = Estimate::new(job, &outline.problem, platform, ledger.prices());
         ledger.set_prices(with_retrieval(ledger.prices(), job));
         let verdict =
-            ledger.check_affordable(job, request.options.max_dollars, forecast.bill.dollars());
+            ledger.check_affordable(job, request.options.max_dollars, estimate.bill.dollars());
+        if verdict.is_err() {
+            self.show_plan(job, &outline, estimate);
+        }
         ledger.close().await;
         verdict
     }

@@ -395,18 +395,10 @@ impl Client {
         };
         let estimate = outline.map(|it| Estimate::new(job, &it.problem, platform, ledger.prices()));
         let dollars = estimate.as_ref().map_or(0.0, |it| it.bill.dollars());
-        if let Some((outline, Estimate { forecast, bill })) = outline.zip(estimate)
-            && stored.outcome.is_none()
+        if let Some((outline, estimate)) =
+            outline.zip(estimate).filter(|_| stored.outcome.is_none())
         {
-            let plan = Box::new(job.plan.clone());
-            (self.observer)(Event::Planned {
-                plan,
-                forecast,
-                bill,
-                shares: outline.shares.clone(),
-                form: job.form.clone(),
-                keys: outline.keys.clone(),
-            });
+            self.show_plan(job, outline, estimate);
         }
         ledger.set_prices(with_retrieval(ledger.prices(), job));
         // Joining stores a session and takes the lease, which a job at its limit cannot pay for.
@@ -421,6 +413,17 @@ impl Client {
             Some(ending) => Ok(ending),
             None => self.take_part(open, request.spec.waivers(), ledger).await,
         }
+    }
+
+    pub(super) fn show_plan(&self, job: &Job, outline: &Outline, estimate: Estimate) {
+        (self.observer)(Event::Planned {
+            plan: Box::new(job.plan.clone()),
+            forecast: estimate.forecast,
+            bill: estimate.bill,
+            shares: outline.shares.clone(),
+            form: job.form.clone(),
+            keys: outline.keys.clone(),
+        });
     }
 
     pub(super) fn record_of(&self, request: &SortRequest) -> Request {
