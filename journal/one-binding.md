@@ -42,7 +42,8 @@ The later build has other fixes too, and lacks the binding's last corrections. T
 ## The laws
 
 `cargo test -p skysort-tables --test laws` runs 300 cases of each, and `LAW_SEEDS` names others. Three in five cases have odd values, and the tests bound the share of refusals.
-They found the exceptions above, a double in 17 digits that a filter lost after a conversion, and [a week that was refused](bugs/week-without-times-refused.md).
+Apart from the exceptions above, they hold on the seeds 100000 to 119999. Of ordinary cases they refuse no filter, and at most 1.6% of sorts (measured).
+They found those exceptions, two filters that those seeds broke, a double in 17 digits that a filter lost after a conversion, and [a week that was refused](bugs/week-without-times-refused.md).
 
 ## Rules that were checked against DuckDB
 
@@ -56,7 +57,7 @@ They found the exceptions above, a double in 17 digits that a filter lost after 
 | a leading `#` line | left out, with a note | left out | no bug |
 | `Oslo,,` above the header | a title, with a note | taken for the header | DuckDB is wrong |
 | `"#1"` between tabs | loses its quotes | the same | no bug |
-| the partitions `007` and `""`, and the column `Ship City` | folders that Polars, Spark or DuckDB misread | it writes the same folders | Hive's names cannot say more |
+| the partitions `007` and `""`, and the column `Ship City` | folders that Polars, Spark or DuckDB misread | it writes the same folders | a known issue: Hive's names cannot say more |
 | `Obst,Farbe` under `--by 1` | a row | a header | a number says that there is none, as to GNU sort |
 | `NA` among numbers | null | makes text of the column | a known issue; not changed, since released commands rely on it |
 | half of a surrogate pair | U+FFFD | refused | likewise |

@@ -254,3 +254,39 @@ def test_cat_prints_a_day_of_the_legacy_calendar_as_spark_does(place):
     pq.write_table(table.replace_schema_metadata({"org.apache.spark.version": "2.4.8"}), file := io.BytesIO())
     place.put("a.parquet", file.getvalue())
     expect(place.rows("--by id")[0]["d"] == "1500-03-01")
+
+
+def test_the_folder_null_stays_a_word_in_a_table_that_has_it_as_one(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    for n, value in enumerate(["NULL", "3", "NULL"]):
+        lake.put(f"m={value}/{n}.parquet", pa.table({"id": [n]}))
+        lake.append()
+    assert [row["m"] for row in lake.rows()] == ["NULL", "3", "NULL"]
+
+
+@pytest.mark.parametrize(
+    ("name", "other"), [("b.parquet", {"id": [2], "u": [None]}), ("b.jsonl", [{"id": 2, "u": {"e": "b"}}])]
+)
+def test_a_struct_may_lose_all_its_fields_beside_a_column_that_is_none(place, name, other):
+    place.put("a.parquet", {"id": [1], "u": [{"e": "a"}]})
+    place.put(name, other)
+    assert place.rows("--by id --drop u.e --to parquet")[0] == {"id": 1, "u": None}
+
+
+@pytest.mark.parametrize(("name", "week"), [("2.csv", "id,ok\n2,\n"), ("2.jsonl", [{"id": 2, "ok": None}])])
+def test_a_week_may_have_only_nulls_in_a_key_of_booleans(isolated, tmp_path, name, week):
+    lake = Lake(isolated, tmp_path)
+    for file, content in [("1.csv", "id,ok\n1,True\n"), (name, week)]:
+        lake.put(file, content)
+        lake.append(by="ok,id")
+    assert lake.ids("ok IS NULL") == [2]
+
+
+@known_issue
+@pytest.mark.parametrize("values", [["true", "Y"], ["12345", "01234"]])
+def test_no_later_folder_loses_its_spelling_in_a_table(isolated, tmp_path, values):
+    lake = Lake(isolated, tmp_path)
+    for n, value in enumerate(values):
+        lake.put(f"k={value}/a.csv", f"id\n{n}\n")
+        lake.start_append().communicate()
+    expect(lake.ids() == [0])

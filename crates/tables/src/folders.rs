@@ -184,7 +184,7 @@ impl Folders {
                     .target
                     .iter()
                     .flat_map(|it| &it.other_folders)
-                    .any(|it| is_own(&it.name));
+                    .any(|it| is_own(&it.name) && !it.parsed.iter().any(|it| is_null_word(it)));
             let earlier = earlier.iter().filter(|it| is_own(&it.name));
             let earlier = earlier.flat_map(|it| it.parsed.iter().chain(&it.strings));
             let own = (folder.values.iter()).filter(|it| !it.is_empty() && !is_null_word(it));

@@ -18,6 +18,11 @@ pub(super) fn mark(field: &Type) -> Result<TypePtr> {
     rebuild_as(MARK, field, repetition(field), None, None)
 }
 
+/// Whether `field` is a struct that has nothing but such fields, at any depth.
+pub(super) fn has_only_marks(field: &Type) -> bool {
+    members(field).is_some_and(|all| all.iter().all(|it| it.name() == MARK || has_only_marks(it)))
+}
+
 /// Whether `schema` has such a field.
 pub(super) fn is_marked(schema: &Schema) -> bool {
     let mut leaves = schema.descriptor.columns().iter();

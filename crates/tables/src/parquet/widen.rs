@@ -14,7 +14,8 @@ use super::fault::{Fault, Result};
 use super::hints::{EMPTY_OBJECT, takes_null_words};
 use super::layouts::Layouts;
 use super::meaning::{Meaning, describe, logical};
-use super::schema::{Schema, leaf_count, repetition};
+use super::presence::has_only_marks;
+use super::schema::{Schema, leaf_count, members, repetition};
 use super::union::Pairing;
 use crate::types::value::is_null_word;
 
@@ -236,6 +237,8 @@ impl Column {
         let firsts: Vec<usize> = firsts.collect();
         for (index, wide) in to.get_fields().iter().enumerate() {
             let partner = pairing.partner(index, to.get_fields(), fields);
+            let partner =
+                partner.filter(|&p| members(wide).is_some() || !has_only_marks(&fields[p]));
             let Some(partner) = partner.filter(|&p| Meaning::of(&fields[p]) != Meaning::Null)
             else {
                 (0..leaf_count(wide)).for_each(|_| self.add(walk, Value::Dropped, leaves));

@@ -98,6 +98,7 @@ pub fn guess_stored_keys(
                 });
             }
         }
+        stored.has_values |= stored_domain(table, listing, index)? == Some(Domain::Boolean);
         let guesses = &mut table.guesses;
         match stored.types.best() {
             _ if !guesses.key_types.contains(&key.name) => {}
