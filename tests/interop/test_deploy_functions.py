@@ -130,3 +130,11 @@ def test_the_same_command_makes_a_deleted_function_again(deploy, moto):
     client("lambda", moto).delete_function(FunctionName="skysort-driver")
     deploy(*LOCATIONS, *SMALL)
     assert "skysort-driver" in contents(moto)
+
+
+def test_no_withdrawal_succeeds_while_the_drivers_role_cannot_be_seen(deploy, moto):
+    deploy(*LOCATIONS, *SMALL)
+    with refusing(moto, lambda exchange: DRIVER_ROLE.encode() in exchange.body) as url:
+        env = moto | {"AWS_ENDPOINT_URL_IAM": url}
+        assert "with one function" in deploy(*LOCATIONS, env=env).stderr
+        assert "iam:GetRole" in deploy("--output", "s3://data/other/", "--replace", env=env, status=1).stderr

@@ -153,14 +153,13 @@ impl Deployer {
         &self,
         plan: &Plan,
         access: &Access,
-        had: Company,
     ) -> Result<Option<Change>, Error> {
         let is_kept = |policy: &Option<Policy>| matches!(policy, Some(Policy::Kept(_)));
         if !is_kept(&plan.policy) || is_kept(&plan.driver_policy) {
             return Ok(None);
         }
         let role = match plan.existing(self.driver_role.describe()).await {
-            Err(Error::Denied { .. }) if !(had.has_driver && plan.withdraws) => None,
+            Err(Error::Denied { .. }) if !plan.withdraws => None,
             Err(Error::NotOurs { .. }) => None,
             role => role?,
         };

@@ -182,7 +182,7 @@ impl Deployer {
                 .await?,
         );
         // Only once the function has stopped offering them.
-        let stale_role = self.stale_driver_role(&plan, &access, had_company).await?;
+        let stale_role = self.stale_driver_role(&plan, &access).await?;
         plan.extend(deletions.filter(|_| !request.is_alone || stale_role.is_some()));
         plan.extend(stale_role);
         plan.extend(surplus);
