@@ -106,7 +106,14 @@ def test_with_a_given_role_the_driver_function_needs_one_too(deploy, skysort, mo
     assert contents(moto) == ["for-drivers", "for-workers"]
 
 
-@pytest.mark.parametrize("withdrawal", [["--input", "s3://data/sorted/"], ["--replace"]])
+@pytest.mark.parametrize(
+    "withdrawal",
+    [
+        ["--input", "s3://data/sorted/"],
+        ["--replace"],
+        ["--permissions-boundary", "arn:aws:iam::123456789012:policy/bound"],
+    ],
+)
 def test_a_role_that_cannot_be_updated_keeps_no_right_that_is_withdrawn(deploy, moto, withdrawal):
     deploy(*LOCATIONS, *SMALL)
     assert ("s3:PutObject", "arn:aws:s3:::data/sorted/*") in grants(moto, DRIVER_ROLE)

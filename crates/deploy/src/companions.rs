@@ -148,7 +148,7 @@ impl Deployer {
         Ok(true)
     }
 
-    /// The deletion of the drivers' own role, if `plan` would leave it with rights beyond `access`.
+    /// The deletion of the drivers' own role, if `plan` would leave it with rights beyond `access` or its boundary.
     pub(crate) async fn stale_driver_role(
         &self,
         plan: &Plan,
@@ -163,14 +163,14 @@ impl Deployer {
             Err(Error::NotOurs { .. }) => None,
             role => role?,
         };
-        let held = role
-            .and_then(|it| it.policy)
-            .map(|it| Access::from_policy(&it));
+        let is_stale = role.is_some_and(|role| {
+            plan.boundary.is_some() && role.boundary != plan.boundary
+                || role
+                    .policy
+                    .is_some_and(|it| Access::from_policy(&it).exceeds(access))
+        });
         let name = self.driver_role.name().to_owned();
-        let deletion = Change::OfDriverRole(Box::new(Change::DeleteRole { name }));
-        Ok(held
-            .is_some_and(|it| it.exceeds(access))
-            .then_some(deletion))
+        Ok(is_stale.then(|| Change::OfDriverRole(Box::new(Change::DeleteRole { name }))))
     }
 
     /// The changes to those in `company`, and the deletions of any others. With no `first` function to

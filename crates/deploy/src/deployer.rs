@@ -272,7 +272,11 @@ impl Deployer {
         plan.withdraws = policy.is_some_and(|it| Access::from_policy(it).exceeds(&access));
         let document = access.policy(&grant)?;
         let had_boundary = existing.as_ref().and_then(|role| role.boundary.clone());
-        plan.boundary = request.permissions_boundary.clone().or(had_boundary);
+        plan.boundary = request
+            .permissions_boundary
+            .clone()
+            .or(had_boundary.clone());
+        plan.withdraws |= existing.is_some() && plan.boundary != had_boundary;
         let boundary = plan.boundary.clone();
         plan.extend(role_changes(
             &self.role,
