@@ -290,3 +290,12 @@ def test_no_later_folder_loses_its_spelling_in_a_table(isolated, tmp_path, value
         lake.put(f"k={value}/a.csv", f"id\n{n}\n")
         lake.start_append().communicate()
     expect(lake.ids() == [0])
+
+
+def test_a_key_of_floats_takes_a_week_in_long_digits(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.parquet", pa.table({"id": [1], "k": pa.array([0.1], pa.float32())}))
+    lake.append(by="k")
+    lake.put("2.csv", f"id,k\n2,{1.1:.18e}\n3,{0.2:.18e}\n")
+    lake.append(by="k")
+    assert lake.ids("k > 1") == [2]

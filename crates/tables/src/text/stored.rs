@@ -79,12 +79,8 @@ pub fn guess_stored_keys(
         })?;
     }
     for (index, (key, mut stored)) in table.keys.iter().zip(all).enumerate() {
-        let keeps_floats = domain_in_target(table, table.path(&key.name))? == Some(Domain::Float);
         let is_lacking = table.dialect.iter().any(|it| !it.names.contains(&key.name));
-        if keeps_floats
-            || is_lacking
-            || stored_domain(table, listing, index)?.is_some_and(Domain::is_text)
-        {
+        if is_lacking || stored_domain(table, listing, index)?.is_some_and(Domain::is_text) {
             continue;
         }
         if let Some(folder) = table.folders.iter().find(|it| it.name == key.name) {
