@@ -7,17 +7,18 @@ from support import assert_result, client, serving, upload_records
 
 
 @pytest.mark.parametrize(("sent", "received"), [(b"<Size>1", b"<Size>0"), (b"Ob<", b"_b<")])
-def test_one_flipped_bit_loses_no_file(skysort, stand_in, sent, received):
+@pytest.mark.parametrize("misread", [{1}, {1, 3}])
+def test_a_flipped_bit_loses_no_file(skysort, stand_in, sent, received, misread):
     s3 = client("s3", stand_in)
     s3.create_bucket(Bucket="job")
     expected = upload_records(s3, "job", ["in/Oa", "in/Ob"], 100)
     flips = []
 
     def flip(body):
-        if flips or sent not in body or b"ListBucketResult" not in body or b"Ob<" not in body:
+        if sent not in body or b"ListBucketResult" not in body or b"Ob<" not in body:
             return body
         flips.append(body)
-        return body.replace(sent, received, 1)
+        return body.replace(sent, received, 1) if len(flips) in misread else body
 
     with serving(lambda exchange: exchange.forward(stand_in["AWS_ENDPOINT_URL"], change=flip)) as url:
         skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", "s3://job/in/", "s3://job/out/", "--local", "--workers=2")
@@ -44,18 +45,19 @@ def test_a_named_file_is_not_cut_to_a_misread_size(skysort, stand_in):
 
 
 @pytest.mark.parametrize("reading", range(4))
-def test_a_misread_token_skips_no_file(skysort, stand_in, reading):
+@pytest.mark.parametrize("after", ["in/01550", "in/01490"])
+def test_a_misread_token_skips_and_doubles_no_file(skysort, stand_in, reading, after):
     s3 = client("s3", stand_in)
     s3.create_bucket(Bucket="job")
     expected = upload_records(s3, "job", [f"in/{number:05}" for number in range(500, 1600)], 2)
-    later = s3.list_objects_v2(Bucket="job", Prefix="in/", StartAfter="in/01550", MaxKeys=1)["NextContinuationToken"]
+    token = s3.list_objects_v2(Bucket="job", Prefix="in/", StartAfter=after, MaxKeys=1)["NextContinuationToken"]
     readings = []
 
     def flip(body):
         if b"00500<" in body and b"01499<" in body:
             readings.append(body)
             if len(readings) == reading + 1:
-                return re.sub(rb"(?<=<NextContinuationToken>)[^<]+", later.encode(), body)
+                return re.sub(rb"(?<=<NextContinuationToken>)[^<]+", token.encode(), body)
         return body
 
     with serving(lambda exchange: exchange.forward(stand_in["AWS_ENDPOINT_URL"], change=flip)) as url:

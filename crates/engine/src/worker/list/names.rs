@@ -22,6 +22,9 @@ const NEIGHBOURS_SEEN: u32 = 20;
 /// One surveyor lists this many files in about the time that it takes to start several.
 const UNDIVIDED_FILES: usize = 1 << 17;
 
+/// If more listings than this differ in a row, the folder itself is changing.
+const MOST_MISREAD_LISTINGS: u32 = 6;
+
 /// How large a listing may grow.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Capacity {
@@ -70,7 +73,8 @@ pub(super) struct Listed {
 /// Every file with one of these `names` in each of the `folders`, unless they exceed the `capacity`.
 ///
 /// Without TLS a name, a size or a page's token can change on its way, and no later check would tell. So
-/// they are listed again, until a listing has every file on which all those before it agree.
+/// they are listed again, until a listing has every file of the one before. Where files keep coming and
+/// going, it need only have those that have stayed.
 pub(super) async fn list_all(
     folders: &[Store],
     names: &KeyRange,
@@ -81,7 +85,9 @@ pub(super) async fn list_all(
     }
     let hasher = RandomState::new();
     let mut agreed: Option<BTreeSet<u64>> = None;
+    let mut made = 0;
     while let Some(listings) = list_once(folders, names, capacity).await? {
+        made += 1;
         let mut found = BTreeSet::new();
         for (folder, listed) in listings.iter().enumerate() {
             found.extend(
@@ -93,8 +99,8 @@ pub(super) async fn list_all(
         }
         agreed = match agreed {
             Some(agreed) if agreed.is_subset(&found) => return Ok(Some(listings)),
-            Some(agreed) => Some(&agreed & &found),
-            None => Some(found),
+            Some(agreed) if made > MOST_MISREAD_LISTINGS => Some(&agreed & &found),
+            _ => Some(found),
         };
     }
     Ok(None)
@@ -261,6 +267,8 @@ async fn list(
     debug!(files, "listed the input");
     for listed in &mut listings {
         listed.files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        // A misread token can lead back.
+        listed.files.dedup_by(|a, b| a.path == b.path);
     }
     Ok(Some((listings, audits)))
 }
