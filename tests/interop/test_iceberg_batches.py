@@ -227,6 +227,12 @@ def test_a_table_that_the_last_release_wrote_goes_on_with_no_file_taken_twice(st
     assert lake.rows() == [{"id": it, "sales-region": ["north", "south"][it % 2]} for it in range(132)]
     assert lake.s3.list_objects_v2(Bucket="lake", Prefix="web/clicks/_skysort/open-")["KeyCount"] == 0
 
+    # That release noted no folders, so later ones alone do not show that a column has only numbers.
+    for number, region in [(132, "3"), (133, "NULL")]:
+        lake.put(f"sales-region={region}/a.csv", f"id\n{number}\n")
+        lake.append()
+    assert lake.rows()[-1] == {"id": 133, "sales-region": "NULL"}
+
 
 def test_only_modern_times_are_taken_from_sparks_legacy_int96(lake):
     def put(value):

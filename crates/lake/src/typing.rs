@@ -69,6 +69,8 @@ pub async fn narrow(
 pub fn remember(list: &mut List, batch: &Batch) -> Result<()> {
     if !batch.is_rewrite() {
         let listing = listing(&batch.spec, &batch.roster)?;
+        list.lacks_folders |=
+            list.folders.is_none() && list.batches.iter().any(|it| *it != batch.id);
         remember_folders(list.folders.get_or_insert_default(), &listing);
         list.unused_folders.extend(listing.unused_folders());
     }
@@ -129,11 +131,10 @@ fn with_folder_types(session: &Session<'_>, job: &JobSpec, roster: &Roster) -> R
                 )
                 .map_err(|it| ErrorKind::Input.error(it))?;
             }
-            if let Some(target) = typed
-                .sink
-                .target
-                .as_mut()
-                .filter(|_| column_type == ColumnType::Text)
+            if let Some(target) =
+                typed.sink.target.as_mut().filter(|_| {
+                    column_type == ColumnType::Text && !session.taken.list.lacks_folders
+                })
             {
                 // These tell whether `NULL` is a word.
                 target.other_folders.extend(

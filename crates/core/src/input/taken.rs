@@ -48,6 +48,9 @@ pub struct List {
     /// The folders that have given the batches columns. Releases up to 0.7.0 did not note them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folders: Option<Vec<crate::table::FolderValues>>,
+    /// Whether such a release made the first batches, so that `folders` are not all.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_folders: bool,
     /// The names of those at or above an INPUT that have given none.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unused_folders: BTreeSet<String>,
