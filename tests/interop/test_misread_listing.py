@@ -44,9 +44,8 @@ def test_a_named_file_is_not_cut_to_a_misread_size(skysort, stand_in):
     assert_result(s3, "job", "out/", expected)
 
 
-@pytest.mark.parametrize("reading", range(4))
-@pytest.mark.parametrize("after", ["in/01550", "in/01490"])
-def test_a_misread_token_skips_and_doubles_no_file(skysort, stand_in, reading, after):
+@pytest.mark.parametrize(("misread", "after"), [*(([it], "in/01550") for it in range(1, 5)), (range(99), "in/01490")])
+def test_a_misread_token_skips_and_doubles_no_file(skysort, stand_in, misread, after):
     s3 = client("s3", stand_in)
     s3.create_bucket(Bucket="job")
     expected = upload_records(s3, "job", [f"in/{number:05}" for number in range(500, 1600)], 2)
@@ -56,7 +55,7 @@ def test_a_misread_token_skips_and_doubles_no_file(skysort, stand_in, reading, a
     def flip(body):
         if b"00500<" in body and b"01499<" in body:
             readings.append(body)
-            if len(readings) == reading + 1:
+            if len(readings) in misread:
                 return re.sub(rb"(?<=<NextContinuationToken>)[^<]+", token.encode(), body)
         return body
 
@@ -64,4 +63,4 @@ def test_a_misread_token_skips_and_doubles_no_file(skysort, stand_in, reading, a
         paths = ["s3://job/in/", "s3://job/out/"]
         skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", *paths, "--local", "--workers=2", "--record-size=100")
     assert_result(s3, "job", "out/", expected)
-    assert len(readings) >= min(reading + 1, 2)
+    assert len(readings) >= max(misread[0], 2)
