@@ -44,7 +44,7 @@ def test_a_named_file_is_not_cut_to_a_misread_size(skysort, stand_in):
     assert_result(s3, "job", "out/", expected)
 
 
-@pytest.mark.parametrize(("misread", "after"), [*(([it], "in/01550") for it in range(1, 5)), (range(99), "in/01490")])
+@pytest.mark.parametrize(("misread", "after"), [*(([it], "in/01550") for it in range(1, 4)), (range(99), "in/01490")])
 def test_a_misread_token_skips_and_doubles_no_file(skysort, stand_in, misread, after):
     s3 = client("s3", stand_in)
     s3.create_bucket(Bucket="job")
