@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::lease::Lease;
 use super::ledger::Ledger;
 use super::opening::{Estimate, OpenJob, with_retrieval};
-use super::output::StoredJob;
+use super::output::{Output, StoredJob};
 use super::relay::Relay;
 use super::resume::outline;
 use super::sessions::{Purpose, Sessions};
@@ -44,7 +44,7 @@ impl Client {
         ledger.table.set_first_usage(job.first_usage);
         let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
         ledger.replay(&mut sessions, Purpose::Follow).await?;
-        if sessions.silence().is_some_and(|it| it < sessions.lapse()) {
+        if sessions.are_heard() {
             return Ok(());
         }
         let outline = outline(job, request);
@@ -52,8 +52,18 @@ impl Client {
         ledger.set_prices(with_retrieval(ledger.prices(), job));
         let verdict =
             ledger.check_affordable(job, request.options.max_dollars, estimate.bill.dollars());
-        if verdict.is_err() {
+        if let (Err(_), Some(limit)) = (&verdict, request.options.max_dollars) {
             self.show_plan(job, &outline, estimate);
+            // Its drivers may only be frozen, or asleep.
+            let relays = Relay::allowing_more(&output.store, job.id, limit).await?;
+            lower(
+                &output,
+                stored,
+                limit,
+                relays,
+                sessions.laptop_allows_more(limit),
+            )
+            .await?;
         }
         ledger.close().await;
         verdict
@@ -87,21 +97,33 @@ impl Client {
             && self.shift.as_ref().is_none_or(|it| it.owes_limit());
         if let Some(limit) = request.options.max_dollars.filter(|_| joins) {
             let relays = Relay::allowing_more(&output.store, stored.job()?.id, limit).await?;
-            let asks_laptop = sessions.laptop_allows_more(limit);
+            let asks_laptop = sessions.are_heard() && sessions.laptop_allows_more(limit);
             // A command that is refused changes nothing.
             if asks_laptop || !relays.is_empty() {
                 open.compare_here().await?;
             }
-            for relay in relays {
-                relay.lower_limit(limit).await?;
-            }
-            if asks_laptop {
-                Lease::ask(&output.store, stored.generation, limit).await?;
-            }
+            lower(output, stored, limit, relays, asks_laptop).await?;
         }
         self.shift.iter().for_each(|it| it.note_limit_told());
         Ok(())
     }
+}
+
+/// Stores `limit` for these `relays` of the `stored` job, and for its leader if it `asks_laptop`.
+async fn lower(
+    output: &Output,
+    stored: &StoredJob,
+    limit: f64,
+    relays: Vec<Relay>,
+    asks_laptop: bool,
+) -> Result<()> {
+    for relay in relays {
+        relay.lower_limit(limit).await?;
+    }
+    if asks_laptop {
+        Lease::ask(&output.store, stored.generation, limit).await?;
+    }
+    Ok(())
 }
 
 /// Tells the limits of later commands from those that a command has found at its job.

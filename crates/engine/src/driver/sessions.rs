@@ -219,10 +219,12 @@ impl Sessions {
     pub fn laptop_allows_more(&self, max_dollars: f64) -> bool {
         let limit = |it: &Session| it.request.as_ref()?.max_dollars;
         let allows_more = |it: &Session| !it.ended && limit(it).is_none_or(|it| it > max_dollars);
-        let is_heard = self.silence().is_some_and(|it| it < self.lapse());
-        is_heard
-            && self.leader.is_some_and(|it| it.relay.is_none())
-            && self.leader().is_none_or(allows_more)
+        self.leader.is_some_and(|it| it.relay.is_none()) && self.leader().is_none_or(allows_more)
+    }
+
+    /// Whether a driver has been heard from too lately for another to lead.
+    pub fn are_heard(&self) -> bool {
+        self.silence().is_some_and(|it| it < self.lapse())
     }
 
     /// The cost limit of each other session that has one.

@@ -190,3 +190,25 @@ fn a_second_sort_whose_lower_limit_the_first_takes_on_keeps_no_driver() {
         assert!(first.manifest == second.manifest && !first.already && !second.already);
     });
 }
+
+#[test]
+fn that_of_a_refused_command_reaches_drivers_that_were_silent() {
+    for sleeps in [true, false] {
+        run(async {
+            let job = slow_job("");
+            let first = if sleeps {
+                on_laptop(&job)
+            } else {
+                Command::new(&job)
+            };
+            let mut sort = pin!(first.sort(false));
+            within(60 * SECOND, &mut sort).await;
+            set_faults(&job, "--request-timeout 100% --fault-keys _job/");
+            sleep(20 * SECOND).await;
+            set_faults(&job, "");
+            let refused = limited(Command::new(&job), 0.001).resume().await;
+            assert_eq!(kind(refused), Some(ErrorKind::CostLimit));
+            assert_eq!(kind(sort.await), Some(ErrorKind::CostLimit));
+        });
+    }
+}
