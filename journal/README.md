@@ -84,6 +84,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## The proof and the commit
 
+- [Storing parts by uploads that can be revoked](uploads-that-can-be-revoked.md)
 - [How summaries reach the commit](summaries-and-the-commit.md)
 - [Checking the parts around the commit](checking-the-parts.md)
 - [The parts are the evidence of a result](parts-as-evidence.md)
@@ -106,6 +107,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tables
 
+- [One binding for each column](one-binding.md)
 - [Proving where a record starts](text-boundaries.md)
 - [Scanners for CSV and JSON, and the level of gzip](text-scanners.md)
 - [When a table's splits are aligned](aligning-splits.md)
@@ -152,6 +154,9 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tests and reviews
 
+- [What 0.8.0 mended, what it left, and what that cost](mending-0.8.0.md)
+- [Making the fault tests strict again](making-fault-tests-strict-again.md)
+- [Checking the tests that 0.8.0 changed](checking-the-tests-of-0.8.0.md)
 - [Checking the changed tests](checking-the-changed-tests.md)
 - [The new commit protocol, checked from outside](auditing-the-commit.md)
 - [Relays, bad rows, partitions and appends, checked from outside](auditing-relays-and-feeds.md)

@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.6.0 unless the page says otherwise, and some were made by those fixes.
+Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.8.0 unless the page says otherwise, and some were made by those fixes.
 
 ## Choosing and reading the input
 
@@ -415,6 +415,156 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [With one copy, an upload for a frozen or cut-off store got no reply](stand-in-upload-hangs.md)
 - [An upload that was under way when versioning was enabled destroyed the object](stand-in-upload-outlasts-settings.md)
 - [A listing of versions left out one that existed throughout](stand-in-version-listing.md)
+
+## Mended or found for 0.8.0
+
+[The summary](../mending-0.8.0.md) says which are still open.
+
+- [An abort may leave the part of a copy that is under way](abort-outruns-a-copy.md)
+- [A path or a column became shell syntax in advice](advice-is-not-quoted.md)
+- [`append` ruled files out otherwise than its job](append-misjudges-folders.md)
+- [`append` changed a later week's folders](append-respells-folders.md)
+- [One bad record took thousands of rows along](bad-row-takes-thousands.md)
+- [A record that was set aside changed the types](bad-row-widens-type.md)
+- [A job committed without its files of bad rows](bad-rows-outside-the-commit.md)
+- [CSV put bare words in a column of JSON](bare-text-in-json-column.md)
+- [The first binding lost rows that the last release kept](binding-loses-nulls.md)
+- [The first binding changed or refused sound jobs](binding-too-strict.md)
+- [Statistics went through the filter as values](bounds-taken-for-values.md)
+- [Bytes after the cut of a gzip file became rows](bytes-after-a-cut.md)
+- [`cat` and `dataset()` lost a partition's column or its type](cat-leaves-out-a-partition.md)
+- [`cat --key` missed nested keys, booleans and bytes](cat-misses-typed-keys.md)
+- [`cat` printed timestamps in Spark's legacy lists as bytes](cat-prints-legacy-lists-as-bytes.md)
+- [A password in `--catalog` was repeated in errors and the log](catalog-password-repeated.md)
+- [The clean-up deleted files that a table listed](clean-up-deletes-listed-files.md)
+- [A result's columns were not those that were asked for](columns-not-as-asked.md)
+- [`verify`, `status` and `--dry-run` did not work for a table's job](commands-on-a-tables-job.md)
+- [A commit built on a damaged version](commit-builds-on-damage.md)
+- [`compact` moved rows under a delete that had spared them](compaction-under-a-delete.md)
+- [A field that ended in CR became the last of its row](cr-moved-last.md)
+- [Ctrl-C stopped the wrong drivers, or none](ctrl-c-goes-by-ages.md)
+- [Damaged parts were read again and again, and never repaired](damage-found-for-a-driver-that-has-gone.md)
+- [A damaged hint was taken for lost commits](damaged-hint-stops-table.md)
+- [A job whose small manifest was damaged could not be resumed](damaged-manifest-that-names-no-part.md)
+- [A file was listed under the wrong day, or with an order that it lacked](day-before-1970.md)
+- [`--drop` left a field inside 100 arrays](deep-field-not-dropped.md)
+- [`deploy` called a deployment up to date that had lost a function](deploy-misses-a-deleted-function.md)
+- [`doctor` passed a deployment that could not sort](doctor-misses-functions.md)
+- [On MinIO, a doubled slash made a taken file new](doubled-slash-doubles-rows.md)
+- [The drivers' role kept a right that `deploy` had withdrawn](driver-role-keeps-a-withdrawn-right.md)
+- [The drivers' role could destroy versions under any folder `part-*`](driver-role-too-wide.md)
+- [Drivers filled the quota, and no worker ran](drivers-fill-the-quota.md)
+- [Drivers that died after one write were replaced for ever](dying-drivers-outlast-the-patience.md)
+- [A sort committed after `cancel` had exited 0](early-cancel-rests-on-a-sleep.md)
+- [A struct that lost all the fields of one file became null](emptied-struct-becomes-null.md)
+- [An empty file hid a misspelt name](empty-file-has-every-column.md)
+- [Three seconds of Lambda's errors stopped a job](failed-invocations-use-up-the-patience.md)
+- [A first week with no rows left was neither taken nor reported](first-week-without-rows.md)
+- [A table's key of floats refused a week in long digits](float-key-in-long-digits-refused.md)
+- [A command took another driver's result without looking at its input](follower-skips-the-comparison.md)
+- [A second command's drivers, and its `--max-cost`, were under no limit](followers-ignore-the-limit.md)
+- [A standby that froze just before a handover escaped `--max-cost`](frozen-standby-dismissed.md)
+- [Spark gave a `max` that no row has](full-metrics-cut.md)
+- [A repeated `gen` passed Parquet with a damaged footer](gen-passes-a-damaged-footer.md)
+- [Spark's LZ4 was called damaged](hadoop-lz4-chunks.md)
+- [Racing appends took one file through two hard links](hard-links-race.md)
+- [A look-up in many partitions said that a part was lost](index-calls-parts-missing.md)
+- [`append raw/dt=X/` stored null for `dt`](inputs-folder-becomes-null.md)
+- [A result had rows that failed its own condition](kept-word-stored-as-null.md)
+- [A key that had only `NA` was null](key-of-only-null-words.md)
+- [A key was sorted as one type and stored as another](key-stored-otherwise.md)
+- [`--keep-together` divided a key that fitted `--file-size`](key-that-fits-is-divided.md)
+- [A last line was taken for the header](last-line-taken-for-header.md)
+- [A column after the sample had a name that was already bound](late-column-wins-a-name.md)
+- [A late part lay beside a result, and doubled rows for readers of `part-*`](late-part-beside-a-result.md)
+- [A legacy date moved when it became a timestamp](legacy-date-widened.md)
+- [Early days of Spark's legacy calendar were taken for Gregorian ones](legacy-days-renamed.md)
+- [A line inside the quotes of a bad record became a row](lines-of-a-bad-record.md)
+- [One number in a list of strings stopped a week for good](list-element-has-no-type.md)
+- [Listing many files overloads a small server](listing-overloads-a-small-server.md)
+- [`deploy` forgot an input whose policy had been saved again](lone-resource-is-forgotten.md)
+- [A lower `--max-bad-rows` was ignored after the first pass](lower-bad-row-limit-ignored.md)
+- [A manifest listed a part that was lost while it was on its way](manifest-lists-a-lost-part.md)
+- [Workers ran out of memory while they mended a long result](mender-parses-a-long-manifest.md)
+- [One flipped bit in a listing lost a file](misread-listing-loses-records.md)
+- [A spare attempt left a sound row among the bad ones](misread-row-set-aside.md)
+- [A name was sought in one kind of file only](name-lost-beside-text.md)
+- [`append --where` changed the type of a folder's column](narrowing-retypes-folders.md)
+- [Adding a location replaced the worker under running jobs](new-location-replaces-the-worker.md)
+- [A struct of nulls shifted the checks of later columns](null-struct-shifts-checks.md)
+- [An outage of the scratch buckets took twice the patience](old-cells-renew-the-patience.md)
+- [0.6.0 answered wrongly from results of 0.7](old-release-misreads-new-results.md)
+- [A week-old sort was committed while Spark deleted it](old-sort-races-orphan-removal.md)
+- [A table of 0.7 came to store the folder `NULL` as null](old-table-turns-a-word-into-null.md)
+- [An open quote hid the rows of a cut file](open-quote-before-a-cut.md)
+- [`append` failed on, or ignored, what other tools had set up](other-writers-settings.md)
+- [The bill missed workers that waited in an outage](outage-waits-are-not-billed.md)
+- [A file's own column did not win over its folder](own-column-beside-folder.md)
+- [A part that was written again after its check passed for the checked one](part-written-again-after-its-check.md)
+- [A partition was lost beside its twin](partition-beside-its-twin.md)
+- [A partition's folder that lacked a part was sorted without it](partition-hides-missing-part.md)
+- [A result's partitions took the type of other files](partition-retyped-in-merge.md)
+- [`compact` nulled other partitions, and deleted rows came back](partitions-read-by-name.md)
+- [`deploy` refused the worker of a plain build](plain-worker-needs-new-glibc.md)
+- [The Python package dropped arguments in silence](python-drops-arguments.md)
+- [A result of quoted TSV was refused as an INPUT](quoted-tsv-result-refused.md)
+- [The longer reach of `--keep-together` stopped sound jobs](reach-outgrows-a-worker.md)
+- [A worker's read-back gave up at a denial, and kept quiet about an outage](read-backs-neither-wait-nor-tell.md)
+- [A sort got no turn beside a job that a laptop drove](refused-driver-is-in-no-queue.md)
+- [Tries that `--max-cost` refused took a job to twice its limit](refused-tries-pass-the-limit.md)
+- [A scratch bucket that served all but downloads stopped its job](repair-into-an-unreadable-bucket.md)
+- [One part's repairs counted against the others](repairs-counted-together.md)
+- [A replaced driver of `sort --restart` cancelled its successor's job](replaced-driver-restarts-again.md)
+- [A partitioned result was refused for its own folders](result-refuses-own-folders.md)
+- [A result that had lost its manifest and its job's record was sorted as plain files](result-without-records-as-plain-files.md)
+- [A resume joined a job that was at its `--max-cost`](resume-joins-at-its-cost-limit.md)
+- [A local resume committed before the folders of a killed run were synced](resume-skips-folder-syncs.md)
+- [`--select` made a header of a row](select-makes-a-header.md)
+- [`--skip-lines` left out a whole file](skip-lines-drops-file.md)
+- [Slips in the fixes of the relay](slips-in-the-relays-fixes.md)
+- [Slow or busy drivers displaced each other without end](slow-driver-taken-for-dead.md)
+- [A result's note for Spark was untrue](spark-note-untrue.md)
+- [Spark wrote over a confirmed commit on a local disk](spark-renames-over-a-version.md)
+- [`append` changed what only Spark's notes tell](sparks-notes-lost-in-a-table.md)
+- [A stopped `append`'s work was used after its table had changed](stale-batch-is-committed.md)
+- [A sound fleet on a busy machine refused writes](stand-in-503-before-any-fault.md)
+- [A copy with a malformed condition replaced its target](stand-in-copy-ignores-a-malformed-condition.md)
+- [The stand-in cut a copied part short, and ignored the pages of ListParts](stand-in-cuts-a-copied-part.md)
+- [An emptied store served before its copies were made again](stand-in-emptied-store-serves-early.md)
+- [One copy that could not be made locked a restarted fleet](stand-in-failing-copy-locks-the-fleet.md)
+- [A frozen launcher was offered every retry](stand-in-frozen-launcher-takes-every-retry.md)
+- [Each new leader put a repair off by 10 s](stand-in-new-leaders-put-off-a-repair.md)
+- [A driver and its standby ran on one launcher](stand-in-one-launcher-takes-both-drivers.md)
+- [A request could choose code for a worker to run](stand-in-request-chooses-code.md)
+- [On slow disks, a group chose no leader](stand-in-slow-disks-elect-no-leader.md)
+- [A large input pinned files that `--where` ruled out](stretches-keep-skipped-files.md)
+- [`sort` exited 0 with no `_SUCCESS`](success-without-its-marker.md)
+- [A folder's versions forked, or went back](table-forks-or-goes-back.md)
+- [A commit named files that nobody had read back](table-names-unread-files.md)
+- [`append` outlasted `--patience`](table-outlasts-patience.md)
+- [Three fixes for weeks and structs went too far](table-types-go-too-far.md)
+- [A taken file was called changed, though it was not](taken-file-called-changed.md)
+- [The printed command refused a large template](template-too-long-for-its-command.md)
+- [Times in text could not join stored ones](times-of-text-refused.md)
+- [Engines misread the folders of timestamps](timestamp-folders-misread.md)
+- [A later week put a twin's values in another column](twin-in-another-column.md)
+- [`--unique` dropped a result's distinct strings](unique-merge-drops-codes.md)
+- [Many unlike commands for one job fill the quota with drivers (open)](unlike-commands-fill-the-quota.md)
+- [`user.id` was refused in `--where`](user-dot-id-refused.md)
+- [A UUID in capitals matched nothing](uuid-in-capitals.md)
+- [`verify --input` took a filtered row for a bad one](verify-adds-bad-rows-to-filtered.md)
+- [`verify` called sound files of bad rows damaged](verify-blames-misread-bad-rows.md)
+- [`append` committed versions that Spark could not load](versions-that-lock-readers-out.md)
+- [`wait` repeated or revived any relay that it found](wait-repeats-any-relay.md)
+- [Drivers that waited for the store passed `--max-cost`, or used it up](waiting-drivers-pass-the-limit.md)
+- [A week of CSV with no times was refused](week-without-times-refused.md)
+- [`--where` took `v` for `V`](where-confuses-twins.md)
+- [`--where` took an empty string for a null](where-empty-string.md)
+- [`--where` hid a key's type from its guess](where-hides-key-type.md)
+- [`--where` ignored the type that a column was given or had](where-ignores-stored-type.md)
+- [`--where` took two spellings of one double for two values](where-long-double.md)
+- [`--where` compared by the sample, or by each value](where-type-from-sample.md)
+- [`append` rounded whole numbers into a column of floats](whole-numbers-rounded-to-floats.md)
 
 ## Reported, and no bug
 

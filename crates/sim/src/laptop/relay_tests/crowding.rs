@@ -114,3 +114,19 @@ fn the_entry_of_a_command_that_was_killed_while_it_waited_is_deleted() {
         assert_eq!(entries(), 0);
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn many_unlike_commands_for_one_job_leave_room_for_its_workers() {
+    run(async {
+        let job = &small_jobs(1, "--concurrency 16 --scratch-buckets 4")[0];
+        let command = |seconds: u32| Command::with(job, |it| it.patience = seconds * SECOND);
+        let commands = Vec::from_iter((20..42).map(command));
+        within(
+            130 * SECOND,
+            join_all(commands.iter().map(|it| it.sort(false))),
+        )
+        .await;
+        assert!(job.committed_at().is_some(), "known issue");
+    });
+}
