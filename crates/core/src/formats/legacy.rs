@@ -12,6 +12,7 @@
 //! | 8 | 0.7 | drivers in functions, a transform with its rejected rows, a divided listing and tally, and the manifest's index |
 //! | 9 | 0.8 | the manifest's formats 5 and 6, and the values of nested keys in their own types |
 //! | 10 | 0.9 | other rules for storing parts and for typing columns |
+//! | 11 | 0.9.1 | other rules for cancelling and for typing folders |
 //!
 //! A field that an earlier protocol lacks has a default where it is declared.
 
