@@ -14,8 +14,8 @@ use skysort_core::table::{Format, Quote};
 use crate::evidence::delete_all;
 use crate::world::{DATA, World, fixture};
 
-/// They had the protocols 1 to 6, 8 and 9.
-const VERSIONS: [&str; 8] = [
+/// They had the protocols 1 to 6 and 8 to 10.
+const VERSIONS: [&str; 9] = [
     "0.1.0",
     "0.2.0",
     "0.3.0",
@@ -24,6 +24,7 @@ const VERSIONS: [&str; 8] = [
     "0.6.0",
     "0.7.0-dev",
     "0.8.0",
+    "0.9.0",
 ];
 
 /// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
@@ -90,6 +91,20 @@ fn every_command_takes_a_committed_result() {
 
         world.run("sort @out/ @again/").ok();
         world.assert_result("again", &expected);
+    }
+}
+
+/// Its driver died just after the manifest. Readers of such a version's results wait for the marker.
+#[test]
+fn a_result_that_is_finished_after_an_upgrade_gets_its_marker() {
+    for version in &VERSIONS[6..] {
+        for line in ["clean @out/", "sort @in/ @out/"] {
+            let (world, expected) = world_with(version, "committed");
+            delete_all(&world, &[".sweep-", "_SUCCESS"]);
+            world.run(line).ok();
+            assert_eq!(world.names("_SUCCESS").len(), 1, "{version} {line}");
+            world.assert_result("out", &expected);
+        }
     }
 }
 
@@ -177,7 +192,7 @@ fn an_unfinished_job_is_resumed_only_by_its_own_version() {
 
 #[test]
 fn each_release_is_told_by_its_protocol() {
-    for (version, protocol) in VERSIONS.into_iter().zip((1..=6).chain([8, 9])) {
+    for (version, protocol) in VERSIONS.into_iter().zip((1..=6).chain(8..=10)) {
         let record = fixture(&format!("{version}/committed/_job/000001.job.json"));
         let job: Job = unseal(&fs::read(record).unwrap()).unwrap();
         assert_eq!(job.protocol, Protocol(protocol));
@@ -300,6 +315,9 @@ fn a_table_opens_and_merges() {
         ("0.8.0/csv", csv),
         ("0.8.0/parquet", json),
         ("0.8.0/folders", folders),
+        ("0.9.0/csv", csv),
+        ("0.9.0/parquet", json),
+        ("0.9.0/folders", folders),
     ] {
         let world = World::cloud("");
         let cat = |name| String::from_utf8(world.run(&format!("cat @{name}/")).ok().out).unwrap();
@@ -323,6 +341,8 @@ fn results_with_bad_rows_and_partitions_open_merge_and_regain_their_manifests() 
         "0.7.0-dev/partitioned",
         "0.8.0/transformed",
         "0.8.0/partitioned",
+        "0.9.0/transformed",
+        "0.9.0/partitioned",
     ] {
         let world = World::cloud("");
         world.put_fixture("0.7.0-dev/feed", "feed");

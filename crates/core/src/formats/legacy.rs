@@ -9,7 +9,7 @@
 //! | 5 | 0.5 | the mark of a clean-up, and the CRC of each plain part |
 //! | 6 | 0.6 | the job of a manifest that lists no files |
 //! | 7 | | the protocol itself, a job's spec, editions of parts, and that a job with all its parts is never given up |
-//! | 8 | 0.7 | drivers in functions, a transform with its rejected rows, a divided listing and tally, and the manifest's index |
+//! | 8 | 0.7 | drivers in functions, a transform with its rejected rows, a divided listing and tally, the manifest's index, and `_SUCCESS` |
 //! | 9 | 0.8 | the manifest's formats 5 and 6, and the values of nested keys in their own types |
 //! | 10 | 0.9 | other rules for storing parts and for typing columns |
 //! | 11 | 0.9.1 | other rules for cancelling and for typing folders |
@@ -44,6 +44,11 @@ impl Protocol {
     /// Whether a manifest that lists no files names its job.
     pub fn names_empty_result(self) -> bool {
         self >= Self(6)
+    }
+
+    /// Whether such a result gets `_SUCCESS` too.
+    pub fn declares_success(self) -> bool {
+        self >= Self(8)
     }
 
     /// Whether its manifests have format 5 where that applies, and the bytes of a nested key in hexadecimal.

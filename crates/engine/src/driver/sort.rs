@@ -345,7 +345,7 @@ impl Client {
             tokio::join!(self.interruptible(manifest), self.interruptible(clean));
         if let Err(error) = cleaned {
             // Readers wait for that marker, so it is no mere part of the clean-up.
-            if etags.is_some() && stored.protocol() == Protocol::CURRENT {
+            if etags.is_some() && stored.protocol().declares_success() {
                 let mark = async {
                     match output.file(SUCCESS).await? {
                         Some(_) => Ok(()),

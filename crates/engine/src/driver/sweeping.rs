@@ -10,9 +10,9 @@ use futures::{FutureExt, TryFutureExt};
 use skysort_core::commit::Etags;
 use skysort_core::facts::Rejected;
 use skysort_core::formats::job::Outcome;
+use skysort_core::formats::legacy;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
-use skysort_core::formats::{Protocol, legacy};
 use skysort_core::names::{JobId, MANIFEST, Scratch, Series, split_partition};
 use tokio::time::timeout;
 
@@ -98,8 +98,7 @@ impl Output {
         checked: Option<Etags>,
     ) -> Result<()> {
         if let Some(etags) = checked {
-            // The result of an earlier release stays as it is.
-            if stored.protocol() == Protocol::CURRENT {
+            if stored.protocol().declares_success() {
                 self.declare_success().await?;
             }
             let (name, payload) = (stored.generation.sweep(job), seal(&etags).into());
