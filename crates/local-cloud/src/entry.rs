@@ -87,6 +87,8 @@ pub enum Condition {
     Absent,
     Present,
     ETag(String),
+    /// That, and the upload with this record is still open. It must be one that [lies with](object_of_upload) the name.
+    WhileOpen(String, Box<Self>),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -204,6 +206,18 @@ pub fn history_name(name: &str, version: &str) -> String {
 
 /// What the names of open uploads' parts begin with.
 pub const PARTS: &str = ".parts/";
+
+/// What the names of open uploads' records begin with. Their object's name, a slash and their id follow.
+pub const UPLOADS: &str = ".uploads/";
+/// What an upload's id begins with, unless 0.9.0 or earlier opened it.
+pub const UPLOAD_MARK: char = 'u';
+
+/// The object of the upload that has this `record`, if one owner has both. That owner orders an abort and a
+/// completion.
+pub fn object_of_upload(record: &str) -> Option<&str> {
+    let (object, id) = record.strip_prefix(UPLOADS)?.rsplit_once('/')?;
+    id.starts_with(UPLOAD_MARK).then_some(object)
+}
 
 /// The name whose history `record` is part of.
 pub fn name_of_history(record: &str) -> Option<&str> {

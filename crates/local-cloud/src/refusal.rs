@@ -47,6 +47,10 @@ impl Refusal {
         Self::new(S3ErrorCode::NoSuchKey, "No object has this key.")
     }
 
+    pub fn no_such_upload() -> Self {
+        Self::new(S3ErrorCode::NoSuchUpload, "No such upload is open.")
+    }
+
     pub fn no_such_part(parts: usize) -> Self {
         Self {
             code: NO_SUCH_PART.to_owned(),

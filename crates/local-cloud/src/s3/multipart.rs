@@ -20,7 +20,10 @@ use super::{
 };
 use crate::{
     checksum::{Algorithm, Checksum, Coverage},
-    entry::{Assembly, Change, Entry, PARTS, Put, Summary},
+    entry::{
+        Assembly, Change, Condition, Entry, PARTS, Put, Summary, UPLOAD_MARK, UPLOADS,
+        object_of_upload,
+    },
     messages::Access,
     refusal::{Refusal, Result},
     store::Store,
@@ -59,7 +62,7 @@ pub async fn create(
     let coverage = *coverages
         .find(|coverage| asked.is_none_or(|asked| asked == coverage.name()))
         .ok_or_else(|| invalid("The checksum type does not go with the algorithm."))?;
-    let id = hex::encode(rand::random::<[u8; 16]>());
+    let id = format!("{UPLOAD_MARK}{:032x}", rand::random::<u128>());
     let upload = Multipart {
         record: record(&input.bucket, &input.key, &id),
         id,
@@ -212,9 +215,9 @@ pub async fn complete(
     let chunks = bodies.try_flatten().chain(stream::iter([Ok(table.into())]));
     let chunks = chunks.chain(write::unless_outdated(exchange, &input.bucket, &put));
     // An abort that has come meanwhile wins.
-    let (reader, record) = (store.clone(), upload.record.clone());
-    let is_open = async move { reader.stat(&record, None).await?.ok_or_else(no_upload) };
-    let chunks = chunks.chain(stream::once(is_open).try_filter_map(async |_| Ok(None)));
+    if object_of_upload(&upload.record).is_some() {
+        put.condition = Condition::WhileOpen(upload.record.clone(), put.condition.into());
+    }
     let summary = store.put(put, chunks.boxed()).await?;
     exchange.note(|record| record.etag = Some(summary.etag.clone()));
     let name = upload.object.name.clone();
@@ -309,7 +312,7 @@ impl Multipart {
             .store
             .get_record(&record(bucket, key, id))
             .await?;
-        upload.ok_or_else(no_upload)
+        upload.ok_or_else(Refusal::no_such_upload)
     }
 
     fn part_prefix(&self) -> String {
@@ -429,7 +432,7 @@ impl Multipart {
 }
 
 fn records(bucket: &str) -> String {
-    format!(".uploads/{bucket}/")
+    format!("{UPLOADS}{bucket}/")
 }
 
 fn record(bucket: &str, key: &str, id: &str) -> String {
@@ -438,8 +441,4 @@ fn record(bucket: &str, key: &str, id: &str) -> String {
 
 fn invalid(message: &str) -> Refusal {
     Refusal::new(S3ErrorCode::InvalidRequest, message)
-}
-
-fn no_upload() -> Refusal {
-    Refusal::new(S3ErrorCode::NoSuchUpload, "No such upload is open.")
 }

@@ -113,6 +113,10 @@ impl Table {
 
     fn check(&self, name: &str, condition: &Condition) -> Result<()> {
         match (condition, self.entries.get(name)) {
+            (Condition::WhileOpen(record, rest), _) => match self.entries.contains_key(record) {
+                true => self.check(name, rest),
+                false => Err(Refusal::no_such_upload()),
+            },
             (Condition::Absent, Some(_)) => Err(Refusal::precondition_failed()),
             (Condition::ETag(etag), Some((_, old))) if *etag != old.summary.etag => {
                 Err(Refusal::precondition_failed())

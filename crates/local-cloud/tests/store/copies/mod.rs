@@ -1,5 +1,6 @@
 //! A fleet that keeps two copies, as one of three stores or more does unasked.
 
+mod aborts;
 mod clients;
 mod disks;
 mod history;
