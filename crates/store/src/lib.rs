@@ -33,7 +33,7 @@ pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
 pub use claim::Claim;
 pub use copier::Copier;
 pub use copies::{Copies, PartCopy};
-pub use files::TEMPORARY;
+pub use files::{TEMPORARY, is_companion};
 pub use folder::Store;
 pub use location::Location;
 pub use object::{

@@ -498,3 +498,17 @@ fn a_record_with_no_clock_is_of_the_same_sort() {
     });
     assert!(world.run(line).ok().out.starts_with(b"Already sorted"));
 }
+
+#[test]
+fn a_clean_up_leaves_other_programs_hidden_files_in_the_folders() {
+    let world = World::local();
+    world.put("in/a.csv", b"k,p\n2,a\n1,a\n");
+    world.run("sort in out --by k --partition-by p").ok();
+    let hidden = world.names("out/p=a/part-")[0].replace("/part-", "/.part-");
+    let others = ["Ab3xYz", "crc", "swp"].map(|end| format!("{hidden}.{end}"));
+    others.iter().for_each(|name| world.put(name, b"mine"));
+    world.put(&format!("{hidden}.aB3dE6.skysort"), b"half");
+    world.put(&format!("{hidden}.label"), b"late");
+    world.run("clean out").ok();
+    assert_eq!(world.names("/.part-"), others);
+}

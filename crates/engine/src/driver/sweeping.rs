@@ -21,7 +21,7 @@ use super::queue;
 use crate::commit::RECORD_PATIENCE;
 use crate::error::{Error, Result};
 use crate::fate;
-use crate::store::{Condition, NO_BUCKET, Store, StoreError};
+use crate::store::{Condition, NO_BUCKET, Store, StoreError, is_companion};
 
 /// rsync names its temporary files as early releases did. One that has lain untouched so long is no copy under way.
 const LONGEST_COPY_PAUSE: Duration = Duration::from_secs(24 * 3600);
@@ -57,9 +57,8 @@ impl Sweep {
         if store.is_local() && parts != Series::Parts.prefix(job) {
             // Labels and temporary files lie beside the parts, in folders that a later job may share.
             let hidden = format!(".{}", Series::Parts.prefix(job));
-            store
-                .delete_where(&parts, |it| split_partition(it).1.starts_with(&hidden))
-                .await?;
+            let is_own = |it: &str| split_partition(it).1.starts_with(&hidden) && is_companion(it);
+            store.delete_where(&parts, is_own).await?;
         }
         let rejected = Rejected::prefix(job);
         let is_own = |name: &str| name.starts_with(&work) || fate::is_file_of(job, name);

@@ -30,6 +30,11 @@ const REMOVALS_AT_ONCE: usize = 8;
 /// What the name of a temporary file ends with.
 pub const TEMPORARY: &str = ".skysort";
 
+/// Whether a hidden file that is named after an object is its label or a temporary file, and not another program's.
+pub fn is_companion(name: &str) -> bool {
+    name.ends_with(".label") || name.ends_with(TEMPORARY)
+}
+
 pub(super) struct Files {
     pub root: PathBuf,
 }
@@ -174,9 +179,8 @@ impl Backend for Files {
                 ..Query::default()
             },
         )?;
-        let is_own = |name: &String| name.ends_with(".label") || name.ends_with(TEMPORARY);
         let names = hidden.objects.into_iter().map(|file| file.path);
-        let names = Vec::from_iter(names.filter(is_own));
+        let names = Vec::from_iter(names.filter(|it| is_companion(it)));
         self.delete(&names).await.map(drop)
     }
 }
