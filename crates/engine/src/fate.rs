@@ -42,9 +42,7 @@ pub(crate) async fn decision(store: &Store, name: &str) -> Result<Option<Decisio
 
 /// The record called `name`, whose damage ends a job, and so must not be a matter of misreads.
 pub(crate) async fn sealed<T: DeserializeOwned>(store: &Store, name: &str) -> Result<T> {
-    let bytes = stored_bytes(store, name, |it| unseal::<T>(it).is_ok()).await?;
-    unseal(&bytes.ok_or_else(|| StoreError::Missing(store.url(name)))?)
-        .map_err(|damage| StoreError::Damaged(store.url(name), damage.to_string()))
+    store.fetch_surely(name, unseal).await
 }
 
 /// The object called `name`, if there is one. Bytes that are not sound are read until they are, or
@@ -158,7 +156,7 @@ pub(crate) async fn listing(
 
 /// The manifest, whichever job's it is.
 pub(crate) async fn manifest(store: &Store) -> Result<Option<Manifest>> {
-    optional(store.fetch(MANIFEST, 0..END, Manifest::decode).await)
+    optional(store.fetch_surely(MANIFEST, Manifest::decode).await)
 }
 
 /// The manifest in `folder`, for a reader of the result. One with no checksum of its own has one in
@@ -169,7 +167,7 @@ pub(crate) async fn trusted_manifest(store: &Store, folder: &str) -> Result<Mani
     let mut rereads = Rereads::none();
     let mut last = None;
     loop {
-        let (manifest, is_sealed) = store.fetch(&name, 0..END, parse).await?;
+        let (manifest, is_sealed) = store.fetch_surely(&name, parse).await?;
         if manifest.files.is_empty() && is_left_over(store, folder, &manifest).await? {
             let cause = "it lists no files, and is not the result of the job that is there now; \
                          delete either the manifest or the records in _job/";
@@ -247,7 +245,7 @@ pub(crate) async fn manifest_with(store: &Store, name: &str, crc32: u32) -> Resu
         check_manifest(bytes, crc32)?;
         Manifest::decode(bytes)
     };
-    store.fetch(name, 0..END, parse).await
+    store.fetch_surely(name, parse).await
 }
 
 /// That of the last job that was begun in `folder`.

@@ -127,7 +127,30 @@ impl Store {
         range: Range<u64>,
         parse: impl Fn(&[u8]) -> Result<T, Damage>,
     ) -> Result<T> {
+        (self.reread(name, range, parse, &mut Rereads::none())).await
+    }
+
+    /// The same for a whole object, whose damage ends a job or blames a result. It is damaged only if the
+    /// readings agree, and is otherwise unavailable.
+    pub async fn fetch_surely<T>(
+        &self,
+        name: &str,
+        parse: impl Fn(&[u8]) -> Result<T, Damage>,
+    ) -> Result<T> {
         let mut rereads = Rereads::none();
+        match self.reread(name, 0..END, parse, &mut rereads).await {
+            Err(damage @ StoreError::Damaged(..)) => Err(rereads.blame(&self.url(name), damage)),
+            fetched => fetched,
+        }
+    }
+
+    async fn reread<T>(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        parse: impl Fn(&[u8]) -> Result<T, Damage>,
+        rereads: &mut Rereads<u32>,
+    ) -> Result<T> {
         loop {
             let reader = self.open(name, range.clone(), None).await?;
             let bytes = reader.read_to_end().await?;

@@ -83,3 +83,25 @@ fn misreads_of_an_outcome_destroy_no_job() {
     assert_eq!(world.names("out/part-"), parts);
     world.assert_result("out", &expected);
 }
+
+/// Whoever calls a record damaged advises a restart, or a sort elsewhere.
+#[test]
+fn misreads_of_a_job_or_a_manifest_are_an_outage() {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    let assert_outage = |world: &World, record: &str, lines: &[&str]| {
+        world.set_faults(&format!("--flip-byte 100% --fault-keys {record}"));
+        for line in lines {
+            let ran = world.run(line).fails(1, &[record, "from one read to the next"]);
+            assert!(!ran.err.contains("damaged"), "{line}: {}", ran.err);
+        }
+        world.set_faults("");
+    };
+    world.run_until_upload(&sort(), "outcome.json");
+    let lines = ["status @out/", "resume @out/", &sort(), "cancel @out/"];
+    assert_outage(&world, "job.json", &lines);
+    world.run(&sort()).ok();
+    let lines = ["verify @out/", "files @out/", "sort @out/ @again/"];
+    assert_outage(&world, "_manifest.json", &lines);
+    world.assert_result("out", &expected);
+}

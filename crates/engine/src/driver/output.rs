@@ -18,7 +18,7 @@ use skysort_core::facts::{REJECTED, Rejected};
 use skysort_core::formats::Protocol;
 use skysort_core::formats::job::{Decision, Dropped, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
 use skysort_core::input::{InputFile, is_list};
 use skysort_core::lifecycle::Action::Observe;
@@ -34,7 +34,7 @@ use super::observing::recorded;
 use super::stages::Stages;
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::fate;
-use crate::store::{Condition, END, Payload, Store, StoreError, optional};
+use crate::store::{Condition, Payload, Store, StoreError, optional};
 
 /// So few intermediates are listed all at once, since a listing of each step would ask every
 /// scratch bucket again.
@@ -138,7 +138,7 @@ impl Output {
 
     pub async fn generation(&self, generation: Generation) -> Result<StoredJob> {
         let (name, first) = (generation.job(), generation.outcome());
-        let record = self.store.fetch(&name, 0..END, unseal);
+        let record = fate::sealed(&self.store, &name);
         let (record, first) = tokio::join!(record, fate::decision(&self.store, &first));
         let mut stored = match record {
             Ok(job) => StoredJob::new(generation, job),

@@ -2,13 +2,12 @@
 
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::formats::sealed::unseal;
 use skysort_core::input::InputFile;
 use skysort_core::names::{JobId, MANIFEST};
 use skysort_tables::{lacks_spellings, recall_spellings};
 
 use crate::fate;
-use crate::store::{END, Store, StoreError};
+use crate::store::{Store, StoreError};
 
 /// The manifest in `folder`. If it does not say how its folders were spelt, its job's record may.
 pub(super) async fn manifest(store: &Store, folder: &str) -> Result<Manifest, StoreError> {
@@ -38,7 +37,7 @@ async fn input_of(
         return Ok(None);
     };
     let name = format!("{folder}{}", generation.job());
-    let job: Job = store.fetch(&name, 0..END, unseal).await?;
+    let job: Job = fate::sealed(store, &name).await?;
     if job.id != id {
         return Ok(None);
     }
