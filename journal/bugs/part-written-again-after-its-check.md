@@ -13,5 +13,5 @@
   It also took a job of 20 MB in files of 200 kB from 1 s to 37 s, and one of 500 partitions from 2 s to 26 s (measured, with the waits in the way of later uploads).
 - **Not built:** A listing of each part's uploads after that wait, to abort them, would close it on S3 too. It would guard against a second write that the store damages, and not against the same damage to the first.
   Reading every part once more after the manifest would only move the last check, for a fourth pass (both reasoned).
-- **Test:** `a_part_that_is_written_again_after_its_check_is_checked_again` in `crates/cli/tests/jobs/repairs.rs`.
+- **Test:** `a_part_that_is_written_again_after_its_check_is_checked_again` in `crates/cli/tests/jobs/repairs.rs`. The case `upload_again` of the Python test above is expected to fail. Its proxy gives both writes one date, so that a slow machine shows it too.
 - **Cost:** Reasoned: 18 bytes in each receipt, and no request.

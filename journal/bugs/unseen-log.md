@@ -8,5 +8,8 @@
   What is still in doubt is refused, until the log may be seen or the user passes `--allow-unseen-log`.
 - **Wrong guess:** That the survey could refuse. A function's role covers only the INPUTs, so it always gets that 403. The command looks, with the user's own credentials.
 - **Limits:** One plain file of Spark's, or one a write, cannot be told from Delta's, and needs the option. Files that were adopted by a table keep their names, and pass: `test_a_table_whose_log_may_not_be_seen_is_refused` is still expected to fail. Spark's plain and streaming writes were run to see their names, and Delta Lake was not.
+- **Why no fix is possible for those:** Take a table's partition whose files have plain names and whose log gets a 403, and a plain folder with the same files, whose user has rights to that prefix alone. Every request that skysort may make is answered alike in both.
+  So are all requests in and above a folder whose log is kept elsewhere, since nothing there points to the log. To refuse the one is to refuse the other, and so every input of a user with narrow rights, or every folder. The same holds for [a file that every listing omits](cut-xml.md).
+  `files_whose_log_lies_elsewhere_are_refused` in `crates/cli/tests/jobs/stated_limits.rs` is expected to fail too.
 - **Test:** `tests/interop/test_unseen_markers.py`.
 - **Cost:** One listing for each table whose partitions or files are named, and up to 17 more after a 403. The bill leaves them out.

@@ -1,13 +1,15 @@
 """However late a worker's request arrives, it puts no file beside a result."""
 
 import json
+import os
 import re
+import threading
 import uuid
 from urllib.parse import unquote_to_bytes
 
 import pytest
 from killing import deliver, kill_at
-from support import assert_result, client, expect, known_issue, serving, upload_records
+from support import START_SECONDS, assert_result, client, expect, known_issue, running, serving, upload_records
 
 
 def landing(name):
@@ -234,15 +236,77 @@ def test_a_cancel_that_may_not_abort_an_upload_says_so(skysort, stand_in):
     assert "can still become a file" in told and "s3:AbortMultipartUpload" in told
 
 
-@known_issue
-@pytest.mark.parametrize(
-    ("refused", "status", "code"),
-    [(r"DELETE .*uploadId", 403, "AccessDenied"), (r"POST .*/part-.*\?uploads", 501, "NotImplemented")],
-)
-def test_a_late_part_does_not_land_where_it_cannot_be_aborted(skysort, stand_in, refused, status, code):
+NO_ABORTS = r"DELETE .*uploadId"
+NOR_LISTINGS = NO_ABORTS + r"|GET .*\?uploads"
+
+
+@pytest.mark.parametrize("denied", [NO_ABORTS, NOR_LISTINGS])
+def test_a_late_part_does_not_land_where_it_cannot_be_aborted(skysort, job, denied):
+    expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
+    with refusing(denied, 403, "AccessDenied", job.env) as url:
+        env = job.env | {"AWS_ENDPOINT_URL": url}
+        late = kill_at(landing("/part-"), env, *job.sort)
+        skysort(env, "cancel", job.output, "--patience=10s")
+    deliver(late, job.env)
+    assert not job.names("/part-")
+    skysort(job.env, *job.sort, "--restart")
+    assert_result(job.s3, job.bucket, "out/", expected)
+
+
+def test_nor_does_one_whose_piece_was_slow_if_uploads_cannot_be_listed_either(skysort, stand_in):
+    job, completions = Job(stand_in), []
+    has_note, has_asked, is_cancelled, has_piece = (threading.Event() for _ in range(4))
+    upload_records(job.s3, job.bucket, ["in/a"], 1000)
+
+    def answer(exchange):
+        request = f"{exchange.command} {exchange.path}"
+        is_piece = re.match(r"PUT .*/part-.*uploadId", request)
+        if is_piece or has_asked.is_set():
+            (is_cancelled if is_piece else has_piece).wait(START_SECONDS)
+        if re.match(landing("/part-"), request):
+            completions.append(exchange)
+            return exchange.reply(400)
+        if re.match(r"PUT .*/uploads/", request):
+            has_note.set()
+        # The last of a worker's reads, before it takes its part to be wanted.
+        is_asking = has_note.is_set() and re.match(r"HEAD .*\.job\.json", request)
+        exchange.forward(url)
+        if is_asking:
+            has_asked.set()
+        if is_piece:
+            has_piece.set()
+        return None
+
+    with refusing(NOR_LISTINGS, 403, "AccessDenied", stand_in) as url, serving(answer) as slow:
+        command = [os.environ["SKYSORT"], *job.sort, "--patience=5m"]
+        with running(command, stand_in | {"AWS_ENDPOINT_URL": slow}) as sort:
+            assert has_asked.wait(START_SECONDS)
+            skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output, "--patience=10s")
+            is_cancelled.set()
+            sort.wait(START_SECONDS)
+    for late in completions:
+        deliver(late, stand_in)
+    assert not job.names("/part-")
+
+
+def test_an_upload_that_cannot_be_aborted_does_not_keep_the_others_open(skysort, stand_in):
     job = Job(stand_in)
     upload_records(job.s3, job.bucket, ["in/a"], 1000)
-    with refusing(refused, status, code, stand_in) as url:
+    late = kill_at(landing("/part-"), stand_in, *job.sort)
+    stem = re.search(r"out/part-\w+-", late.path)[0]
+    for cell in range(1, 1100):
+        job.s3.create_multipart_upload(Bucket=job.bucket, Key=f"{stem}{cell:08}.dat")
+    with refusing(r"(DELETE|PUT) .*/part-\w+-00000001", 400, "KeyTooLongError", stand_in) as url:
+        told = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output).stderr
+    assert "cannot be aborted" in told
+    assert job.uploads() == [f"{stem}00000001.dat"]
+
+
+@known_issue
+def test_a_late_part_does_not_land_on_a_store_that_has_no_uploads(skysort, stand_in):
+    job = Job(stand_in)
+    upload_records(job.s3, job.bucket, ["in/a"], 1000)
+    with refusing(r"POST .*/part-.*\?uploads", 501, "NotImplemented", stand_in) as url:
         env = stand_in | {"AWS_ENDPOINT_URL": url}
         late = kill_at(landing("/part-"), env, *job.sort)
         skysort(env, "cancel", job.output, "--patience=10s")
@@ -250,25 +314,42 @@ def test_a_late_part_does_not_land_where_it_cannot_be_aborted(skysort, stand_in,
     expect(not job.names("/part-"))
 
 
-def test_a_part_that_is_put_again_just_after_its_check_is_checked_again(skysort, stand_in):
-    job, harmed = Job(stand_in), []
+def put_again(s3, where, sound):
+    s3.put_object(**where, Body=sound["Body"].read(), Metadata=sound["Metadata"])
+
+
+def upload_again(s3, where, sound):
+    upload = where | {"UploadId": s3.create_multipart_upload(**where, Metadata=sound["Metadata"])["UploadId"]}
+    etag = s3.upload_part(**upload, PartNumber=1, Body=sound["Body"].read())["ETag"]
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+
+
+@pytest.mark.parametrize("store_again", [put_again, pytest.param(upload_again, marks=known_issue)])
+def test_a_part_that_is_put_again_just_after_its_check_is_checked_again(skysort, stand_in, store_again):
+    job, harmed, dates = Job(stand_in), [], {}
     expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
 
     def set_faults(faults):
         job.s3.put_object(Bucket="local-cloud-control", Key="faults", Body=faults)
+
+    def keep_dates(body):
+        """However slow the machine is, both writes are dated within one second."""
+        entry = rb"(<Key>[^<]*part-[^<]*</Key>)(.*?<LastModified>)([^<]*)"
+        return re.sub(entry, lambda it: it[1] + it[2] + dates.setdefault(it[1], it[3]), body)
 
     def answer(exchange):
         if exchange.command == "PUT" and ".outcome." in exchange.path and not harmed:
             harmed.append({"Bucket": job.bucket, "Key": job.names("/part-")[0]})
             sound = job.s3.get_object(**harmed[0])
             set_faults("--corrupt-object 100% --damage-keys part-")
-            job.s3.put_object(**harmed[0], Body=sound["Body"].read(), Metadata=sound["Metadata"])
+            store_again(job.s3, harmed[0], sound)
             set_faults("")
-        exchange.forward(stand_in["AWS_ENDPOINT_URL"])
+        exchange.forward(stand_in["AWS_ENDPOINT_URL"], change=keep_dates)
 
     with serving(answer) as url:
         skysort(stand_in | {"AWS_ENDPOINT_URL": url}, *job.sort)
     assert harmed
+    expect(job.s3.get_object(**harmed[0])["Body"].read() == expected)
     assert_result(job.s3, job.bucket, "out/", expected)
 
 

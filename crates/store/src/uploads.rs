@@ -5,23 +5,25 @@
 //! answer a no, and then [revokes](Store::revoke), knows that no such object will land from then on.
 //!
 //! Where a listing [would not show](Store::hides_uploads) the upload, the writer stores a note of it before it asks.
+//! Where it may not be aborted, its piece is emptied, which fails a completion that is on its way.
 
 mod listing;
 mod notes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use skysort_core::names::PART;
 use skysort_core::safeguard::Safeguard;
 use tokio::time::timeout;
 
 use super::policy::{Backoff, Op};
 use super::stripes::Stripe;
-use super::{Condition, Fault, OpenUpload, Payload, Result, Store, StoreError, Written};
+use super::{Condition, DENIED, Fault, OpenUpload, Payload, Result, Store, StoreError, Written};
 
 const ABORTS_AT_ONCE: usize = 32;
 /// How long a writer that has work to do waits for an abort.
@@ -36,6 +38,8 @@ pub(super) struct Uploads {
     are_unlisted: AtomicBool,
     /// Whether the user has been told that some cannot be aborted.
     stay: AtomicBool,
+    /// Whether the store has denied an abort to the end of its patience, so that no other denial is waited out.
+    aborts_are_denied: AtomicBool,
     /// Whether the store has refused one as a request that it does not know.
     are_unsupported: AtomicBool,
 }
@@ -60,7 +64,7 @@ impl Store {
     ) -> Result<Option<Written>> {
         let mut backoff = Backoff::new(self.policy());
         loop {
-            match self.create_once(name, payload, notes, is_wanted()).await {
+            match self.create_once(name, payload, notes, &is_wanted).await {
                 // A completion whose reply was lost has ended the upload too.
                 Ok(Some(Written::Missing)) if self.head(name).await?.is_some() => {
                     return Ok(Some(Written::Conflict));
@@ -80,12 +84,12 @@ impl Store {
         }
     }
 
-    async fn create_once(
+    async fn create_once<F: Future<Output = Result<bool>>>(
         &self,
         name: &str,
         payload: &Payload,
         notes: Option<&str>,
-        is_wanted: impl Future<Output = Result<bool>>,
+        ask: impl Fn() -> F,
     ) -> Result<Option<Written>> {
         let payload = &Payload {
             abandon: payload.abandon.child_token(),
@@ -97,14 +101,19 @@ impl Store {
             if let Some(note) = &note {
                 Box::pin(upload.store_note(note)).await?;
             }
-            is_wanted.await
+            ask().await
         };
         let is_wanted = is_wanted.inspect(|answer| {
             if !matches!(answer, Ok(true)) {
                 payload.abandon.cancel();
             }
         });
-        let written = match futures::join!(Box::pin(upload.send()), Box::pin(is_wanted)) {
+        let (part, mut is_wanted) = futures::join!(Box::pin(upload.send()), Box::pin(is_wanted));
+        // Who may not list uploads seldom may abort them, and may have emptied the piece before it landed.
+        if note.is_some() && matches!((&part, &is_wanted), (Ok(Some(_)), Ok(true))) {
+            is_wanted = Box::pin(ask()).await;
+        }
+        let written = match (part, is_wanted) {
             (_, Ok(false)) => Ok(None),
             (_, Err(error)) | (Err(error), _) => Err(error),
             (Ok(part), Ok(true)) => upload.complete(part, &Condition::Absent).await.map(Some),
@@ -190,8 +199,27 @@ impl Store {
             return Ok(());
         }
         let is_chosen = |it: &OpenUpload| is_chosen(&it.name);
-        let aborts = self.abort_uploads(&self.stripes.own, "", &is_chosen);
+        let revoke = |upload| self.revoke_upload(upload).boxed();
+        let aborts = self.end_uploads(&self.stripes.own, "", &is_chosen, &revoke);
         self.unless_they_stay(aborts.boxed().await)
+    }
+
+    /// Aborts an upload, or else empties its piece and tells the user. It is refused only if both are
+    /// denied, as they would be for every other.
+    async fn revoke_upload(&self, OpenUpload { name, id }: OpenUpload) -> Result<()> {
+        let aborted = self.abort_upload(&self.stripes.own, &name, &id).await;
+        (self.uploads().aborts_are_denied).fetch_or(is_denied(&aborted), Relaxed);
+        // A local completion does not name its piece, and would make a file of an empty one.
+        if aborted.is_ok() || self.is_local() {
+            return self.unless_they_stay(aborted);
+        }
+        self.unless_they_stay(aborted)?;
+        let (empty, condition) = (Vec::new().into(), Condition::InUpload(id));
+        match self.write(&name, &empty, &condition).await.map(drop) {
+            emptied if is_denied(&emptied) => emptied,
+            Err(StoreError::Missing(_) | StoreError::Refused(..)) => Ok(()),
+            emptied => emptied,
+        }
     }
 
     /// What has come of some aborts. If they were refused, the user is told.
@@ -209,7 +237,16 @@ impl Store {
     }
 
     pub(super) async fn abort_upload(&self, stripe: &Stripe, name: &str, id: &str) -> Result<()> {
-        let abort = || stripe.unless_deleted(stripe.backend.abort_upload(name, id));
+        let at_once = |fault| match fault {
+            Fault::Denied(cause) if stripe.uploads.aborts_are_denied.load(Relaxed) => {
+                Fault::Refused(cause)
+            }
+            fault => fault,
+        };
+        let abort = || {
+            let abort = stripe.backend.abort_upload(name, id);
+            stripe.unless_deleted(abort.map_err(at_once).boxed())
+        };
         let (backoff, op) = (self.deletion_backoff(name), Op::Delete { keys: 1 });
         (self.policy())
             .run_with(backoff, op, || stripe.url(name), abort)
@@ -223,14 +260,27 @@ impl Store {
         name: &str,
         is_chosen: &(dyn Fn(&OpenUpload) -> bool + Sync),
     ) -> Result<()> {
-        let mut passed = None;
+        let abort = |it: OpenUpload| {
+            async move { self.abort_upload(stripe, &it.name, &it.id).await }.boxed()
+        };
+        self.end_uploads(stripe, name, is_chosen, &abort).await
+    }
+
+    /// Has `end` see to each of those once. One that it leaves open does not hide the rest.
+    async fn end_uploads<'a>(
+        &self,
+        stripe: &Stripe,
+        name: &str,
+        is_chosen: &(dyn Fn(&OpenUpload) -> bool + Sync),
+        end: &(dyn Fn(OpenUpload) -> BoxFuture<'a, Result<()>> + Sync),
+    ) -> Result<()> {
+        let (mut passed, mut seen) = (None, BTreeSet::new());
         loop {
             let (page, has_more) = self.list_uploads(stripe, name, passed.as_ref()).await?;
-            let (chosen, mut others): (Vec<_>, Vec<_>) = (page.into_iter())
-                .partition(|it| (name.is_empty() || it.name == name) && is_chosen(it));
-            let aborts = chosen.iter();
-            let aborts =
-                Vec::from_iter(aborts.map(|it| self.abort_upload(stripe, &it.name, &it.id)));
+            let (chosen, mut others): (Vec<_>, Vec<_>) = page.into_iter().partition(|it| {
+                (name.is_empty() || it.name == name) && is_chosen(it) && seen.insert(it.clone())
+            });
+            let aborts = Vec::from_iter(chosen.iter().cloned().map(end));
             let aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
             aborts.try_collect::<()>().await?;
             if !has_more {
@@ -297,6 +347,10 @@ impl Pending<'_> {
 
 /// Why a write fails once its payload has been abandoned.
 pub(super) const ABANDONED: &str = "the upload was abandoned";
+
+fn is_denied(answer: &Result<()>) -> bool {
+    matches!(answer, Err(StoreError::Refused(_, cause)) if cause.starts_with(DENIED))
+}
 
 /// Whether the `cause` of a refusal is that the store has no such request, or not with these headers.
 fn is_unsupported(cause: &str) -> bool {

@@ -5,7 +5,7 @@ use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::names::without_home;
 
 use super::{ABORTS_AT_ONCE, Pending};
-use crate::{Condition, END, Result, Store, StoreError};
+use crate::{Condition, END, OpenUpload, Result, Store, StoreError};
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Note {
@@ -39,7 +39,7 @@ impl Store {
                 }
                 note => note?,
             };
-            self.abort_upload(&self.stripes.own, &name, &upload).await
+            self.revoke_upload(OpenUpload { name, id: upload }).await
         };
         let aborts = stream::iter(Vec::from_iter(notes.iter().map(abort)));
         let aborted = aborts.buffer_unordered(ABORTS_AT_ONCE).try_collect().await;

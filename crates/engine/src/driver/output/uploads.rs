@@ -15,11 +15,8 @@ impl StoredJob {
         if !store.hides_uploads() {
             return Ok(());
         }
-        let notes = match store.objects(&id.uploads_folder()).await {
-            // The clean-up tells of a part of the store that is dead.
-            Err(StoreError::Dead(..)) => Vec::new(),
-            notes => notes?,
-        };
+        // This leaves out a dead bucket, of which the clean-up tells.
+        let notes = store.objects(&id.uploads_folder()).await?;
         let notes = Vec::from_iter(notes.into_iter().map(|it| it.path));
         store.revoke_noted(&notes).await
     }
