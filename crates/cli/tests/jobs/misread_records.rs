@@ -92,7 +92,9 @@ fn misreads_of_a_job_or_a_manifest_are_an_outage() {
     let assert_outage = |world: &World, record: &str, lines: &[&str]| {
         world.set_faults(&format!("--flip-byte 100% --fault-keys {record}"));
         for line in lines {
-            let ran = world.run(line).fails(1, &[record, "from one read to the next"]);
+            let ran = world
+                .run(line)
+                .fails(1, &[record, "from one read to the next"]);
             assert!(!ran.err.contains("damaged"), "{line}: {}", ran.err);
         }
         world.set_faults("");
