@@ -26,6 +26,7 @@ use skysort_core::relay::Call;
 use skysort_core::report::Report;
 use skysort_core::scheduler::PassProgress;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Writer};
 
 use super::lease::{LAPSE, PERIOD};
@@ -152,7 +153,11 @@ impl Sessions {
         // The store tells only ages, so any time will do that is later than they reach back.
         let now = Duration::from_secs(u32::MAX.into());
         let mut table = AttemptTable::new(session, now, prices, Duration::MAX);
-        let news = self.read(Known::new(&table, purpose)).await?;
+        let known = Known::new(&table, purpose);
+        let news = match purpose {
+            Purpose::Look | Purpose::Archive => Box::pin(self.read_within_patience(known)).await?,
+            Purpose::Run | Purpose::Follow => self.read(known).await?,
+        };
         let mut sessions = self.stored.values();
         table.set_prices(sessions.find_map(|(it, _)| it.prices).unwrap_or(prices));
         self.replay(news, &mut table);
@@ -361,6 +366,25 @@ impl Sessions {
             records,
             unreadable,
         })
+    }
+
+    /// The same, for a command that someone waits for. Each record that does not answer is passed over after
+    /// a while, so only a request beside them can count an outage against the patience.
+    async fn read_within_patience(&mut self, known: Known) -> Result<News> {
+        let (store, record) = (self.store.clone(), self.generation.job());
+        let done = CancellationToken::new();
+        let read = async {
+            let news = self.read(known).await;
+            done.cancel();
+            news
+        };
+        let ask = async {
+            while timeout(PERIOD, done.cancelled()).await.is_err() {
+                store.head(&record).await?;
+            }
+            Ok(())
+        };
+        Ok(tokio::try_join!(read, ask)?.0)
     }
 
     /// Takes `news` into `table`.

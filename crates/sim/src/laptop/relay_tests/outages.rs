@@ -81,3 +81,33 @@ fn the_silence_of_drivers_that_can_store_nothing_counts_towards_the_patience() {
         assert_eq!(kind(end), Some(ErrorKind::Outage));
     });
 }
+
+#[test]
+fn cancel_and_status_keep_to_their_patience_whenever_an_outage_begins() {
+    let patience = 20 * SECOND;
+    for (millis, cancels) in (0..3000)
+        .step_by(50)
+        .flat_map(|it| [(it, true), (it, false)])
+    {
+        run(async {
+            let many = Scenario {
+                workers: Some(100),
+                ..scenario("")
+            };
+            let job = Tenant::new(&World::new(many), 0, false);
+            within(6 * SECOND, on_laptop(&job).sort(false)).await;
+            let command = Command::with(&job, |it| it.patience = patience);
+            let mut ask = pin!(async {
+                match cancels {
+                    true => command.cancel().await,
+                    false => command.status().await.map(drop),
+                }
+            });
+            if within(millis * SECOND / 1000, &mut ask).await.is_none() {
+                set_faults(&job, "--outage");
+                let end = within(patience + 10 * SECOND, ask).await;
+                assert!(end.is_some(), "it went on, from {millis} ms");
+            }
+        });
+    }
+}
