@@ -3,7 +3,7 @@
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::Protocol;
-use skysort_core::formats::job::Job;
+use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::session::Request;
 use skysort_core::input::{self, Input, Sample, Share, Skipped, Survey};
 use skysort_core::lifecycle::{Command, State};
@@ -23,6 +23,7 @@ use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::limit::filters;
 use super::output::{Output, StoredJob, is_harmless, not_empty};
 use super::queue::Queue;
+use super::relay::Relay;
 use super::sweeping::Sweep;
 use super::{Client, Fleet, SortRequest, check_disk};
 use crate::error::{ErrorKind, Remedy, Result};
@@ -253,24 +254,38 @@ impl Client {
         ledger: &mut Ledger,
     ) -> Result<()> {
         if !open.is_new {
-            return self.check_not_cancelled().await;
+            return self.interruptible(self.check_not_cancelled()).await;
         }
+        let is_free = self.interruptible(self.clear_place(open)).await?;
+        (self.lingering(Box::pin(self.offer(open, request, is_free, ledger)))).await?;
+        open.check_same(request, input)
+    }
+
+    /// Checks the store and ends the job before. Says whether the new one may follow that.
+    async fn clear_place(&self, open: &mut OpenJob) -> Result<bool> {
+        open.output.check_store(open.stored.job()?).await?;
+        let Some(previous) = &mut open.previous else {
+            return Ok(true);
+        };
+        // That job may be the one which this driver's successor has begun.
+        self.check_on_duty().await?;
+        self.make_way(&open.output, previous, false).await
+    }
+
+    /// Stores the new job if its place `is_free`, and ends it again if its relay has been cancelled.
+    async fn offer(
+        &self,
+        open: &mut OpenJob,
+        request: &SortRequest,
+        is_free: bool,
+        ledger: &mut Ledger,
+    ) -> Result<()> {
         let mut job = Job {
             output: Some(open.output.url()),
             request: Some(self.record_of(request)),
             ..open.stored.job()?.clone()
         };
-        let offered = job.id;
-        open.output.check_store(&job).await?;
-        let mut previous = open.previous.take();
-        let is_free = match &mut previous {
-            Some(previous) => {
-                // That job may be the one which this driver's successor has begun.
-                self.check_on_duty().await?;
-                self.make_way(&open.output, previous, false).await?
-            }
-            None => true,
-        };
+        let (offered, previous) = (job.id, open.previous.take());
         open.stored = match &previous {
             Some(previous) if !is_free => previous.clone(),
             _ => {
@@ -303,7 +318,20 @@ impl Client {
         }
         open.output = open.output.of(&open.stored);
         tracing::info!(job = %offered, won = open.is_new, "offered a new job");
-        open.check_same(request, input)
+        Ok(())
+    }
+
+    /// Ends the `stored` job if it was [forestalled](Relay::was_forestalled), which its first driver did
+    /// not live to do. Gives its outcome then.
+    pub(super) async fn end_forestalled(
+        &self,
+        output: &Output,
+        stored: &StoredJob,
+    ) -> Result<Option<Outcome>> {
+        let mut stored = stored.clone();
+        let is_ended = Relay::was_forestalled(&output.store, &stored).await?
+            && self.make_way(output, &mut stored, false).await?;
+        Ok(stored.outcome.filter(|_| is_ended))
     }
 
     /// Ends the `previous` job, unless this `is_preview`, and says whether a new one may follow it.

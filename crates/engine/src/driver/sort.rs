@@ -28,7 +28,7 @@ use super::committing::Ending;
 use super::ledger::Ledger;
 use super::limit::{filters, tell_spent};
 use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
-use super::relay::Subject;
+use super::relay::{Relay, Subject};
 use super::request::Occupant;
 use super::sessions::{Purpose, Sessions};
 use super::sweeping::Sweep;
@@ -171,22 +171,30 @@ impl Client {
     pub(super) async fn sort_here(&self, request: &SortRequest) -> Result<Sorted> {
         // A job that has begun since the command did may be its own, or that of a later one.
         let to_replace = request.found.filter(|_| request.options.restart);
-        let join_instead = async || {
+        let latest = async || {
+            let output = self.access(&request.output, &[]).await?.output();
+            Ok((output.latest().await?, output))
+        };
+        // Or it may be the late work of a sort that was cancelled before this command began.
+        let begin_again = async || {
+            let forestalled = async {
+                let (Some(stored), output) = latest().await? else {
+                    return Ok(None);
+                };
+                let is_void = Relay::was_forestalled(&output.store, &stored).await?;
+                Ok(is_void.then(|| Occupant::of(Some(&stored))))
+            };
             let mut request = request.clone();
-            request.options.restart = false;
+            match self.interruptible(Box::pin(forestalled)).await? {
+                Some(found) => request.found = Some(found),
+                None => request.options.restart = false,
+            }
             Box::pin(self.sort_here(&request)).await
         };
-        if let Some(found) = to_replace {
-            let latest = async {
-                self.access(&request.output, &[])
-                    .await?
-                    .output()
-                    .latest()
-                    .await
-            };
-            if Occupant::of(self.interruptible(latest).await?.as_ref()) != found {
-                return join_instead().await;
-            }
+        if let Some(found) = to_replace
+            && Occupant::of(self.interruptible(latest()).await?.0.as_ref()) != found
+        {
+            return begin_again().await;
         }
         (self.interruptible(Box::pin(self.refuse_here_if_spent(request)))).await?;
         let opened = self.interruptible(self.open(request, Intent::Sort)).await;
@@ -198,10 +206,18 @@ impl Client {
             opened => opened?,
         };
         if to_replace.is_some_and(|it| open.stored.generation.0 > it.generation + 1) {
-            return join_instead().await;
+            return begin_again().await;
         }
-        self.interruptible(self.begin(&mut open, request, &input, &mut ledger))
-            .await?;
+        let place = (open.is_new && request.options.restart).then_some(open.stored.generation);
+        let begun = self.begin(&mut open, request, &input, &mut ledger).await;
+        if !open.is_new
+            && place == Some(open.stored.generation)
+            && (self.interruptible(Relay::was_forestalled(&open.output.store, &open.stored)))
+                .await?
+        {
+            return begin_again().await;
+        }
+        begun?;
         Box::pin(self.see_through(&mut open, request, &input.outline(), ledger)).await
     }
 
@@ -417,6 +433,13 @@ impl Client {
                 false => Purpose::Follow,
             };
             ledger.replay(&mut sessions, purpose).await?;
+            // A driver that has saved a session has found no mark, so `cancel` will find the job.
+            if stored.outcome.is_none()
+                && !sessions.are_stored()
+                && let Some(outcome) = Box::pin(self.end_forestalled(output, stored)).await?
+            {
+                return Ok(Ending::given_up(outcome));
+            }
         }
         let resumable = check_resumable(job, platform);
         let record = self.record_among(open, request, &sessions);

@@ -184,6 +184,16 @@ pub(super) struct Standby {
     pub has_left: bool,
 }
 
+/// Who has kept a relay from beginning a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Canceller {
+    /// Its own command, at Ctrl-C.
+    Own,
+    /// A `cancel`.
+    Other,
+}
+
 /// The records of one relay.
 #[derive(Clone)]
 pub(in crate::driver) struct Relay {
@@ -432,7 +442,10 @@ impl Relay {
     /// The claim of `driver` to be the standby of the one `on_duty`, unless that has a live one.
     pub(super) async fn bench(&self, driver: u32, on_duty: Option<u32>) -> Result<Option<Seat>> {
         let Some(object) = self.store.objects(&self.name(Self::STANDBY)).await?.pop() else {
-            return Ok(Some(self.seat(Self::STANDBY, driver, Condition::Absent)));
+            // A second try of its first write could land after it has left.
+            let mut seat = self.seat(Self::STANDBY, driver, Condition::Absent);
+            seat.store = seat.store.aside();
+            return Ok(Some(seat));
         };
         let is_fresh = object.age.is_some_and(|age| age <= 2 * STANDBY_BEAT);
         let stands_by =
@@ -449,14 +462,19 @@ impl Relay {
 
     /// Keeps it from beginning a job, for good. A driver may wake at any later time, so that mark is not
     /// [removed](Self::remove) with its other records.
-    pub(super) async fn cancel(&self) -> Result<()> {
-        let (name, payload) = (self.cancel_mark(), seal(&()).into());
+    pub(super) async fn cancel(&self, canceller: Canceller) -> Result<()> {
+        let (name, payload) = (self.cancel_mark(), seal(&canceller).into());
         self.store.put(&name, &payload, &Condition::Absent).await?;
         self.stop().await
     }
 
     pub(super) async fn is_cancelled(&self) -> Result<bool> {
         Ok(self.store.head(&self.cancel_mark()).await?.is_some())
+    }
+
+    /// Who has left that mark, if it says.
+    pub(super) async fn canceller(&self) -> Result<Option<Canceller>> {
+        Ok(read_if_sound(&self.store, &self.cancel_mark()).await?)
     }
 
     pub(super) async fn check_not_cancelled(&self) -> Result<()> {

@@ -3,9 +3,12 @@
 //! Every summons is the same, and a driver finds its role in the store. So one that comes twice or
 //! late does no harm.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Sequel;
 use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Slowness, Timetable};
@@ -17,6 +20,7 @@ use super::finding::Found;
 use super::log::Log;
 use super::meter::{Meter, Tenure};
 use super::records::{Answer, Brief, Bulletin, Relay, Standby, Summons};
+use super::stopping::TIME_TO_LINGER;
 use crate::driver::Client;
 use crate::driver::clock::Clock;
 use crate::error::{ErrorKind, Remedy, Result};
@@ -114,9 +118,15 @@ fn understood(payload: &[u8]) -> Result<(Summons, Location)> {
 struct Writes {
     slowness: Slowness,
     pending_since: Option<Instant>,
+    answered: u64,
 }
 
 impl Writes {
+    /// Whether it has sent the first, which may have come after the relay's records were deleted.
+    fn are_new(&self) -> bool {
+        self.answered == 1 || self.answered == 0 && self.pending_since.is_some()
+    }
+
     fn slowness(&self) -> Slowness {
         let pending = self.pending_since.map(|it| Slowness::of(it.elapsed()));
         self.slowness.max(pending.unwrap_or_default())
@@ -160,6 +170,7 @@ impl Member<'_> {
         let mut silence = Silence::of(bulletin.as_ref().map(Bulletin::write), age);
         let on_duty = bulletin.as_ref().map(|it| it.driver);
         let (heard, writes) = (Notify::new(), watch::Sender::new(Writes::default()));
+        let mut is_stopped = false;
         let watch = async {
             loop {
                 if let Some(bulletin) = &bulletin {
@@ -193,8 +204,10 @@ impl Member<'_> {
                 match look? {
                     // One that is damaged or lost is only silent.
                     (latest, true) => bulletin = latest.or(bulletin),
-                    // This takes away a heartbeat that came after the relay's end.
-                    (_, false) => return self.relay.stop().await.map(|()| None),
+                    (_, false) => {
+                        is_stopped = true;
+                        return Result::<_>::Ok(None);
+                    }
                 }
                 age = silence.look(bulletin.as_ref().map(Bulletin::write), looked.elapsed());
                 if age.is_zero() {
@@ -202,11 +215,23 @@ impl Member<'_> {
                 }
             }
         };
-        tokio::select! {
+        let mut sit = pin!(self.sit(on_duty, &heard, &writes));
+        let vacancy = tokio::select! {
             biased;
-            vacancy = watch => vacancy,
-            sat = self.sit(on_duty, &heard, &writes) => sat.map(|()| None),
+            vacancy = watch => vacancy?,
+            sat = &mut sit => return sat.map(|()| None),
+        };
+        if vacancy.is_none() && writes.borrow().are_new() {
+            let mut writes = writes.subscribe();
+            let answered = pin!(writes.wait_for(|it| it.answered > 0).map(drop));
+            let _ = timeout(TIME_TO_LINGER, select(answered, sit)).await;
+            is_stopped = is_stopped || !self.relay.has_brief().await?;
         }
+        if is_stopped {
+            // This takes away a heartbeat that came after the relay's end.
+            self.relay.stop().await?;
+        }
+        Ok(vacancy)
     }
 
     /// Says that it stands by, until it retires or finds that another does. It retires only once the
@@ -239,7 +264,7 @@ impl Member<'_> {
                 break;
             }
             writes.send_modify(|it| {
-                it.pending_since = None;
+                (it.pending_since, it.answered) = (None, beat + 1);
                 it.slowness.note(sent.elapsed());
             });
             self.meter.note_told(line);

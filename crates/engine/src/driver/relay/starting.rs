@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Driver;
 use super::finding::Found;
-use super::records::{Brief, JobName, Relay};
+use super::records::{Brief, Canceller, JobName, Relay};
 use super::summoning::undeployed;
 use super::watching::{Until, Watcher};
 use crate::driver::opening::occupant;
@@ -366,7 +366,7 @@ impl Client {
         let watched = self.interrupt.run_until_cancelled(watch).await;
         if watched.is_none() && !is_open {
             // Its brief may still land, and `wait` would start a driver for that.
-            let _ = timeout(SILENT, relay.cancel()).await;
+            let _ = timeout(SILENT, relay.cancel(Canceller::Own)).await;
             return Err(Error::interrupted());
         }
         let is_crowded_out = watcher.is_crowded_out();

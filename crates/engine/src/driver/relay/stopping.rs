@@ -10,7 +10,7 @@ use skysort_core::spec::JobSpec;
 use tokio::time::{Instant, timeout};
 
 use super::finding::Found;
-use super::records::Relay;
+use super::records::{Canceller, Relay};
 use super::watching::Watcher;
 use crate::driver::Client;
 use crate::driver::output::{Output, StoredJob};
@@ -21,6 +21,8 @@ use crate::store::{Location, Store};
 const TIME_TO_ANSWER: Duration = Duration::from_secs(5);
 /// And for one that does, however slow their link.
 const TIME_TO_FIND: Duration = Duration::from_secs(30);
+/// How long a driver that has been stopped goes on with what it should not leave half done.
+pub(super) const TIME_TO_LINGER: Duration = Duration::from_secs(4);
 
 impl Client {
     /// Runs a `command` that sorts by `spec`, or else resumes whichever job is in `output`. An interrupt
@@ -121,6 +123,26 @@ impl Client {
         }
     }
 
+    /// Like [`interruptible`](Self::interruptible), but a relay's driver gets some time to finish `work`.
+    pub(in crate::driver) async fn lingering<T>(
+        &self,
+        work: impl Future<Output = Result<T>> + Unpin,
+    ) -> Result<T> {
+        let (mut work, mut is_half_done) = (work, false);
+        let first = async {
+            is_half_done = true;
+            let end = (&mut work).await;
+            is_half_done = false;
+            end
+        };
+        match self.interruptible(first).await {
+            Err(interrupt) if is_half_done && self.shift.is_some() => {
+                (timeout(TIME_TO_LINGER, work).await).unwrap_or(Err(interrupt))
+            }
+            end => end,
+        }
+    }
+
     /// Fails if this driver has been stopped or replaced, which one that was frozen has yet to notice.
     pub(in crate::driver) async fn check_on_duty(&self) -> Result<()> {
         let Some(shift) = &self.shift else {
@@ -148,12 +170,21 @@ impl Relay {
         stored.job().is_ok_and(|it| it.relay == Some(self.id))
     }
 
+    /// Whether the `stored` job is that of a relay which was cancelled as it began it.
+    pub async fn was_forestalled(store: &Store, stored: &StoredJob) -> Result<bool> {
+        let Some(id) = stored.job().ok().and_then(|it| it.relay) else {
+            return Ok(false);
+        };
+        let store = store.clone();
+        Ok(!stored.is_committed() && Self { store, id }.is_cancelled().await?)
+    }
+
     /// Cancels those of the `relays` that are still [`unbegun`](Self::unbegun). Says whether there were any.
     pub async fn cancel_unbegun(relays: &[Self]) -> Result<bool> {
         let cancel = async |relay: &Self| {
             let is_unbegun = relay.find().await?.is_unbegun();
             if is_unbegun {
-                relay.cancel().await?;
+                relay.cancel(Canceller::Other).await?;
             }
             Result::<_>::Ok(is_unbegun)
         };

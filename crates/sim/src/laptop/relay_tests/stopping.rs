@@ -376,27 +376,113 @@ fn a_cancel_that_has_stopped_a_sort_with_no_job_spares_the_next() {
     }
 }
 
-/// The driver that finds the mark is stopped, since its brief is gone too, before it has stored the outcome.
+/// Has `cancel` come at many moments around the write of the job's record, and gives it to `play`.
+fn cancel_as_the_job_is_stored(play: impl AsyncFn(&Arc<Tenant>, u32)) {
+    for latency in [30, 60, 100] {
+        for millis in (0..2000).step_by(20) {
+            run(async {
+                let job = job(&format!("--latency {latency}ms"));
+                let (sort, other) = (Command::new(&job), Command::new(&job));
+                let cancel = async {
+                    await_key(&job, ".brief").await;
+                    sleep(millis * SECOND / 1000).await;
+                    other.cancel().await.unwrap();
+                    play(&job, millis).await;
+                };
+                let (end, ()) = futures::join!(sort.sort(false), cancel);
+                assert_eq!(kind(end), Some(ErrorKind::Cancelled), "at {millis} ms");
+            });
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_job_that_is_stored_just_after_its_cancel_gets_its_outcome() {
-    for (latency, millis) in [30, 60, 100]
-        .map(|it| (0..2000).step_by(20).map(move |ms| (it, ms)))
+    cancel_as_the_job_is_stored(async |job, millis| {
+        job.await_drivers().await;
+        let [jobs, outcomes] = [".job.json", ".outcome"].map(|it| keys(job, it).len());
+        assert_eq!(jobs, outcomes, "it is open, at {millis} ms");
+    });
+}
+
+#[test]
+fn a_restart_that_follows_that_cancel_at_once_does_not_end_with_that_job() {
+    for restart in [Command::new, on_laptop] {
+        cancel_as_the_job_is_stored(async |job, millis| {
+            let end = within(8 * SECOND, restart(job).sort(true)).await;
+            assert!(end.is_none(), "{end:?}, at {millis} ms");
+        });
+    }
+}
+
+#[test]
+fn such_a_job_is_ended_by_the_next_command_if_its_record_lands_after_its_driver_has_gone() {
+    for (command, resumes) in [Command::new, on_laptop]
         .into_iter()
-        .flatten()
+        .flat_map(|it| [(it, false), (it, true)])
     {
         run(async {
-            let job = job(&format!("--latency {latency}ms"));
+            let job = job("--stall 100% --stall-time 11s --fault-keys .job.json");
             let (sort, other) = (Command::new(&job), Command::new(&job));
             let cancel = async {
-                await_key(&job, ".brief").await;
-                sleep(millis * SECOND / 1000).await;
+                sleep(3 * SECOND).await;
                 other.cancel().await.unwrap();
             };
             futures::join!(sort.sort(false), cancel).0.unwrap_err();
+            await_key(&job, ".job.json").await;
+            set_faults(&job, "");
             job.await_drivers().await;
-            let [jobs, outcomes] = [".job.json", ".outcome"].map(|it| keys(&job, it).len());
-            assert!(jobs == outcomes, "known issue: it is open, at {millis} ms");
+            assert!(keys(&job, ".outcome").is_empty());
+            let next = command(&job);
+            let end = match resumes {
+                true => next.resume().await,
+                false => next.sort(false).await,
+            };
+            assert_eq!(kind(end), Some(ErrorKind::Cancelled));
+            assert_eq!(keys(&job, ".outcome").len(), 1);
+            next.sort(true).await.unwrap();
         });
     }
+}
+
+#[test]
+fn wait_does_not_call_a_sort_cancelled_that_ctrl_c_stopped_before_its_brief_was_confirmed() {
+    run(async {
+        let job = job("--slow-ack 100% --stall-time 5s --fault-keys .brief");
+        let (sort, other) = (Command::new(&job), Command::new(&job));
+        let wait = async {
+            await_key(&job, ".brief").await;
+            other.wait().await
+        };
+        let stopped = interrupted(&sort, sort.sort(false), sleep(3 * SECOND));
+        let (stopped, waited) = futures::join!(stopped, wait);
+        assert_eq!(keys(&job, "-cancelled").len(), 1);
+        assert_eq!(
+            [kind(stopped), kind(waited)],
+            [ErrorKind::Interrupted, ErrorKind::Output].map(Some)
+        );
+    });
+}
+
+#[test]
+fn a_standby_whose_first_record_lands_after_a_refusal_removes_it() {
+    let mut standbys = 0;
+    for (latency, stall) in (20..200).step_by(10).flat_map(|it| [(it, 0), (it, 900)]) {
+        run(async {
+            let options = format!(
+                "--latency {latency}ms --stall 100% --stall-time {stall}ms --fault-keys .standby"
+            );
+            let job = Tenant::new(&World::new(scenario(&options)), 0, true);
+            let mut sort = Command::new(&job);
+            sort.max_dollars = Some(0.005);
+            assert_eq!(kind(sort.sort(false).await), Some(ErrorKind::CostLimit));
+            job.await_drivers().await;
+            sleep(10 * SECOND).await;
+            assert_eq!(keys(&job, "_job/"), [""; 0], "{options}");
+            let is_standbys =
+                |it: &Event| matches!(it, Event::Stored { key, .. } if key.contains(".standby"));
+            standbys += u32::from(job.log().iter().any(is_standbys));
+        });
+    }
+    assert!(standbys > 0);
 }
