@@ -11,23 +11,21 @@ const GZIP: &[u8] =
 fn assert_refused(world: &World, line: &str, code: i32, words: &[&str]) {
     let before = world.snapshot();
     assert_eq!(world.run(line).fails(code, words).out, b"");
+    world.settle();
     assert_eq!(world.snapshot(), before, "{line}");
 }
 
+/// The stand-in names a worker `w…`, and a cloud driver `d…`.
 fn assert_no_worker_ran(cloud: &World) {
-    assert_eq!(
-        cloud
-            .requests()
-            .iter()
-            .find(|request| !request["worker"].is_null()),
-        None
-    );
+    let requests = cloud.requests();
+    let mut senders = requests.iter().filter_map(|it| it["worker"].as_str());
+    assert_eq!(senders.find(|it| !it.starts_with('d')), None);
 }
 
 #[test]
 fn input_that_is_not_whole_records() {
     let padded = |start: &[u8]| [start, &DATA.records(1)[start.len()..]].concat();
-    let worlds = World::both();
+    let worlds = World::all();
     for world in &worlds {
         for (name, bytes, cause) in [
             (
@@ -67,7 +65,7 @@ fn input_that_is_not_whole_records() {
             world.delete(&name);
         }
     }
-    assert_no_worker_ran(&worlds[1]);
+    worlds[1..].iter().for_each(assert_no_worker_ran);
 }
 
 #[test]
@@ -111,7 +109,7 @@ fn archived_objects() {
 
 #[test]
 fn locations_and_limits_that_cannot_work() {
-    let worlds = World::both();
+    let worlds = World::all();
     for world in &worlds {
         world.input(100_000);
         world.put("theirs/notes", b"keep me");
@@ -172,7 +170,7 @@ fn locations_and_limits_that_cannot_work() {
             assert_refused(world, line, code, words);
         }
     }
-    assert_no_worker_ran(&worlds[1]);
+    worlds[1..].iter().for_each(assert_no_worker_ran);
 }
 
 #[test]

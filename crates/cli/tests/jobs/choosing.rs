@@ -26,6 +26,7 @@ fn rows(world: &World, input: &str) -> Vec<String> {
 fn assert_refused(world: &World, input: &str, words: &[&str]) {
     let sort = format!("sort {input} @refused/ --by k");
     world.run(&sort).fails(1, words);
+    world.settle();
     assert_eq!(world.names("refused/"), [""; 0]);
 }
 

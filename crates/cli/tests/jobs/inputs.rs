@@ -227,6 +227,7 @@ fn a_result_counts_by_its_manifest_at_any_depth() {
         world
             .run("sort @h/ @out/")
             .fails(1, &[part, "does not exist"]);
+        world.settle();
         assert_eq!(world.names("out/"), [""; 0]);
     }
 }

@@ -36,6 +36,7 @@ fn no_way_to_name_a_table_brings_its_replaced_rows_back() {
                 assert!(!ran.err.contains("--exclude"), "{}", ran.err);
             }
         }
+        world.settle();
         assert_eq!(world.names("out/"), [""; 0]);
     }
 }

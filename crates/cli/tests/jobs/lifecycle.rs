@@ -100,10 +100,12 @@ fn another_job_is_refused_with_what_differs() {
         unfinished(&mut world);
         for advice in ["--restart", "never replaced"] {
             let refused = |line: &str, difference: &str| {
+                world.settle();
                 let before = world.names("out/_job/");
                 world
                     .run(line)
                     .fails(1, &["different job", difference, advice]);
+                world.settle();
                 assert_eq!(world.names("out/_job/"), before);
             };
             refused(

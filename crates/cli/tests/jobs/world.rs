@@ -235,23 +235,31 @@ impl World {
         // A copy that was being invoked as its step ended is counted, but may never have been sent.
         let returned = Instant::now();
         until(|| have_ended(usize::from(returned.elapsed() > HANG / 6)));
-        if !have_ended(0) {
-            self.settle();
-        }
+        // A standby that no driver has heard of is not counted.
+        self.settle();
         ran
     }
 
-    /// Waits until every worker that has made a request has ended the invocation that made it.
+    /// Waits until every function that has made a request has ended the invocation that made it. A standby's
+    /// first record can land after its command has ended, and it removes that as it leaves.
     pub fn settle(&self) {
-        let earlier = self.cloud.as_ref().unwrap().earlier_requests;
+        let Some(earlier) = self.cloud.as_ref().map(|it| it.earlier_requests) else {
+            return;
+        };
+        let (mut count, mut grown) = (0, Instant::now());
         until(|| {
-            let invocations = self.invocations();
-            self.requests()[earlier..].iter().all(|request| {
+            let (invocations, requests) = (self.invocations(), self.requests());
+            if std::mem::replace(&mut count, requests.len()) != count {
+                grown = Instant::now();
+            }
+            // A request that a function has dropped can arrive after its reply. None that runs is so quiet.
+            let is_quiet = grown.elapsed() > HANG / 6;
+            requests[earlier..].iter().all(|request| {
                 let covers = |it: &Value| {
                     // The last request of a worker can arrive just after it has died.
                     let has_died = it["fate"] == "killed" || it["fate"] == "vanished";
                     it["worker"] == request["worker"]
-                        && (has_died || it["end"].as_f64() >= request["began"].as_f64())
+                        && (has_died || is_quiet || it["end"].as_f64() >= request["began"].as_f64())
                 };
                 request["worker"].is_null() || invocations.iter().any(covers)
             })
