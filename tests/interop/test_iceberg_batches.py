@@ -369,10 +369,11 @@ def test_a_cost_limit_covers_the_listing_and_the_commit(stand_in, tmp_path):
     assert "finding the new files" in lake.refusal("--local", "--max-cost=0.00001")
 
 
-def test_a_table_that_0_8_0_wrote_goes_on_with_no_file_taken_twice(stand_in, tmp_path):
+@pytest.mark.parametrize("release", ["0.8.0", "0.9.0"])
+def test_a_table_that_a_release_wrote_goes_on_with_no_file_taken_twice(stand_in, tmp_path, release):
     """That appended 130 files and then one, compacted the table, and stopped at the bad row of the next."""
     lake = Lake(stand_in, tmp_path)
-    restore(lake, "0.8.0")
+    restore(lake, release)
     assert lake.append("--drop=note", "--max-bad-rows=1")["input_files"] == 1
     assert lake.compact()["records"] == 66 and lake.append("--drop=note")["input_files"] == 0
     assert lake.rows() == [{"id": it, "shop": 7 + it % 2} for it in range(132)]
