@@ -14,7 +14,7 @@ use crate::data_file::{check_modern, describe, limit};
 use crate::layout::{Layout, is_blank};
 use crate::objects::join;
 use crate::schema::{self, Growth};
-use crate::{settings, unfit};
+use crate::{name_mapping, settings, unfit};
 
 /// The sorted files of a batch.
 pub struct Addition {
@@ -136,6 +136,8 @@ impl Addition {
         }
         let mut next = version.change();
         if grown.as_struct() != table.current_schema().as_struct() {
+            next =
+                next.set_properties(name_mapping::extended(table, &grown).into_iter().collect())?;
             next = next.add_current_schema(grown)?;
         }
         json_ids.extend(&self.json_ids);

@@ -13,6 +13,7 @@ mod compact;
 mod data_file;
 mod layout;
 mod manifest;
+mod name_mapping;
 mod objects;
 mod patience;
 mod readable;
