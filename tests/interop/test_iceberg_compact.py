@@ -186,3 +186,34 @@ def test_the_sort_of_a_table_is_the_same_job_whatever_its_partitions_are_called(
     assert lake.sort("out") == [1]
     other(lake).update_spec().add_identity("k").commit()
     assert lake.sort("out") == [1]
+
+
+@pytest.mark.parametrize("singles", [range(9), [1]], ids=["all", "unsampled"])
+def test_a_key_may_have_been_widened_from_floats_to_doubles(isolated, tmp_path, singles):
+    lake = Lake(isolated, tmp_path)
+    lake.put("none.parquet", pa.table({"id": [9], "f": pa.array([None], pa.float32())}))
+    lake.append(by="f")
+    table = other(lake)
+    files = [
+        pa.table({"id": [n], "f": pa.array([1 / (n + 1)], "float" if n in singles else "double")}) for n in range(9)
+    ]
+    table.update_schema().update_column("f", DoubleType()).commit()
+    table.delete("id = 9")
+    for rows in files:
+        table.append(rows)
+    outcome(lake.start("sort", lake.location, tmp_path / "out", "--by=f"))
+    assert compact(lake)["records"] == 9
+    for path in [tmp_path / "out", lake.files()[0].file_path]:
+        assert pq.read_table(path).to_pylist() == [it.to_pylist()[0] for it in reversed(files)]
+
+
+@pytest.mark.parametrize("first", [1, {"a": [1, 2], "b": "x"}])
+def test_a_sort_may_select_only_columns_that_older_files_lack(isolated, tmp_path, first):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.jsonl", [{"first": first, "id": 1}, {"id": 2}])
+    lake.append()
+    lake.put("2.jsonl", [{"id": 3, "campaign": "x"}])
+    lake.append()
+    for name, options, kept in [("all", [], ["x", None, None]), ("some", ["--where=id<>2"], ["x", None])]:
+        outcome(lake.start("sort", lake.location, tmp_path / name, "--by=campaign", "--select=campaign", *options))
+        assert pq.read_table(tmp_path / name).to_pydict() == {"campaign": kept}

@@ -29,6 +29,14 @@ pub(super) fn is_dropped(field: &Type) -> bool {
     field.name().starts_with(DROPPED)
 }
 
+/// `column` of a table's own file, under a name that the result leaves out.
+pub(super) fn as_dropped(column: &Type) -> Result<TypePtr> {
+    let id = field_id(column);
+    let name = format!("{DROPPED}{}", id.unwrap_or(0));
+    let inner = column.is_group().then(|| column.get_fields().to_vec());
+    rebuild_as(&name, column, repetition(column), inner, id)
+}
+
 fn add_names<'a>(fields: &'a [TypePtr], names: &mut HashMap<i32, &'a str>) {
     for field in fields {
         names.extend(field_id(field).map(|id| (id, field.name())));

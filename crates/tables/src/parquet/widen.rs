@@ -8,6 +8,7 @@ use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use skysort_core::records::Row;
 
+use super::by_id::is_dropped;
 use super::cast::Cast;
 use super::datum::{Entry, ID_BYTES, Leaf};
 use super::fault::{Fault, Result};
@@ -114,8 +115,8 @@ impl Widener {
                 let place = places.get(own.name()).copied().or_else(respelt);
                 *column = match place {
                     Some(place) => Column::new(own, &to.columns()[place], place)?,
-                    // No file has a field of it that is kept.
-                    None if own.is_group() => Column {
+                    // No file has a field of it that is kept, or it only stands for rows that have no other.
+                    None if own.is_group() || is_dropped(own) => Column {
                         place: usize::MAX,
                         leaves: alone(own)?.1,
                         ..Column::default()

@@ -432,8 +432,11 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
         let is_single =
             |file: &Known<'_>| KeyColumn::new(table, &wide.key, &file.schema).is_single();
         let is_told = table.given_type(&wide.key.name) == Some(ColumnType::Double);
-        let becomes_double = is_told || !wide.is_single();
-        if becomes_double && files.iter().any(is_single) {
+        let in_target = domain_in_target(table, table.path(&wide.key.name))?;
+        let becomes_double = is_told || !wide.is_single() || in_target == Some(Domain::Double);
+        // A table's column may have been widened, and its older files be outside the sample.
+        let may_be_single = wide.has_doubles() && table.target.iter().any(|it| it.is_source);
+        if becomes_double && (may_be_single || files.iter().any(is_single)) {
             table.bind_key(&wide.key.name, Domain::Double, Basis::Files);
         }
     }

@@ -5,12 +5,12 @@ use skysort_core::table::Table;
 
 use super::calendar::{LegacyPartition, check_condition};
 use super::compared::{Compared, check_uuids};
-use crate::parquet::by_id::renamed;
+use crate::parquet::by_id::{as_dropped, renamed};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::hints::{Hint, Hints};
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::projection::project;
-use crate::parquet::schema::Schema;
+use crate::parquet::schema::{Schema, leaf_count};
 use crate::transform::names::Rival;
 use crate::transform::{Condition, Projection};
 
@@ -42,6 +42,12 @@ impl Layout {
         )?;
         let kept = if projection.is_whole() && columns.len() == own.columns().len() {
             own.clone()
+        } else if let ([], [first, ..]) = (&columns[..], own.columns())
+            && table.target.iter().any(|it| it.is_source)
+        {
+            // Its rows are the table's all the same, and a row needs a column until it is written.
+            sources.extend(0..leaf_count(first));
+            own.with_columns(vec![as_dropped(first)?])?
         } else if columns.is_empty() {
             return Err(Fault::Refused(
                 "it has none of the columns that are kept. Leave it out of the input".to_owned(),
