@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from lakes import Lake, outcome
+from lakes import Lake
 
 KINDS = pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
 
@@ -193,24 +193,36 @@ def test_files_that_the_inputs_own_folder_rules_out_stay_new(lake, kind):
     assert not list(Path(lake.location).glob("_skysort/open-*"))
 
 
+DAMAGED = b"\x1f\x8b\x08" + bytes(range(99))
+
+
 @pytest.mark.parametrize(
-    ("odd", "fails"),
-    [
-        (b"id,v\n1,2\n3\n", False),
-        (gzip.compress(b"id,v\n1,2\n")[:-6], False),
-        (b"\x1f\x8b\x08" + bytes(range(99)), True),
-    ],
-    ids=["bad row", "cut", "damaged"],
+    "odd", [b"id,v\n1,2\n3\n", gzip.compress(b"id,v\n1,2\n")[:-6], DAMAGED], ids=["bad row", "cut", "damaged"]
 )
-def test_a_faulty_file_that_the_inputs_own_folder_rules_out_leaves_nothing_behind(lake, odd, fails):
+@pytest.mark.parametrize("place", [0, 1], ids=["sampled", "unsampled"])
+def test_a_faulty_file_that_the_inputs_own_folder_rules_out_stops_nothing_and_leaves_nothing(lake, odd, place):
     for number in range(9):
         text = b"id,v\n1,2\n"
-        text = odd if number == 1 else gzip.compress(text) if odd.startswith(b"\x1f") else text
+        text = odd if number == place else gzip.compress(text) if odd.startswith(b"\x1f") else text
         lake.put(f"k=1/{number}.csv", text)
     lake.raw += "k=1/"
-    outcome(lake.start_append("--where=k>1"), fails)
-    assert lake.append("--exclude=1.csv")["records"] == 8
+    assert lake.append("--where=k>1")["records"] == 0
+    assert lake.append(f"--exclude={place}.csv")["records"] == 8
     assert len(list(Path(lake.location).glob("data/*"))) == 1
+    assert f"{place}.csv" in lake.refusal()
+
+
+@pytest.mark.parametrize("own", [2, 7])
+def test_nor_does_it_hide_another_files_own_value(lake, skysort, own):
+    for number in range(9):
+        lake.put(f"k=1/{number}.jsonl.gz", DAMAGED if number == 1 else gzip.compress(b'{"id":%d}\n' % number))
+    lake.raw += "k=1/"
+    said = skysort(lake.env, "append", lake.raw, lake.location, "--by=id", "--where=k>1").stderr
+    assert "1 of those cannot be read" in said and "1.jsonl.gz" in said
+    lake.put(f"{own}.jsonl.gz", gzip.compress(b'{"id":%d,"k":5}\n' % own))
+    assert "1.jsonl.gz" in lake.refusal("--where=k>1")
+    lake.append("--where=k>1", "--exclude=1.jsonl.gz")
+    assert lake.ids() == [own]
 
 
 @pytest.mark.parametrize("precision", [9, 18, 30])
@@ -301,3 +313,69 @@ def test_a_week_may_have_parquet_with_the_column_beside_text_whose_folder_needs_
     put(lake, "csv", folder, id=2)
     lake.append(*options)
     assert values(lake) == [12, 11, stored]
+
+
+@KINDS
+@pytest.mark.parametrize(("folder", "stored"), [("__HIVE_DEFAULT_PARTITION__", None), ("False", False)])
+def test_a_folder_may_stand_beside_the_files_own_booleans(lake, kind, folder, stored):
+    lake.put("first.parquet", pa.table({"id": [1], "k": [True]}))
+    lake.append()
+    put(lake, kind, folder, id=2, k=True)
+    put(lake, kind, folder, id=3)
+    lake.append()
+    assert values(lake) == [True, True, stored]
+
+
+def test_so_may_a_null_folder_where_the_column_is_new(lake):
+    lake.put("first.parquet", pa.table({"id": [1]}))
+    lake.append()
+    lake.put("own.parquet", pa.table({"id": [2], "k": [True]}))
+    put(lake, "parquet", "__HIVE_DEFAULT_PARTITION__", id=3)
+    lake.append()
+    assert values(lake) == [None, True, None]
+
+
+# No one type keeps all of these, so they are stored as strings.
+TIMES = ["2026-09-08T10:00", "2026-09-09T10:00Z", "2026-09-09T14:00+02:00", "2026-09-10"]
+NULLS = ["1", "NA", "NULL", ""]
+
+
+@pytest.mark.parametrize("kind", ["jsonl", "csv"])
+@pytest.mark.parametrize("form", ["{}", "m = 0 and ({} or id < 0)"], ids=["by folders", "by rows"])
+@pytest.mark.parametrize(
+    ("folders", "condition", "ids"), [(TIMES, "k <= '2026-09-09 12:00:00'", [0, 1, 2]), (NULLS, "k is null", [2])]
+)
+def test_a_first_week_compares_folders_as_a_sort_does(lake, kind, form, folders, condition, ids):
+    for number, folder in enumerate(folders):
+        put(lake, kind, f"{folder}/m={number // 3}", id=number)
+    lake.append("--where", form.format(condition))
+    assert lake.ids() == ids
+
+
+@pytest.mark.parametrize(("folders", "condition"), [(TIMES, "k >= '2026-09-09 11:00:00'"), (NULLS, "k is not null")])
+def test_it_is_refused_if_the_tables_strings_would_let_other_folders_pass(lake, folders, condition):
+    for number, folder in enumerate(folders):
+        put(lake, "csv", folder, id=number)
+    assert "--type 'k=text'" in lake.refusal("--where", condition)
+    lake.append("--where", condition, "--type=k=text")
+    assert values(lake) == (folders[1:] if folders == TIMES else folders)
+
+
+@pytest.mark.parametrize("kind", ["jsonl", "csv"])
+@pytest.mark.parametrize(
+    ("own", "folder", "stored"),
+    [
+        (2.5, "1.0E-10", 1e-10),
+        (2.5, "NULL", None),
+        (date(2026, 1, 3), "", None),
+        (datetime(2026, 1, 3, 9, tzinfo=UTC), "2026-01-02 10%3A00%3A00", datetime(2026, 1, 2, 10, tzinfo=UTC)),
+        (datetime(2026, 1, 3, 9, tzinfo=UTC), "__HIVE_DEFAULT_PARTITION__", None),
+    ],
+)
+def test_a_folder_that_needs_its_type_may_stand_beside_any_sound_values(lake, kind, own, folder, stored):
+    lake.put("first.parquet", pa.table({"id": [1], "k": [own]}))
+    lake.append()
+    put(lake, kind, folder, id=2, k=str(own) if kind == "jsonl" and isinstance(own, date) else own)
+    put(lake, kind, folder, id=3)
+    lake.append()
+    assert values(lake) == [own, own, stored]

@@ -13,7 +13,7 @@ use crate::layout::{is_blank, job_for};
 use crate::session::{Changed, Session};
 use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
-use crate::taken::urls;
+use crate::taken::{links_in, urls};
 use crate::{Lake, typing};
 
 impl Lake<'_> {
@@ -49,6 +49,12 @@ impl Lake<'_> {
                     "--where rules out {} of the files by their folders, such as {first}; they stay new",
                     left.files.len()
                 ));
+                if let all @ [first, ..] = &session.probes.unreadable[..] {
+                    let count = all.len();
+                    (self.client).notice(format!(
+                        "{count} of those cannot be read for rows with other values: {first}"
+                    ));
+                }
             }
         }
         Ok(session.end().await)
@@ -82,6 +88,7 @@ impl Lake<'_> {
         spec: &JobSpec,
         limit: Option<f64>,
     ) -> Result<(Roster, JobSpec)> {
+        session.links = links_in(&spec.source.inputs);
         let mut spec = spec.clone();
         (spec.sink.output, spec.sink.to_parquet) = (session.batches.table.url(""), true);
         let mut asked = self.client.check(&spec).await?;

@@ -2,17 +2,20 @@
 
 mod budget;
 mod clearing;
+mod probes;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::Roster;
+use skysort_core::input::taken::Link;
 use skysort_engine::cost::Bill;
 use skysort_engine::result::Overview;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{Client, ErrorKind, Location, Preview, Remedy, Result, SortOptions};
 use uuid::Uuid;
 
+use self::probes::Probes;
 use crate::addition::{Addition, Room};
 use crate::batch::{Batch, Batches};
 use crate::catalog::{Catalog, Version};
@@ -56,8 +59,9 @@ pub struct Session<'a> {
     pub taken: Taken,
     /// What tells its batches from all earlier ones, if it is to start afresh.
     pub restart: Option<Uuid>,
-    /// Whether a probe has found rows whose own values satisfy the condition, where their folders do not.
-    pub rows_overrule_folders: Option<bool>,
+    pub probes: Probes,
+    /// Those in the paths of its INPUTs.
+    pub links: Vec<Link>,
     changed: Changed,
     /// The ids of the batches that it has worked on, and whether as inherited ones.
     tried: HashSet<(String, bool)>,
@@ -82,7 +86,8 @@ impl<'a> Session<'a> {
             version,
             taken,
             restart: options.restart.then(Uuid::new_v4),
-            rows_overrule_folders: None,
+            probes: Probes::default(),
+            links: Vec::new(),
             changed: Changed::default(),
             tried: HashSet::new(),
             has_seen_age: false,
@@ -202,24 +207,6 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Sorts a `probe`, and leaves what that wrote to be cleared away.
-    pub async fn probe(
-        &mut self,
-        probe: &Batch,
-        asked: &JobSpec,
-        options: SortOptions,
-    ) -> Result<()> {
-        let sorted = self.run_job(probe, asked, options).await;
-        // Nobody resumes it. One that cannot be marked is cleared away after a day.
-        let mark = self.batches.mark_lost(probe, self.version.metadata.uuid());
-        let marked = match &sorted {
-            Err(error) if error.kind() == ErrorKind::Outage => Ok(()),
-            _ => self.client.interruptible(mark).await,
-        };
-        self.rows_overrule_folders = Some(sorted?.records > 0);
-        marked
-    }
-
     async fn run_job(
         &mut self,
         batch: &Batch,
@@ -312,7 +299,7 @@ impl<'a> Session<'a> {
                 .taken
                 .add_to(
                     next,
-                    (batch, unclaimed_order),
+                    (batch, unclaimed_order, &self.links),
                     &self.objects,
                     base.metadata.location(),
                 )

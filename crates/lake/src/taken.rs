@@ -3,6 +3,8 @@
 //! A property of the table names their list. Properties outlive snapshots, so neither the expiry of those
 //! nor a compaction makes the table forget.
 
+mod links;
+
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
@@ -10,12 +12,13 @@ use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadataBuilder;
-use skysort_core::input::taken::{List, Mark, Marks, Sieve, Volume, encode};
+use skysort_core::input::taken::{Link, List, Mark, Marks, Sieve, Volume, encode};
 use skysort_core::input::{InputFile, Refusal, Roster};
 use skysort_engine::spec::Sink;
 use skysort_engine::taken::{Etags, name_of, read_list, read_volumes};
 use skysort_engine::{ErrorKind, Result};
 
+pub use self::links::links_in;
 use crate::batch::{Batch, RECORDS};
 use crate::catalog::Version;
 use crate::objects::{Objects, join, with_single_slashes};
@@ -94,7 +97,7 @@ impl Taken {
     pub async fn add_to(
         &self,
         next: TableMetadataBuilder,
-        (batch, unclaimed_order): (&Batch, Option<i32>),
+        (batch, unclaimed_order, links): (&Batch, Option<i32>, &[Link]),
         objects: &Objects,
         location: &str,
     ) -> Result<TableMetadataBuilder> {
@@ -116,6 +119,7 @@ impl Taken {
                 .map(ToString::to_string),
         );
         longer.dropped.extend(batch.spec.transform.drop.clone());
+        longer.links.extend(links.iter().cloned());
         crate::typing::remember(&mut longer, batch)?;
         for (index, (url, file)) in urls(&batch.roster)
             .filter(|_| !batch.is_rewrite())
@@ -243,12 +247,16 @@ impl Taken {
                 }
             }
         }
-        Ok(Roster {
+        let mut new = Roster {
             folder: listed.folder.clone(),
             files,
             skipped: listed.skipped.clone(),
             results: listed.results.clone(),
-        })
+        };
+        for link in &self.list.links {
+            links::leave_out_moved(link, &self.files, &mut new).await?;
+        }
+        Ok(new)
     }
 }
 

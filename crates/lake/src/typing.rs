@@ -4,12 +4,14 @@
 //! condition rules them out. Only folders that give rows their values must keep their spelling in it.
 //!
 //! One batch may be too little to guess that type from: `month=12/` would be a number, and `month=01/` text. Only then
-//! is the job told it, as a type that is meant for the folders: the files' own values must still show it.
+//! is the job told it, as a type that is meant for the folders: the files' own values must still show it, and the
+//! condition compares the column as a sort of all the folders would.
 
 use iceberg::spec::PrimitiveType;
-use skysort_core::input::Roster;
 use skysort_core::input::taken::List;
-use skysort_core::table::{FolderColumn, KeyType, Table, is_same_name};
+use skysort_core::input::{InputFile, Roster};
+use skysort_core::table::{Basis, Domain, FolderColumn, KeyType, Table, is_same_name};
+use skysort_core::word;
 use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Transform};
 use skysort_engine::{Error, ErrorKind, Result, SortOptions};
 use skysort_tables::{Listing, Pruner, folder_type, remember_folders, respelt_folders};
@@ -19,6 +21,12 @@ use crate::session::Session;
 
 /// So many files are sampled one by one, to see that they do not need a folder that would be refused.
 const MOST_OVERRIDDEN: usize = 100;
+
+/// What a sort of all the new folders would make of a column that the table lacks.
+struct Guess {
+    given: GivenType,
+    has_null_word: bool,
+}
 
 /// The batch of those `new` files that `job` would read, unless there are none. A probe comes first, if only their rows
 /// can tell whether the condition rules some out.
@@ -34,7 +42,7 @@ pub async fn narrow(
         let is_column = |name: &String| of_table.iter().any(|it| it.name == *name);
         target.root_folders = all.unused_folders().filter(is_column).collect();
     }
-    let batch_of = |of_table: &[GivenType], guessed: &[GivenType], roster: &Roster| {
+    let batch_of = |of_table: &[GivenType], guessed: &[Guess], roster: &Roster| {
         let job = with_types(&job, of_table, guessed, roster)?;
         Result::<_>::Ok(Batch::new(
             asked,
@@ -50,49 +58,60 @@ pub async fn narrow(
     };
     // Files that the condition rules out by their folders stay new. The batch is narrowed until its very own
     // job rules out none, so its files are those that the job reads and those that are taken.
-    let (mut guessed, mut doubted) = (Vec::new(), Vec::new());
+    let (mut guessed, mut doubted, mut refusal) = (Vec::new(), Vec::new(), None);
     while asked.transform.condition.is_some() && !new.files.is_empty() {
-        let (batch, count) = (batch_of(&of_table, &guessed, &new)?, new.files.len());
+        let batch = batch_of(&of_table, &guessed, &new)?;
         let listing = listing(&batch.spec, &new)?;
         let sampled = sample(batch).await;
-        let mut pruner = match &sampled {
-            Ok(Some(sampled)) => Pruner::exact(sampled, &new.folder),
-            // The folder that is refused may be one that is ruled out in any type.
-            Err(error) if error.kind() == ErrorKind::Input => Pruner::before_sampling(&listing),
+        let (mut pruner, mut sure) = match &sampled {
+            Ok(Some(sampled)) => (
+                Pruner::exact(sampled, &new.folder),
+                Pruner::exact(&with_own_columns(sampled), &new.folder),
+            ),
+            // The folder or the file that is refused may be one that is ruled out in any type.
+            Err(error) if error.kind() == ErrorKind::Input => (
+                Pruner::before_sampling(&listing).under_root(&listing),
+                Pruner::before_sampling(&listing),
+            ),
             Err(error) => return Err(error.clone()),
             Ok(None) => break,
         };
-        let mut sure = (sampled.iter().flatten().next())
-            .map(|it| Pruner::exact(&with_own_columns(it), &new.folder));
-        new.files.retain(|file| {
+        let is_left = |file: &mut InputFile| {
             let path = file.table_path();
             let is_skipped = pruner.skips(&path);
-            if !is_skipped || sure.as_mut().is_none_or(|it| it.skips(&path)) {
-                return !is_skipped;
+            if !is_skipped || sure.skips(&path) {
+                return is_skipped;
             }
             doubted.push(file.clone());
-            session.rows_overrule_folders == Some(true)
-        });
-        if new.files.len() == count {
+            !session.probes.has_found_rows
+        };
+        let left = Vec::from_iter(new.files.extract_if(.., is_left));
+        if left.is_empty() {
             sampled?;
             break;
         }
         if let Ok(Some(sampled)) = &sampled {
             for column in &sampled.folders {
-                guessed
-                    .extend(guessed_type(&job, sampled, column)?.filter(|own| {
-                        of_table.iter().all(|it| !is_same_name(&it.name, &own.name))
-                    }));
+                let is_new =
+                    |own: &GivenType| of_table.iter().all(|it| !is_same_name(&it.name, &own.name));
+                let (own, has_null_word) =
+                    (guessed_type(&job, sampled, column)?, column.has_null_word);
+                guessed.extend(own.filter(is_new).map(|given| Guess {
+                    given,
+                    has_null_word,
+                }));
             }
+            refusal = refusal.or_else(|| overturned(&job, sampled, &guessed, (&new.folder, &left)));
         }
     }
-    if session.rows_overrule_folders.is_none() && !doubted.is_empty() {
-        new.files = doubted;
+    if let Some(files) = session.probes.next(doubted) {
+        new.files = files;
         return Ok(Some(batch_of(&of_table, &guessed, &new)?.into_probe()));
     }
     if new.files.is_empty() {
         return Ok(None);
     }
+    refusal.map_or(Ok(()), Err)?;
     let typed = with_types(&job, &of_table, &guessed, &new)?;
     let all = listing(&typed, &new)?;
     let remembered = session.taken.list.folders.as_deref().unwrap_or_default();
@@ -121,11 +140,8 @@ pub async fn narrow(
                 }
             }
         }
-        // Files may repeat `01` or `10` from their folder. Other types would round or shift their own values.
-        let may_change = typed.transform.types.contains(given)
-            && !matches!(column_type, ColumnType::Text | ColumnType::Int64);
-        // The files' own column is fitted to the table as any other of theirs.
-        if overridden == 0 && !(may_change && is_own(&new).await?) {
+        // Where the files' own column overrides a folder, that need not fit.
+        if overridden == 0 {
             of_folders.push(given.clone());
         }
     }
@@ -140,25 +156,70 @@ fn with_own_columns(sampled: &Table) -> Table {
     table
 }
 
+/// The refusal of a `job` that has `sampled` so, and `left` some files under a root, if it would take one of those as soon
+/// as the table has the `guessed` columns. A table's strings are compared by their bytes, and other text is not.
+fn overturned(
+    job: &JobSpec,
+    sampled: &Table,
+    guessed: &[Guess],
+    (root, left): (&str, &[InputFile]),
+) -> Option<Error> {
+    let mut later = sampled.clone();
+    let strings = (guessed.iter().map(|it| &it.given))
+        .filter(|it| it.column_type == ColumnType::Text && is_kept(job, &it.name));
+    for GivenType { name, .. } in strings {
+        for binding in &mut later.guesses.bindings {
+            if is_same_name(&binding.name, name) {
+                (binding.domain, binding.basis) = (Domain::Strings, Basis::Told);
+            }
+        }
+        for folder in &mut later.folders {
+            folder.has_null_word &= !is_same_name(&folder.name, name);
+        }
+        let mut pruner = Pruner::exact(&later, root);
+        if let Some(file) = left.iter().find(|it| !pruner.skips(&it.table_path())) {
+            return Some(ErrorKind::Input.error(format!(
+                "--where rules out {root}{} now, but the table is to have `{name}` as strings, and by their bytes it \
+                 would pass. To compare those, pass --type {}. Otherwise give `{name}` another type, or leave \
+                 such folders out with --exclude",
+                file.path,
+                word!("{name}=text")
+            )));
+        }
+    }
+    None
+}
+
+/// Whether the result of `job` has the column `name`, if its input has.
+fn is_kept(job: &JobSpec, name: &str) -> bool {
+    let Transform { select, drop, .. } = &job.transform;
+    let is_it = |other: &String| is_same_name(other, name);
+    (select.is_empty() || select.iter().any(is_it)) && !drop.iter().any(is_it)
+}
+
 /// `job` with those of the types `of_table` that the folders in `roster` do not show, and with the `guessed` ones.
 fn with_types(
     job: &JobSpec,
     of_table: &[GivenType],
-    guessed: &[GivenType],
+    guessed: &[Guess],
     roster: &Roster,
 ) -> Result<JobSpec> {
     let (listing, mut job) = (listing(job, roster)?, job.clone());
     for name in listing.folder_names() {
-        let among = |all: &[GivenType]| {
-            all.iter()
-                .find(|it| is_same_name(&it.name, &name))
-                .map(|it| it.column_type)
-        };
-        let told = match among(of_table) {
+        let is_it = |it: &GivenType| is_same_name(&it.name, &name);
+        let guess = guessed.iter().find(|it| is_it(&it.given));
+        let told = match of_table
+            .iter()
+            .find(|it| is_it(it))
+            .map(|it| it.column_type)
+        {
             Some(own) => (!listing.folders_show(&name, own).map_err(of_input)?).then_some(own),
-            None => among(guessed),
+            None => guess.map(|it| it.given.column_type),
         };
         if let Some((column_type, target)) = told.zip(job.sink.target.as_mut()) {
+            if guess.is_some_and(|it| it.has_null_word) {
+                target.null_folders.push(name.clone());
+            }
             target.typed_folders.push(name.clone());
             job.transform.types.push(GivenType { name, column_type });
         }
@@ -234,12 +295,6 @@ fn types_in_table(session: &Session<'_>, job: &JobSpec, listing: &Listing) -> Ve
             .any(|it| is_same_name(&it.name, name))
             || !list.unused_folders.iter().any(|it| is_same_name(it, name))
     };
-    let Transform {
-        select,
-        drop,
-        types,
-        ..
-    } = &job.transform;
     let fields = session
         .version
         .metadata
@@ -250,8 +305,7 @@ fn types_in_table(session: &Session<'_>, job: &JobSpec, listing: &Listing) -> Ve
         let is_it = |other: &String| is_same_name(other, &name);
         let field = fields.iter().find(|it| is_it(&it.name))?;
         let column_type = column_type(field.field_type.as_primitive_type()?)?;
-        let is_kept = (select.is_empty() || select.iter().any(is_it)) && !drop.iter().any(is_it);
-        (is_kept && !types.iter().any(|it| is_it(&it.name)))
+        (is_kept(job, &name) && !job.transform.types.iter().any(|it| is_it(&it.name)))
             .then_some(GivenType { name, column_type })
     };
     let names = listing

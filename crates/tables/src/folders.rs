@@ -183,7 +183,8 @@ impl Folders {
             }
             let is_own = |name: &str| is_same_name(name, &folder.name);
             let is_null = if request.types.iter().any(|it| is_own(&it.name)) {
-                is_typed(&request.types, &folder.name)
+                let mut known = request.target.iter().flat_map(|it| &it.null_folders);
+                is_typed(&request.types, &folder.name) || known.any(|it| is_own(it))
             } else {
                 let mut earlier = earlier.iter().filter(|it| is_own(&it.name));
                 let own = (folder.values.iter()).filter(|it| !it.is_empty() && !is_null_word(it));
@@ -268,6 +269,12 @@ impl Values {
                 value.take_if(|it| is_same_name(name, &column.name) && is_null_word(it));
             }
         }
+        self
+    }
+
+    /// Adds these names and values.
+    pub fn with(mut self, more: impl Iterator<Item = (String, String)>) -> Self {
+        self.0.extend(more.map(|(name, value)| (name, Some(value))));
         self
     }
 

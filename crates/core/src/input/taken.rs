@@ -60,6 +60,18 @@ pub struct List {
     /// The id of the sort order of each batch whose files could not all claim theirs.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unclaimed_orders: BTreeMap<String, i32>,
+    /// Those in the paths of local INPUTs. Releases up to 0.9.0 did not note them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub links: BTreeSet<Link>,
+}
+
+/// A symbolic link to a folder.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Link {
+    /// Where it was.
+    pub path: String,
+    /// The real path that it led to, with a slash at its end.
+    pub folder: String,
 }
 
 /// Some taken files that are stored apart.

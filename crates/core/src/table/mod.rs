@@ -271,6 +271,9 @@ pub struct Target {
     /// The columns whose given types are only meant for their folders. The rows' own values must show those types.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub typed_folders: Vec<String>,
+    /// Those of them in whose folders `NULL` is a null, as other folders have shown that the job does not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub null_folders: Vec<String>,
     /// The names of its present and former partitions, which no new column may have.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub partition_names: Vec<String>,

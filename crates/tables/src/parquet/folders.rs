@@ -127,14 +127,6 @@ pub(super) fn columns<'a>(
         let is_fitted = !of_table.is_empty();
         let in_table = of_table.iter().find(|it| is_same_name(it.name(), name));
         let column = match (own, given.filter(|_| own.is_none() || !is_fitted)) {
-            // For a table, `Y` and `1` may be codes.
-            (Some(own), None)
-                if is_fitted
-                    && given.is_none()
-                    && column_type(own) == Some(ColumnType::Boolean) =>
-            {
-                column(own.name(), values, None)
-            }
             (Some(own), None) => column_beside(own, folder),
             (Some(own), Some(given))
                 if request.target.is_some() && column_type(own) == Some(given.column_type) =>

@@ -60,6 +60,7 @@ pub fn target(
         dropped: Vec::new(),
         root_folders: Vec::new(),
         typed_folders: Vec::new(),
+        null_folders: Vec::new(),
         partition_names: Vec::new(),
     })
 }

@@ -133,9 +133,15 @@ pub fn bind(
                 false => Basis::Assumed,
             }
         });
+        let in_target = crate::parquet::domain_in_target(table, path)?;
+        // Nobody has declared the strings that a table's new column is to have for the sake of other folders.
+        let mut for_folders = request.target.iter().flat_map(|it| &it.typed_folders);
+        let given = given_type(table, &name);
+        let is_guess = (given, in_target) == (Some(ColumnType::Text), None)
+            && for_folders.any(|it| is_same_name(it, &name));
         let known = [
-            (given_type(table, &name).map(domain_of), Basis::Told),
-            (crate::parquet::domain_in_target(table, path)?, Basis::Told),
+            (given.filter(|_| !is_guess).map(domain_of), Basis::Told),
+            (in_target, Basis::Told),
             (stored.filter(|&it| it != Domain::Text), Basis::Files),
             (sorted_as, Basis::Usage),
             (
@@ -147,7 +153,7 @@ pub fn bind(
                 converted.map(|_| Domain::Text),
                 converted.unwrap_or(Basis::Assumed),
             ),
-            (sampled, Basis::Sample),
+            (is_guess.then_some(Domain::Text).or(sampled), Basis::Sample),
         ];
         let known = known
             .into_iter()

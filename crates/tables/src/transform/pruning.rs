@@ -23,6 +23,8 @@ pub struct Pruner {
     /// The table whose decoders' reading of a folder is the only one that counts, if not all do, and the
     /// root of its files.
     exact: Option<Box<(Table, String)>>,
+    /// The folders at or above the root that give columns, if it goes by those without a table.
+    constants: Vec<(String, String)>,
     /// The last file's folder, and the answer for it.
     last: Option<(String, bool)>,
 }
@@ -75,6 +77,15 @@ impl Pruner {
         )
     }
 
+    /// The same, but it also goes by the folders in the path of the root of `listing`.
+    #[must_use]
+    pub fn under_root(mut self, listing: &Listing) -> Self {
+        let all = listing.folders.all.iter();
+        self.constants =
+            Vec::from_iter(all.filter_map(|it| Some((it.name.clone(), it.constant()?))));
+        self
+    }
+
     /// For the folders of partitions with these `names`, to which the SQL `condition` must keep.
     pub fn of_partitions(condition: &str, names: Vec<String>) -> Result<Self, String> {
         let mut parsed = Condition::parse(condition)?;
@@ -112,6 +123,7 @@ impl Pruner {
                 types: types.to_vec(),
             },
             exact: None,
+            constants: Vec::new(),
             last: None,
         }
     }
@@ -147,6 +159,7 @@ impl Pruner {
         let skips = match self.exact.as_deref() {
             Some((table, root)) => rules_out(table, condition, values, root),
             None => {
+                let values = values.with(self.constants.iter().cloned());
                 let of_cell = |cell| {
                     self.readings
                         .in_folders(&values, condition, cell)

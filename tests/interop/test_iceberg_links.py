@@ -1,0 +1,61 @@
+"""INPUT is a link to a folder, and comes to lead elsewhere."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from lakes import Lake, clicks
+
+
+@pytest.fixture
+def lake(isolated, tmp_path):
+    return Lake(isolated, tmp_path)
+
+
+def point(lake, folder):
+    (link := lake.folder / "raw").unlink(missing_ok=True)
+    (lake.folder / folder).mkdir(parents=True, exist_ok=True)
+    link.symlink_to(folder)
+
+
+@pytest.mark.parametrize("below", ["", "site/"], ids=["itself", "above"])
+@pytest.mark.parametrize("how", ["moved", "copied", "replaced"])
+def test_files_that_have_moved_with_their_link_are_not_taken_again(lake, how, below):
+    point(lake, "disk1")
+    lake.raw += below
+    for week in range(3):
+        lake.put(f"{week}.jsonl", clicks(40 * week))
+    lake.append()
+    if how == "replaced":
+        (lake.folder / "raw").unlink()
+        (lake.folder / "disk1").rename(lake.folder / "raw")
+    else:
+        shutil.copytree(lake.folder / "disk1", lake.folder / "disk2")
+        point(lake, "disk2")
+        if how == "moved":
+            shutil.rmtree(lake.folder / "disk1")
+    lake.put("3.jsonl", clicks(120))
+    assert [lake.append()["records"] for _ in range(2)] == [40, 0]
+    assert lake.ids() == list(range(160))
+    lake.put("0.jsonl", clicks(0, 41))
+    assert "0.jsonl, which" in lake.refusal()
+    assert lake.append("--exclude=0.jsonl")["records"] == 0
+
+
+def test_a_link_may_move_on_to_a_folder_whose_files_have_the_same_names(lake):
+    for week in range(3):
+        point(lake, f"week{week}")
+        lake.put("clicks.jsonl", clicks(100 + 40 * week))
+        if week == 2:
+            lake.append()
+        lake.put("same.jsonl", [{"id": 0}])
+        lake.append()
+    assert lake.ids() == [0, 0, 0, *range(100, 220)]
+
+
+def test_the_same_bytes_are_other_rows_in_a_folder_with_another_value(lake):
+    for day in (1, 2):
+        point(lake, f"day={day}")
+        Path(lake.raw, "stock.csv").write_text("id\n7\n")
+        lake.append(by="day,id")
+    assert sorted(row["day"] for row in lake.load().scan().to_arrow().to_pylist()) == [1, 2]
