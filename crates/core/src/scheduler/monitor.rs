@@ -255,7 +255,11 @@ impl Scheduler<'_> {
         if attempt.role == Role::Dismissed && left > 0 && self.may_race(left) {
             return;
         }
-        if attempt.role == Role::Dismissed || left == 0 {
+        let is_closing = attempt.report.done.len() >= attempt.span.count() as usize;
+        if is_closing && left == 0 && attempt.role != Role::Dismissed {
+            // Its last record is on the way, and a deletion would take its figures and receipts.
+            self.dismiss(ticket, Reason::Speculation, None);
+        } else if attempt.role == Role::Dismissed || left == 0 {
             self.revoke(ticket, Reason::Speculation);
         } else if self
             .speculation

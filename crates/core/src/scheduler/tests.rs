@@ -548,3 +548,15 @@ fn only_an_attempt_that_replaces_a_damaged_cell_can_say_that_it_is_done() {
     assert!(is_repaired());
     assert!(!crate::safeguard::Safeguard::OnlyReplacerRepairs.removed_for(is_repaired));
 }
+
+#[test]
+fn a_worker_that_has_stored_all_its_cells_keeps_its_record_unless_it_lingers() {
+    let mut rig = Rig::new(8, 2);
+    rig.run(1.0);
+    let is_revoked = [0, 1].map(|_| {
+        rig.record(0, f64::from(rig.invoked[0].span.count() + 1));
+        rig.run(3.0);
+        rig.revoked.contains(&rig.invoked[0].ticket)
+    });
+    assert_eq!(is_revoked, [false, true]);
+}
