@@ -15,6 +15,7 @@ pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> AttemptEntry {
         copy: 0,
         billed_s: end_s - start_s,
         estimated: false,
+        revision: 0,
         kind: if pass == 0 { Kind::Sort } else { Kind::Merge },
         pass,
         step: pass.into(),

@@ -384,7 +384,7 @@ impl AttemptTable {
         let course = self.peers.course(&attempt.launch);
         AttemptEntry {
             fate: Fate::Vanished,
-            ..course.extend(&attempt.entry, seconds.min(course.seconds))
+            ..course.until_death(&attempt.entry, seconds.min(course.seconds))
         }
     }
 

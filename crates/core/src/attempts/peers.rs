@@ -13,6 +13,8 @@ use crate::tuning::PART_WRITES;
 const FEW: usize = 64;
 /// A worker writes its record at least twice: when its sources are open, and at its end.
 const RECORD_PUTS: f64 = 2.0;
+/// Requests come in bursts, but a worker that lags does not make up for that at many times its peers' pace.
+const MOST_PACE: f64 = 2.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Peers(BTreeMap<(Kind, u8), Group>);
@@ -46,6 +48,8 @@ pub(super) struct Course {
     pub seconds: f64,
     pub gets: f64,
     pub puts: f64,
+    /// The most reads that a cell takes, once the sources are open.
+    cell_gets: f64,
     /// Until then it is still making its first part, and has begun none of the writes that store those.
     making_s: f64,
     read_bytes: f64,
@@ -78,6 +82,7 @@ impl Peers {
                 seconds: norm.storing_s(launch.cells),
                 making_s: making * (norm.opening_s + norm.cell_s),
                 gets: norm.gets,
+                cell_gets: norm.gets / norm.cells,
                 puts: norm.other_puts - further(norm.cells).min(norm.other_puts)
                     + cells
                     + further(cells),
@@ -87,6 +92,7 @@ impl Peers {
                 seconds: launch.usual_s.into(),
                 making_s: making * f64::from(launch.usual_s) / transfers(launch.cells),
                 gets: launch.opens.into(),
+                cell_gets: 0.0,
                 puts: launch
                     .series
                     .map_or(0.0, |_| cells + further(cells) + RECORD_PUTS),
@@ -157,6 +163,24 @@ impl Course {
             read_bytes: towards(known.read_bytes, self.read_bytes),
             ..known.clone()
         }
+    }
+
+    /// The same for a worker that died then. Its record may show that it had less to read than its peers,
+    /// or was behind them.
+    pub fn until_death(&self, known: &AttemptEntry, seconds: f64) -> AttemptEntry {
+        let mut entry = self.extend(known, seconds);
+        if known.opened_s > 0.0 {
+            let paced_s = MOST_PACE * (seconds - f64::from(known.billed_s));
+            let gets = self.cell_gets * f64::from(known.cells.saturating_sub(known.done));
+            let gets = gets.min(self.gets * paced_s / self.seconds);
+            let puts = self.puts * paced_s / (self.seconds - self.making_s);
+            let requests = &mut entry.requests;
+            requests.get =
+                (requests.get).min(known.requests.get.saturating_add(gets.ceil() as u64));
+            requests.put =
+                (requests.put).min(known.requests.put.saturating_add(puts.ceil() as u64));
+        }
+        entry
     }
 }
 

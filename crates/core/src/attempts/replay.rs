@@ -155,11 +155,14 @@ impl AttemptTable {
         if let Some(known) = self.closed.get(&ticket) {
             let mut latest = reported(known, report);
             let has_outlasted = report.phase != Phase::Ended && latest.billed_s > known.billed_s;
-            if has_outlasted && known.fate == Fate::Lost {
-                // Nobody timed its death, which came between this record and the next.
+            if latest.estimated && known.fate == Fate::Lost {
+                // It died between this record and the next. By now its peers may tell what it did meanwhile.
                 let pause = renewal_pause(duration(launch.lease_s), report.elapsed);
-                let seconds = (report.elapsed + pause / 2).as_secs_f64();
-                latest = self.peers.course(&launch).extend(&latest, seconds);
+                let life = match has_outlasted {
+                    true => report.elapsed + pause / 2,
+                    false => duration(known.billed_s).min(report.elapsed + pause),
+                };
+                latest = (self.peers.course(&launch)).until_death(&latest, life.as_secs_f64());
             }
             if !known.estimated || !has_outlasted || known.fate == Fate::Lost {
                 return self.amend(ticket, latest);
@@ -250,7 +253,7 @@ impl AttemptTable {
             latest.read_bytes = latest.read_bytes.max(known.read_bytes);
         }
         if latest != *known && latest.supersedes(known) {
-            self.close(ticket, latest);
+            self.revise(ticket, latest);
         }
     }
 }

@@ -388,10 +388,17 @@ impl AttemptTable {
     }
 
     /// Takes in that `missing` cells of the closed row `ticket` are not in the store. A worker that
-    /// died did not write those, nor its last record, however long it ran.
-    pub(crate) fn correct_for_missing(&mut self, ticket: Ticket, launch: &Launch, missing: u32) {
+    /// died did not write those, nor its last record, however long it ran. But it has made its `recorded_puts`.
+    pub(crate) fn correct_for_missing(
+        &mut self,
+        ticket: Ticket,
+        launch: &Launch,
+        missing: u32,
+        recorded_puts: u64,
+    ) {
         let unmade_puts = f64::from(missing) * super::peers::cell_puts(launch);
         let most_puts = (self.peers.course(launch).puts - unmade_puts - 1.0).round() as u64;
+        let most_puts = most_puts.max(recorded_puts);
         if let Some(entry) = self.closed.get(&ticket)
             && entry.estimated
             && missing > 0
@@ -399,8 +406,14 @@ impl AttemptTable {
         {
             let mut entry = entry.clone();
             entry.requests.put = most_puts;
-            self.close(ticket, entry);
+            self.revise(ticket, entry);
         }
+    }
+
+    /// Books `entry` in place of the one that it corrects, which the store may keep beside it.
+    pub(super) fn revise(&mut self, ticket: Ticket, mut entry: AttemptEntry) {
+        entry.revision = entry.revision.saturating_add(entry.estimated.into());
+        self.close(ticket, entry);
     }
 
     /// Closes the rows of `session`, whose workers have ended with their driver.
@@ -538,7 +551,7 @@ impl AttemptTable {
         let course = self.peers.course(&attempt.launch);
         let mut entry = match self.has_timed(ticket, &attempt.entry) {
             _ if attempt.has_ended() => attempt.entry.clone(),
-            true => course.extend(&attempt.entry, self.age_s(attempt)),
+            true => course.until_death(&attempt.entry, self.age_s(attempt)),
             false => self.vanished(attempt),
         };
         // A merger makes most of its reads before its first record, so one that has left none died

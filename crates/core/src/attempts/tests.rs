@@ -207,7 +207,7 @@ fn a_dead_worker_is_billed_for_the_copies_of_the_parts_that_it_has_stored() {
     stay_awake_until(&mut table, 15);
     die(&mut table, 0);
     assert_eq!(table.bill().usage.requests.put, 162);
-    table.correct_for_missing(ticket, &launch, 35);
+    table.correct_for_missing(ticket, &launch, 35, 0);
     assert_eq!(table.bill().usage.requests.put, 21);
 }
 
@@ -217,10 +217,74 @@ fn a_dead_worker_is_not_billed_for_cells_that_the_store_lacks() {
     let ticket = start(&mut table, launch(0, 40));
     stay_awake_until(&mut table, 15);
     die(&mut table, 0);
-    table.correct_for_missing(ticket, &launch(0, 40), 0);
+    table.correct_for_missing(ticket, &launch(0, 40), 0, 0);
     assert_eq!(table.bill().usage.requests.put, 122);
-    table.correct_for_missing(ticket, &launch(0, 40), 35);
+    table.correct_for_missing(ticket, &launch(0, 40), 35, 0);
     assert_eq!(table.bill().usage.requests.put, 16);
+}
+
+#[test]
+fn missing_cells_take_back_no_write_that_a_record_has_counted() {
+    let mut table = at_work(1);
+    stay_awake_until(&mut table, 6);
+    die(&mut table, 0);
+    table.correct_for_missing(0.into(), &launch(0, 4), 4, 3);
+    assert_eq!(table.bill().usage.requests.put, 3);
+}
+
+#[test]
+fn a_corrected_estimate_counts_in_whichever_order_its_sessions_are_read() {
+    let mut first = table(0);
+    start(&mut first, launch(0, 4));
+    stay_awake_until(&mut first, 9);
+    die(&mut first, 0);
+    let guess = (0, first.all_closed().remove(0));
+    let mut second = replayed(&mut first, SECOND, &[(0, Phase::Working, 8, SECOND)]);
+    let corrected = (7, second.take_unsaved().remove(0));
+    for entries in [[&guess, &corrected], [&corrected, &guess]] {
+        let mut third = table(8);
+        (entries.iter()).for_each(|(writer, entry)| third.replay_entry(*writer, entry));
+        assert_eq!(third.bill().usage.requests.get, 100);
+    }
+}
+
+/// The requests of a worker that is killed at 5 s, after its `record`. Its peer does 12 cells in 13 s, with
+/// 40 reads and 36 writes, and ends before that or after.
+fn killed_beside_a_peer(cells: u32, record: Report, is_peer_first: bool) -> (u64, u64) {
+    let mut table = table(0);
+    let [killed, peer] = [cells, 12].map(|cells| start(&mut table, launch(0, cells)));
+    let record = Report {
+        launch: Some(launch(0, cells)),
+        ..record
+    };
+    table.apply(killed, Event::Heard(&record));
+    stay_awake_until(&mut table, 5);
+    let reply = Reply::Reported(report(Phase::Ended, 13, 12, 40).into());
+    let death = Reply::Died("killed".to_owned());
+    let mut ends = [(peer, &reply), (killed, &death)];
+    ends.rotate_left(usize::from(!is_peer_first));
+    (ends.into_iter()).for_each(|(ticket, reply)| table.apply(ticket, Event::Replied(reply)));
+    table.replay_record(killed, &record, SECOND);
+    let requests = table.entries_of(0)[0].requests;
+    (requests.get, requests.put)
+}
+
+#[test]
+fn a_killed_worker_with_one_cell_is_not_billed_for_the_reads_of_many() {
+    let record = report(Phase::Working, 1, 0, 4);
+    assert_eq!(killed_beside_a_peer(1, record, true), (8, 3));
+}
+
+#[test]
+fn a_killed_worker_that_lagged_is_not_taken_to_have_caught_up() {
+    let record = report(Phase::Working, 4, 0, 9);
+    assert_eq!(killed_beside_a_peer(3, record, true), (19, 7));
+}
+
+#[test]
+fn peers_that_end_after_a_death_still_tell_what_it_cost() {
+    let reads = |it| killed_beside_a_peer(12, report(Phase::Working, 3, 2, 12), it).0;
+    assert_eq!([true, false].map(reads), [18, 18]);
 }
 
 #[test]

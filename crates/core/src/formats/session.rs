@@ -410,6 +410,9 @@ pub struct AttemptEntry {
     /// Whether its figures are partly an estimate, because its last report is not known.
     #[serde(default, skip_serializing_if = "is_default")]
     pub estimated: bool,
+    /// How often that estimate has been corrected. Several sessions can hold the same attempt.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revision: u8,
     /// Its store requests.
     pub requests: Requests,
     /// The 503 answers that it got.
@@ -505,6 +508,7 @@ impl From<Launch> for AttemptEntry {
             done: 0,
             fate: Fate::Outlived,
             estimated: true,
+            revision: 0,
             requests: Requests::default(),
             throttled: 0,
             record_bytes: 0,
@@ -544,7 +548,10 @@ impl AttemptEntry {
     /// Whether these figures are better than those that were `known` of the same attempt.
     pub fn supersedes(&self, known: &Self) -> bool {
         match (known.estimated, self.estimated) {
-            (true, true) => self.billed_s >= known.billed_s || known.fate == Fate::Outlived,
+            (true, true) => {
+                (self.billed_s, self.revision) >= (known.billed_s, known.revision)
+                    || known.fate == Fate::Outlived
+            }
             // A death after the last record changes no figure.
             (false, false) if self.fate == Fate::Lost && known.fate != Fate::Lost => true,
             (false, false) => self.billed_s > known.billed_s,

@@ -22,6 +22,8 @@ pub(super) struct Leftover {
     launch: Launch,
     span: Span,
     started: Duration,
+    /// The writes that its latest record has counted.
+    recorded_puts: u64,
     /// Why its cells go back on the board, unless another attempt has them.
     reason: Option<Reason>,
     /// Why its worker stopped, if it has.
@@ -46,7 +48,12 @@ impl Scheduler<'_> {
         if let Some(leftover) = self.leftovers.remove(&ticket) {
             self.mark_done(leftover.span.step, stored, false);
             let missing = leftover.span.count() - self.board.count_done(&leftover.span);
-            (self.table).correct_for_missing(leftover.ticket, &leftover.launch, missing);
+            (self.table).correct_for_missing(
+                leftover.ticket,
+                &leftover.launch,
+                missing,
+                leftover.recorded_puts,
+            );
             let verdict = self.recover(leftover);
             self.stop_on(verdict);
         }
@@ -122,6 +129,7 @@ impl Scheduler<'_> {
             stop => stop,
         };
         let owned = attempt.owns();
+        let recorded_puts = attempt.report.usage.requests.put;
         let has_died = attempt.report.stop.is_none();
         let outage = attempt.report.vain_wait().filter(|_| !attempt.is_replayed);
         attempt.role = Role::Dismissed;
@@ -154,6 +162,7 @@ impl Scheduler<'_> {
                 launch,
                 span: span.clone(),
                 started,
+                recorded_puts,
                 reason,
                 stop,
                 has_died,

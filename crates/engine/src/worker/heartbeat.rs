@@ -155,16 +155,15 @@ impl LeaseHolder {
         }
     }
 
-    /// Stores the last `report`, even if the heartbeat was revoked, since the bill needs it.
-    pub async fn close(&mut self, report: &Report) -> Result<(), StoreError> {
-        // The worker is billed for this write too, and for the look at the outcome that follows.
-        let report = &Report {
-            elapsed: report.elapsed + 2 * self.write_time,
-            ..report.clone()
-        };
+    /// Stores the `last` report, even if the heartbeat was revoked, since the bill needs it. That is made anew
+    /// after a write that is refused.
+    pub async fn close(&mut self, last: impl Fn() -> Report) -> Result<(), StoreError> {
         let mut was_revoked = false;
         loop {
-            match self.renew(report).await? {
+            let mut report = last();
+            // The worker is billed for this write too, and for the look at the outcome that follows.
+            report.elapsed += 2 * self.write_time;
+            match self.renew(&report).await? {
                 Renewal::Taken => {}
                 Renewal::Revoked if !was_revoked => was_revoked = true,
                 Renewal::Revoked | Renewal::Held => break,

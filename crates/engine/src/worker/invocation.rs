@@ -192,15 +192,23 @@ impl Invocation {
         if let Some(purse) = &self.purse {
             purse.close();
         }
-        let mut last = self.snapshot(true);
+        let last = self.snapshot(true);
         if let Some(holder) = &mut holder {
-            // The bill needs this write too, and the look at the outcome that follows it.
-            last.usage.requests.put += 1;
-            last.usage.requests.get += 1 + u64::from(self.has_written_parts());
+            let recounted = || {
+                let (elapsed, mut usage) = (self.started.elapsed(), self.stores.usage());
+                // The bill needs this write too, and the look at the outcome that follows it.
+                usage.requests.put += 1;
+                usage.requests.get += 1 + u64::from(self.has_written_parts());
+                Report {
+                    elapsed,
+                    usage,
+                    ..last.clone()
+                }
+            };
             let figures = Box::pin(self.leave_figures(holder.name().to_owned(), holder.silence()));
             let _ = timeout(
                 CLOSING_PATIENCE,
-                futures::future::join(holder.close(&last), figures),
+                futures::future::join(holder.close(recounted), figures),
             )
             .await;
         }

@@ -5,9 +5,9 @@ use skysort_core::commit::{Destination, InspectTask};
 use skysort_core::cost::{Architecture, Prices};
 use skysort_core::formats::job::{Decision, Outcome};
 use skysort_core::formats::manifest::Expected;
-use skysort_core::formats::sealed::seal;
+use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{StorageClass, Waivers};
-use skysort_core::names::{Generation, JobId, MANIFEST, Scratch, next_edition};
+use skysort_core::names::{DUPLICATE_SUFFIX, Generation, JobId, MANIFEST, Scratch, next_edition};
 use skysort_core::records::{Generator, Keys, Summary};
 use skysort_core::task::{Context, Heartbeat, Work};
 
@@ -390,4 +390,17 @@ async fn a_worker_that_is_told_to_stop_sees_its_repair_through() {
     let mended = crate::commit::mend(&store, &context, &destination, sound);
     mended.await.unwrap();
     assert_eq!(std::fs::read(folder.path().join("part")).unwrap(), [1]);
+}
+
+#[tokio::test]
+async fn a_twin_counts_the_refusal_of_its_last_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let output: Location = folder.path().to_str().unwrap().parse().unwrap();
+    std::fs::write(folder.path().join("record"), seal(&Report::default())).unwrap();
+    let stores = Stores::local(TIMEOUT, Box::new(drop));
+    let twin = Invocation::new(task(allowance(1.0)), stores, &output);
+    let reply = twin.run(TIMEOUT, async |_, _| Ok(())).await;
+    let record = std::fs::read(folder.path().join(format!("record{DUPLICATE_SUFFIX}")));
+    let record: Report = unseal(&record.unwrap()).unwrap();
+    assert_eq!([record, reply].map(|it| it.usage.requests.put), [2, 2]);
 }
