@@ -299,29 +299,42 @@ fn a_resume_that_the_limit_refuses_is_in_the_bill() {
     assert!(listings() > before, "its listings are in no bill");
 }
 
-#[test]
-fn the_drivers_sample_of_cold_input_is_billed() {
+/// The retrieval fee that the last of the `lines` reports for a small cold input, over that of its reads.
+fn share_of_cold_fee(lines: &[&str]) -> f64 {
     let world = World::cloud("");
     let (s3, runtime) = world.s3();
     let put = s3.put_object().bucket("bucket").key("cold/a");
     let records = crate::world::DATA.records(1000);
     let put = put.storage_class("GLACIER_IR".into()).body(records.into());
     runtime.block_on(put.send()).unwrap();
-    let bill = world
-        .run("sort @cold/ @out/ --local --workers 1 --passes 2 --json")
-        .ok()
-        .json();
+    let (last, earlier) = lines.split_last().unwrap();
+    earlier.iter().for_each(|line| _ = world.run(line).ok());
+    let before = world.requests().len();
+    let bill = world.run(last).ok().json();
     let count = |op: &str| bill["requests"][op].as_f64().unwrap();
     let said = bill["dollars"].as_f64().unwrap()
         - count("get") * 4e-7
         - (count("put") + count("list")) * 5e-6;
     let fee = |it: &Value| 9.6e-6 + it["bytes"].as_f64().unwrap() / f64::from(1 << 30) * 0.03;
     let is_cold = |it: &&Value| it["key"] == "cold/a" && it["op"] == "get";
-    let due: f64 = world.requests().iter().filter(is_cold).map(fee).sum();
-    assert!(
-        (said / due - 1.0).abs() <= TOLERANCE,
-        "a fee of {said}, and not {due}"
-    );
+    let due: f64 = world.requests()[before..].iter().filter(is_cold).map(fee).sum();
+    said / due
+}
+
+const COLD_SORT: &str = "sort @cold/ @out/ --local --workers 1 --passes 2 --json";
+
+#[test]
+fn the_drivers_sample_of_cold_input_is_billed() {
+    let share = share_of_cold_fee(&[COLD_SORT]);
+    assert!((share - 1.0).abs() <= TOLERANCE, "{share} of the fee");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn verifys_sample_of_cold_input_is_billed() {
+    let verify = "verify @out/ --input @cold/ --local --workers 1 --json";
+    let share = share_of_cold_fee(&[COLD_SORT, verify]);
+    assert!((share - 1.0).abs() <= TOLERANCE, "known issue: {share} of the fee");
 }
 
 #[test]

@@ -410,6 +410,34 @@ async fn assert_range_holds(job: &Tenant, Sorted { bill, .. }: Sorted) {
     );
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_driver_that_dies_before_its_first_record_is_billed() {
+    run(async {
+        let job = job("--kill-first-drivers 1 --strike-drivers-after 1ms");
+        let said = Command::new(&job).sort(false).await.unwrap().bill.usage;
+        dollars(&job).await;
+        let made = job.bill.lock().invocations;
+        assert_eq!(said.invocations, made, "known issue: one is missing");
+    });
+}
+
+/// Until there is a job, there is no session to keep their lines.
+#[test]
+#[should_panic(expected = "known issue")]
+fn drivers_that_are_stopped_before_any_job_has_begun_are_billed() {
+    run(async {
+        let job = job("--slow-down 100% --fault-keys input-");
+        let command = Command::new(&job);
+        let end = interrupted(&command, command.sort(false), sleep(60 * SECOND)).await;
+        assert_eq!(kind(end), Some(ErrorKind::Interrupted));
+        set_faults(&job, "");
+        let said = Command::new(&job).sort(false).await.unwrap().bill;
+        let share = said.dollars() / dollars(&job).await;
+        assert!(share > 0.95, "known issue: the bill has only {share} of it");
+    });
+}
+
 /// A merger makes most of its reads before its first record. If it is killed then, only its reply tells
 /// of it, and none comes from a second delivery or to a driver that has handed over.
 #[test]
