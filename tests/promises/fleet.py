@@ -58,7 +58,7 @@ def judge(options: argparse.Namespace) -> int:
     record.damaged = options.lost_machines or options.remade
     requests, invocations = read_logs(options.requests), read_logs(options.invocations)
     history = History(record, requests, invocations, not options.lost_machines, options.skew_seconds)
-    findings = verdict(record, history)
+    findings, _ = verdict(record, history)
     if not record.snapshots:
         findings.append("the store was never looked at, so there is nothing to judge")
     print(*(f"FAIL {finding}\n" for finding in findings), sep="", end="")

@@ -52,13 +52,21 @@ def rule(function: Rule) -> Rule:
     return function
 
 
-def verdict(record: Record, history: History, rules: list[Rule] = RULES) -> list[str]:
-    """What was broken, at most three findings a rule. Empty if every promise was kept."""
-    findings = [f"scenario: {expectation}" for expectation in record.unmet]
+def verdict(
+    record: Record, history: History, rules: list[Rule] = RULES, known_issues: tuple[str, ...] = ()
+) -> tuple[list[str], list[str]]:
+    """What was broken, and apart from that what matches `known_issues`. Each has at most three findings a rule."""
+    broken: list[str] = []
+    known: list[str] = []
+    groups: list[tuple[list[str], int | None]] = [([f"scenario: {expectation}" for expectation in record.unmet], None)]
     for check in rules:
-        distinct = dict.fromkeys(check(record, history))
-        findings += (f"{check.__name__.replace('_', '-')}: {finding}" for finding in itertools.islice(distinct, 3))
-    return findings
+        name = check.__name__.replace("_", "-")
+        groups.append(([f"{name}: {finding}" for finding in dict.fromkeys(check(record, history))], 3))
+    for findings, most in groups:
+        excused = [finding for finding in findings if any(re.match(it, finding) for it in known_issues)]
+        broken += [finding for finding in findings if finding not in excused][:most]
+        known += excused[:most]
+    return broken, known
 
 
 def _differences(claimed: Json, actual: Json, names: tuple[str, ...]) -> Iterator[str]:

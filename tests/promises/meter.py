@@ -1,6 +1,9 @@
 """What a job really used and cost, worked out from the stand-in's logs and AWS's list prices."""
 
-from .history import RELAY, History
+import math
+from collections import defaultdict
+
+from .history import RELAY, SESSION, History
 from .record import Command, Json, Record
 
 GIB = 2**30
@@ -8,11 +11,14 @@ GB_SECOND = {"x86_64": 0.0000166667, "arm64": 0.0000133334}
 INVOCATION = 0.20 / 1e6
 READ = 0.0004 / 1e3
 WRITE = 0.005 / 1e3
-#: The requests that have that price.
+#: The requests that have those prices.
+READS = ("get", "head", "get-attributes")
 WRITES: tuple[str, ...] = ("put", "list", "list-versions", "post", "copy-part", "put-part")
 WRITES += ("create-multipart", "complete-multipart", "list-multipart")
 #: For each storage class of the input: the fee for a GiB that is retrieved, and the price of a read.
 RETRIEVAL = {"STANDARD": (0.0, READ), "STANDARD_IA": (0.01, 0.001 / 1e3), "GLACIER_IR": (0.03, 0.01 / 1e3)}
+#: A standby sees its job's end at its next look. A bill may have that time, though its command has ended by then.
+LEAVING_SECONDS = 0.75
 
 
 def reported(report: Json) -> dict[str, float]:
@@ -24,26 +30,32 @@ def reported(report: Json) -> dict[str, float]:
 def metered(history: History, until: float, at_most: bool = False) -> dict[str, float]:
     """The same figures, for all that the job's sorts, cloud drivers and workers had done by then.
 
-    A client that gives up on a stalled request cannot know whether it is billed. Nor can a job know who has
-    watched it. Such requests count only `at_most`.
+    A client that gives up on a read, or on a stalled request, cannot know whether it is billed. Nor can a job know
+    who has watched it. Such requests count only `at_most`, and so do those of a `wait` that ends just then.
     """
     record = history.record
     assert record.tariff
-    invocations = [it for it in history.invocations + history.cloud_drivers if it["start"] < until]
-    gb_seconds = sum((min(it["end"], until) - it["start"]) * it["memory_bytes"] / GIB for it in invocations)
+    idle = [] if at_most else _idle_drivers(history, until)
+    invocations = [it for it in history.invocations + history.cloud_drivers if it["start"] < until and it not in idle]
+    leaving = [it for it in history.cloud_drivers if at_most and it["end"] < until + LEAVING_SECONDS]
+    lives = (((it["end"] if it in leaving else min(it["end"], until)) - it["start"], it) for it in invocations)
+    gb_seconds = sum(seconds * it["memory_bytes"] / GIB for seconds, it in lives)
     # The request log cannot tell a driver from the checker, but a driver's gate can.
     sorts = [sort for sort in record.sorts if at_most or until <= sort.end or not _had_nothing_to_do(record, sort)]
-    sent = [entry for command in sorts for entry in command.traffic if at_most or not _is_watching(entry)]
-    sent += [request for request in history.requests if request["worker"]]
+    waits = [it for it in record.commands if at_most and it.arguments[0] == "wait" and it.end == until]
+    sent = [entry for command in sorts + waits for entry in command.traffic if at_most or not _is_watching(entry)]
+    senders = ((request, history.invocation_of(request)) for request in history.requests if request["worker"])
+    sent += [request for request, sender in senders if sender not in idle and not _is_neighbours(record, sender)]
     served = [request for request in sent if request["began"] < until and _is_billed(request)]
     if at_most:
         stalls = [request for request in history.requests if request.get("fault") == "stall"]
-        stalled = [request for request in stalls if request["worker"]]
+        left = [it for it in history.requests if it["op"] in READS and not it.get("fault")]
+        given_up = [request for request in stalls + left if request["worker"]]
         # A gate keeps its own connection open, so the log lacks what a driver gave up on while the store stalled.
         drivers = (entry for command in record.sorts if not command.signalled for entry in command.traffic)
-        stalled += (entry for entry in drivers if any(it["began"] <= entry["began"] <= it["at"] for it in stalls))
-        served += (request for request in stalled if request["began"] < until and not request["status"])
-    reads = [request for request in served if request["op"] in ("get", "head", "get-attributes")]
+        given_up += (entry for entry in drivers if any(it["began"] <= entry["began"] <= it["at"] for it in stalls))
+        served += (request for request in given_up if request["began"] < until and not request["status"])
+    reads = [request for request in served if request["op"] in READS]
     writes = [request for request in served if request["op"] in WRITES]
 
     per_gib, per_read = RETRIEVAL[record.tariff.storage_class]
@@ -66,6 +78,32 @@ def _had_nothing_to_do(record: Record, sort: Command) -> bool:
     """Its requests are in its own bill, and need be in no later one."""
     was_done = any(earlier.end < sort.start for earlier in record.successes)
     return was_done and not any(entry["op"] == "invoke" for entry in sort.traffic)
+
+
+def _idle_drivers(history: History, until: float) -> list[Json]:
+    """The same for cloud drivers: their relay began after the job's success, and left no session or worker.
+
+    They count in the bill of the sort that started them, which is the one that ends at `until`.
+    """
+    declared = history.earliest_write("/_SUCCESS$") or math.inf
+    own = {it["key"] for sort in history.record.sorts if sort.end == until for it in sort.traffic if it["op"] == "put"}
+    writers = [history.invocation_of(change.request) for change in history.stored(SESSION)]
+    last_invoked = max((it["start"] for it in history.invocations_asked_for()), default=0.0)
+    relays = defaultdict(list)
+    for driver in history.cloud_drivers:
+        relays[f"{history.record.output}_job/relay-{driver['request']['drive']['relay']:08x}.brief.json"].append(driver)
+    return [
+        driver
+        for brief, drivers in relays.items()
+        if brief not in own and all(it["start"] > max(declared, last_invoked) and it not in writers for it in drivers)
+        for driver in drivers
+    ]
+
+
+def _is_neighbours(record: Record, invocation: Json | None) -> bool:
+    """Some keys do not show whose a request is, such as those of the queue's listings."""
+    task = (invocation or {}).get("request", {})
+    return bool(task.get("drive", task).get("output", record.address) != record.address)
 
 
 def _is_watching(request: Json) -> bool:

@@ -84,6 +84,11 @@ def scenario(
     return register
 
 
+def bill_misses(least: int, most: int) -> str:
+    """The known issue of a likely figure that is between those percentages of the truth. That excuses no range."""
+    return rf"bill-is-true: .* reported .*, ({'|'.join(map(str, range(least, most + 1)))})% of the true"
+
+
 def in_forms(name: str, quick: tuple[str, ...], forms: tuple[str, ...] = FORMS) -> None:
     """Registers a scenario once more for each form. `quick` names the forms that a quick run tries."""
     for number, form in enumerate(forms):
@@ -225,9 +230,9 @@ class Trial:
         for number, job in enumerate(self.jobs):
             job.record.save(self.folder / f"record-{number}.json")
             history = History(job.record, requests, invocations, complete=True, skew_seconds=0)
-            found = verdict(job.record, history, RULES if isinstance(job, Job) else TABLE_RULES)
-            known += [finding for finding in found if any(re.match(it, finding) for it in known_issues)]
-            if broken := [finding for finding in found if finding not in known]:
+            broken, excused = verdict(job.record, history, RULES if isinstance(job, Job) else TABLE_RULES, known_issues)
+            known += excused
+            if broken:
                 findings += [*broken, f"(job {number}: {job}; {len(job.record.scratch)} scratch buckets)"]
         return findings, known
 

@@ -74,11 +74,9 @@ def bad_rows_get_their_limit_late(trial: Trial) -> None:
 
 
 LINES_UNCOUNTED = "bad-rows-are-set-aside-once: lines are not counted in time"
-#: Nobody counts what a killed worker has sent since its last record.
-FEW_REQUESTS = r"bill-is-true: .* (requests|dollars), 9\d% of the true"
 
 
-@scenario(repeats=4, quick_turns=(81003,), known_issues=(LINES_UNCOUNTED, FEW_REQUESTS))
+@scenario(repeats=4, quick_turns=(81003,), known_issues=(LINES_UNCOUNTED,))
 def bad_rows_outlast_their_drivers(trial: Trial) -> None:
     """Drivers hand over during the first pass, and get every event twice."""
     trial.form = DIRTY

@@ -19,16 +19,14 @@ from ..relay import (
     wake,
     writes,
 )
-from ..trial import Trial, scenario
+from ..trial import Trial, bill_misses, scenario
 
 #: A driver hands over after 9 s, and its standby is replaced after 6 s.
 SHORT_LIVES = "--timeout 12s"
 BAD_EVENTS = "--double-event 50% --drop-event 30% --delay-event 40% --delay-event-for 10s"
 FAILING_WORKERS = "--kill 10% --slow 5%"
-#: A silent driver can put the bill's likely figures out. That excuses no range.
-FIGURES_MISS = tuple(
-    f"bill-is-true: command {number}, {verb}, reported" for number in range(1, 7) for verb in ("sort", "wait", "status")
-)
+#: A successor that finds no receipts for some parts looks at those again, which takes seconds on a slow link.
+DRIVERS_STAY = r"cloud-drivers-end-with-their-job: \S+ ran for [12]\d s"
 
 
 @scenario(repeats=4, needs="driver-struck")
@@ -41,7 +39,7 @@ def cloud_driver_is_killed(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", known_issues=(*FIGURES_MISS, "cloud-drivers-end"))
+@scenario(repeats=6, needs="driver-struck", known_issues=(bill_misses(80, 100), DRIVERS_STAY))
 def cloud_driver_is_killed_in_the_commit(trial: Trial) -> None:
     """A slow store gives each step some length. Nobody watches until all is over."""
     job = relayed_job(trial, "--latency 80ms", seconds=15)
@@ -53,7 +51,7 @@ def cloud_driver_is_killed_in_the_commit(trial: Trial) -> None:
     finish_by(job, "wait")
 
 
-@scenario(repeats=6, needs="driver-struck", known_issues=(r"bill-is-true: .* requests, 10\d% of the true",))
+@scenario(repeats=6, needs="driver-struck")
 def cloud_driver_is_frozen(trial: Trial) -> None:
     """It wakes about when its standby takes over, well after that, or after the commit."""
     job = relayed_job(trial, FAILING_WORKERS)
@@ -134,7 +132,7 @@ for _fault in FAULTS:
     _watched_under(*_fault)
 
 
-@scenario(repeats=4, known_issues=FIGURES_MISS)
+@scenario(repeats=4, known_issues=(bill_misses(80, 120),))
 def cloud_drivers_in_an_outage(trial: Trial) -> None:
     """In half of the trials it outlasts their lives, and the `sort` that watches must start another."""
     job = relayed_job(trial, SHORT_LIVES if trial.seed % 2 else "")

@@ -3,6 +3,7 @@
 import json
 import time
 
+from ..history import SILENCE_SECONDS
 from ..job import Job
 from ..processes import wait_until
 from ..steps import STEPS, alter, reaches
@@ -108,6 +109,8 @@ def resume_keeps_the_cost_limit(trial: Trial) -> None:
     first = job.start("sort", _limit(job, 2), trap=STEPS[("after-job-record", "second-invoke")[trial.seed % 2]]())
     first.trapped()
     first.kill()
+    # A known issue: the job takes a minute longer if invocations never left the dead driver.
+    job.patience_seconds += SILENCE_SECONDS * (trial.seed % 2)
     for _ in range(2):
         job.fails_as(job.run("resume", "--worker-link 8MiB"), "cost_limit", resumable=True)
     job.expect(trial.cloud.wait_for_workers(), "every worker should stop")

@@ -1,11 +1,11 @@
 """Checks the checker: every rule must object to a real job's record once that is forged to break it."""
 
 import copy
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from ..history import History
-from ..judge import RULES
+from ..judge import RULES, verdict
 from ..record import Json, Record, Tariff
 from ..steps import before_commit
 from ..trial import Trial, scenario
@@ -114,3 +114,9 @@ def every_rule_can_fail(trial: Trial) -> None:
         FORGERIES[rule.__name__](forged)
         history = History(forged.record, forged.requests, forged.invocations, complete=True, skew_seconds=0)
         job.expect(list(rule(forged.record, history)), f"{rule.__name__} should object to its forgery")
+
+    def many(record: Record, history: History) -> Iterator[str]:
+        yield from ("known 1", "known 2", "known 3", "new")
+
+    broken, _ = verdict(job.record, job.history(), [many], ("many: known",))
+    job.expect("many: new" in broken, "known issues should hide no other finding of their rule")

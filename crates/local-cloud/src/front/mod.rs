@@ -57,10 +57,13 @@ impl Front {
             .client(claim.and_then(|claim| claim.access_key.strip_prefix(WORKER_KEY_PREFIX)));
         let handshakes = line.attach(self.state.path(&client));
         let round_trip = self.state.round_trip(&client);
-        travel(round_trip * handshakes + round_trip / 2).await;
-        line.arrived().await;
+        let arrival = async {
+            travel(round_trip * handshakes + round_trip / 2).await;
+            line.arrived().await;
+        };
         let response = match for_lambda {
             true => {
+                arrival.await;
                 Box::pin(invoke::handle(
                     &self,
                     &self.member.as_ref().ok_or(HangUp)?.functions,
@@ -71,9 +74,10 @@ impl Front {
                 .await?
             }
             false if request.uri().path().starts_with(catalog::ROOT) => {
+                arrival.await;
                 Box::pin(self.catalog.clone().handle(request)).await?
             }
-            false => Box::pin(self.s3.handle(client, line, request)).await?,
+            false => Box::pin(self.s3.handle(client, line.clone(), request, arrival)).await?,
         };
         travel(round_trip / 2).await;
         Ok(response)

@@ -61,6 +61,28 @@ impl Record {
 
 pub struct RequestLog(File);
 
+/// A read that is still on its client's link. If the client leaves first, it is logged, as S3 would get it.
+pub struct UnderWay<'a>(Option<(&'a RequestLog, Record)>);
+
+impl<'a> UnderWay<'a> {
+    pub fn new(log: Option<&'a RequestLog>, head: &Parts, worker: &Option<String>) -> Self {
+        let log = log.filter(|_| head.method.is_safe());
+        Self(log.map(|log| (log, Record::new(head, worker.clone()))))
+    }
+
+    pub fn arrive(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        if let Some((log, record)) = &mut self.0 {
+            log.write(record);
+        }
+    }
+}
+
 impl RequestLog {
     pub fn open(path: &Path) -> io::Result<Self> {
         File::options()

@@ -39,7 +39,7 @@ use s3s::{
 use self::{
     buckets::Buckets,
     exchange::{Exchange, Shared},
-    log::RequestLog,
+    log::{RequestLog, UnderWay},
     service::Service,
 };
 use crate::{
@@ -99,13 +99,18 @@ impl S3Endpoint {
         control::start_clock(&self.shared);
     }
 
+    /// Serves `request` after its `arrival`.
     pub async fn handle(
         &self,
         client: Arc<Client>,
         line: Arc<Line>,
         request: Request<Incoming>,
+        arrival: impl Future<Output = ()>,
     ) -> Result<Response<Body>, HangUp> {
         let (mut head, body) = request.into_parts();
+        let under_way = UnderWay::new(self.shared.log.as_ref(), &head, &client.worker);
+        arrival.await;
+        under_way.arrive();
         let exchange = Arc::new(Exchange::new(self.shared.clone(), client, line, &head));
         let (bucket, key) = address::bucket_and_key(&head);
         if exchange.faults.outage && !control::is_control(&bucket, &key) {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use aws_sdk_s3::types::{Delete, ObjectIdentifier};
 use futures::future::join_all;
+use serde_json::Value;
 use skysort_local_cloud::{Conditions, from_arguments};
 
 use crate::{
@@ -42,6 +43,20 @@ async fn other_clients_have_the_laptops_link() {
         &Machine::start("--client-link 20Mbit --client-round-trip 80ms --tls").await;
     assert!(seconds(bucket.put("key", pattern(500_000)).send()).await > 0.19);
     assert!(seconds(bucket.read("key")).await > 0.26);
+}
+
+#[tokio::test]
+async fn a_read_that_is_given_up_on_the_link_is_logged() {
+    let machine = Machine::start("--client-round-trip 1h").await;
+    let is_logged = |line: &Value| line["key"] == "key" && line["status"] == 0;
+    for _ in 0..300 {
+        let read = tokio::time::timeout(Duration::from_millis(200), machine.bucket.read("key"));
+        assert!(read.await.is_err());
+        if machine.log().iter().any(is_logged) {
+            return;
+        }
+    }
+    panic!("the log has none of them");
 }
 
 #[tokio::test]
