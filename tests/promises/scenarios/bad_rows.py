@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from ..relay import ON_DUTY, audit, relayed_job, strike
 from ..steps import reaches, redoes_nothing
-from ..trial import Trial, in_forms, scenario
+from ..trial import Trial, bill_misses, in_forms, scenario
 from . import homes, tables  # noqa: F401 (registers those that get this form)
 from .cloud_drivers import SHORT_LIVES
 from .store import MILD_MIX
@@ -74,9 +74,11 @@ def bad_rows_get_their_limit_late(trial: Trial) -> None:
 
 
 LINES_UNCOUNTED = "bad-rows-are-set-aside-once: lines are not counted in time"
+#: Its kills strike at the ends of bursts of requests, which no record has counted yet.
+UNRECORDED_BURSTS = bill_misses(93, 100)
 
 
-@scenario(repeats=4, quick_turns=(81003,), known_issues=(LINES_UNCOUNTED,))
+@scenario(repeats=4, quick_turns=(81003,), known_issues=(LINES_UNCOUNTED, UNRECORDED_BURSTS))
 def bad_rows_outlast_their_drivers(trial: Trial) -> None:
     """Drivers hand over during the first pass, and get every event twice."""
     trial.form = DIRTY

@@ -317,7 +317,11 @@ fn share_of_cold_fee(lines: &[&str]) -> f64 {
         - (count("put") + count("list")) * 5e-6;
     let fee = |it: &Value| 9.6e-6 + it["bytes"].as_f64().unwrap() / f64::from(1 << 30) * 0.03;
     let is_cold = |it: &&Value| it["key"] == "cold/a" && it["op"] == "get";
-    let due: f64 = world.requests()[before..].iter().filter(is_cold).map(fee).sum();
+    let due: f64 = world.requests()[before..]
+        .iter()
+        .filter(is_cold)
+        .map(fee)
+        .sum();
     said / due
 }
 
@@ -334,7 +338,10 @@ fn the_drivers_sample_of_cold_input_is_billed() {
 fn verifys_sample_of_cold_input_is_billed() {
     let verify = "verify @out/ --input @cold/ --local --workers 1 --json";
     let share = share_of_cold_fee(&[COLD_SORT, verify]);
-    assert!((share - 1.0).abs() <= TOLERANCE, "known issue: {share} of the fee");
+    assert!(
+        (share - 1.0).abs() <= TOLERANCE,
+        "known issue: {share} of the fee"
+    );
 }
 
 #[test]
