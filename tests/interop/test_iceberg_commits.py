@@ -323,6 +323,16 @@ def test_so_is_such_a_column_of_text(lake, name, kind):
     assert lake.append("--drop", name)["records"] == 1
 
 
+@known_issue
+def test_so_is_one_that_the_first_row_of_json_lacks(lake):
+    add(lake, 1)
+    lake.put("2.jsonl", [{"id": 2}, {"id": 3, "_deleted": 1}])
+    assert "_deleted" in lake.refusal()
+    expect(
+        "_deleted" in json.loads(lake.start_append("--dry-run").communicate()[0]).get("error", {}).get("message", "")
+    )
+
+
 class Spark:
     """The requests by which Hadoop's catalog commits v2 through S3A. It has seen that there is none."""
 
@@ -376,6 +386,15 @@ def test_hadoops_draft_is_not_copied_over_a_confirmed_version_in_s3(stand_in, tm
     assert not steps and lake.ids() == [1, 2]
     assert ("owner" in lake.load().properties) == (ending != "dies")
     assert spark.draft not in keys(lake)
+
+
+@known_issue
+def test_a_spark_that_has_died_in_its_commit_stops_no_append_in_s3(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path)
+    add(lake, 1)
+    Spark(lake).write_draft()
+    lake.put("2.csv", "id\n2\n")
+    expect(Spark.draft not in lake.start_append("--local").communicate()[1])
 
 
 @pytest.mark.parametrize("is_removed", [False, True])

@@ -225,6 +225,14 @@ def test_nor_does_it_hide_another_files_own_value(lake, skysort, own):
     assert lake.ids() == [own]
 
 
+def test_a_misspelt_key_is_not_blamed_on_the_files_that_the_inputs_own_folder_rules_out(lake):
+    for number in range(3):
+        put(lake, "csv", 1, id=number)
+    lake.raw += "k=1/"
+    assert "`idd`" in lake.refusal("--where=k>1", by="idd")
+    assert not Path(lake.location).exists()
+
+
 @pytest.mark.parametrize("precision", [9, 18, 30])
 def test_a_decimal_folder_keeps_its_value_in_a_week_of_json_and_parquet(lake, precision):
     put(lake, "csv", "1.25", id=0)

@@ -21,6 +21,8 @@ use crate::session::Session;
 
 /// So many files are sampled one by one, to see that they do not need a folder that would be refused.
 const MOST_OVERRIDDEN: usize = 100;
+/// So many are, to see that a sample was refused for some of its files.
+const TRIED_ALONE: usize = 3;
 
 /// What a sort of all the new folders would make of a column that the table lacks.
 struct Guess {
@@ -69,10 +71,24 @@ pub async fn narrow(
                 Pruner::exact(&with_own_columns(sampled), &new.folder),
             ),
             // The folder or the file that is refused may be one that is ruled out in any type.
-            Err(error) if error.kind() == ErrorKind::Input => (
-                Pruner::before_sampling(&listing).under_root(&listing),
-                Pruner::before_sampling(&listing),
-            ),
+            Err(error) if error.kind() == ErrorKind::Input => {
+                let mut pruner = Pruner::before_sampling(&listing);
+                // If no file passes alone, the fault is the command's, and probes would only repeat it.
+                for file in new
+                    .files
+                    .iter()
+                    .step_by(new.files.len().div_ceil(TRIED_ALONE))
+                {
+                    if sample(batch_of(&of_table, &guessed, &alone(&new, file))?)
+                        .await
+                        .is_ok()
+                    {
+                        pruner = pruner.under_root(&listing);
+                        break;
+                    }
+                }
+                (pruner, Pruner::before_sampling(&listing))
+            }
             Err(error) => return Err(error.clone()),
             Ok(None) => break,
         };
@@ -124,12 +140,7 @@ pub async fn narrow(
         };
         let (refusals, mut overridden) = (respelt_folders(remembered, &all, name, *column_type), 0);
         for file in new.files.iter().filter(|_| !refusals.is_empty()) {
-            let alone = Roster {
-                folder: new.folder.clone(),
-                files: vec![file.clone()],
-                results: new.results.clone(),
-                ..Roster::default()
-            };
+            let alone = alone(&new, file);
             let refusal = listing(&typed, &alone)?
                 .folder_values(name)
                 .find_map(|it| refusals.get(it));
@@ -146,6 +157,16 @@ pub async fn narrow(
         }
     }
     batch_of(&of_folders, &guessed, &new).map(Some)
+}
+
+/// That of one `file` of `roster`.
+fn alone(roster: &Roster, file: &InputFile) -> Roster {
+    Roster {
+        folder: roster.folder.clone(),
+        files: vec![file.clone()],
+        results: roster.results.clone(),
+        ..Roster::default()
+    }
 }
 
 /// `sampled`, as if it had shown that rows have all the columns of its folders themselves. The folders below INPUT still
