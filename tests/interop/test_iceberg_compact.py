@@ -188,23 +188,22 @@ def test_the_sort_of_a_table_is_the_same_job_whatever_its_partitions_are_called(
     assert lake.sort("out") == [1]
 
 
-@pytest.mark.parametrize("singles", [range(9), [1]], ids=["all", "unsampled"])
-def test_a_key_may_have_been_widened_from_floats_to_doubles(isolated, tmp_path, singles):
+@pytest.mark.parametrize("doubles", [0, 8], ids=["only floats", "floats unsampled"])
+def test_a_key_may_have_been_widened_from_floats_to_doubles(isolated, tmp_path, doubles):
     lake = Lake(isolated, tmp_path)
-    lake.put("none.parquet", pa.table({"id": [9], "f": pa.array([None], pa.float32())}))
+    lake.put("0.csv", "id\n0\n")
+    lake.append()
+    lake.put("1.parquet", floats := pa.table({"id": [1, 2], "f": pa.array([0.3, 0.1], pa.float32())}))
     lake.append(by="f")
-    table = other(lake)
-    files = [
-        pa.table({"id": [n], "f": pa.array([1 / (n + 1)], "float" if n in singles else "double")}) for n in range(9)
-    ]
-    table.update_schema().update_column("f", DoubleType()).commit()
-    table.delete("id = 9")
-    for rows in files:
-        table.append(rows)
+    other(lake).update_schema().update_column("f", DoubleType()).commit()
+    later = [{"id": 3 + it, "f": 0.05 * it} for it in range(doubles)]
+    for row in later:
+        other(lake).append(pa.Table.from_pylist([row]))
     outcome(lake.start("sort", lake.location, tmp_path / "out", "--by=f"))
-    assert compact(lake)["records"] == 9
+    compact(lake, "--by=f")
+    rows = [*sorted(floats.to_pylist() + later, key=lambda it: it["f"]), {"id": 0, "f": None}]
     for path in [tmp_path / "out", lake.files()[0].file_path]:
-        assert pq.read_table(path).to_pylist() == [it.to_pylist()[0] for it in reversed(files)]
+        assert pq.read_table(path).to_pylist() == rows
 
 
 @pytest.mark.parametrize("first", [1, {"a": [1, 2], "b": "x"}])
