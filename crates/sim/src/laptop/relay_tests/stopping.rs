@@ -376,12 +376,12 @@ fn a_cancel_that_has_stopped_a_sort_with_no_job_spares_the_next() {
     }
 }
 
-/// Has `cancel` come at many moments around the write of the job's record, and gives it to `play`.
-fn cancel_as_the_job_is_stored(play: impl AsyncFn(&Arc<Tenant>, u32)) {
+/// Has `cancel` come at many moments around the write of the job's record, under these `faults`, and then does `play`.
+fn cancel_as_the_job_is_stored(faults: &str, play: impl AsyncFn(&Arc<Tenant>, u32)) {
     for latency in [30, 60, 100] {
         for millis in (0..2000).step_by(20) {
             run(async {
-                let job = job(&format!("--latency {latency}ms"));
+                let job = job(&format!("--latency {latency}ms {faults}"));
                 let (sort, other) = (Command::new(&job), Command::new(&job));
                 let cancel = async {
                     await_key(&job, ".brief").await;
@@ -398,7 +398,7 @@ fn cancel_as_the_job_is_stored(play: impl AsyncFn(&Arc<Tenant>, u32)) {
 
 #[test]
 fn a_job_that_is_stored_just_after_its_cancel_gets_its_outcome() {
-    cancel_as_the_job_is_stored(async |job, millis| {
+    cancel_as_the_job_is_stored("", async |job, millis| {
         job.await_drivers().await;
         let [jobs, outcomes] = [".job.json", ".outcome"].map(|it| keys(job, it).len());
         assert_eq!(jobs, outcomes, "it is open, at {millis} ms");
@@ -406,12 +406,25 @@ fn a_job_that_is_stored_just_after_its_cancel_gets_its_outcome() {
 }
 
 #[test]
-fn a_restart_that_follows_that_cancel_at_once_does_not_end_with_that_job() {
+fn a_restart_that_follows_that_cancel_at_once_replaces_that_job() {
     for restart in [Command::new, on_laptop] {
-        cancel_as_the_job_is_stored(async |job, millis| {
-            let end = within(8 * SECOND, restart(job).sort(true)).await;
+        let late_jobs = std::cell::Cell::new(0);
+        let faults = "--stall 100% --stall-time 2s --fault-keys .job.json";
+        cancel_as_the_job_is_stored(faults, async |job, millis| {
+            set_faults(job, "");
+            let had_none = keys(job, ".job.json").is_empty();
+            let restart = restart(job);
+            let end = within(10 * SECOND, restart.sort(true)).await;
             assert!(end.is_none(), "{end:?}, at {millis} ms");
+            let (_, status) = restart.status().await.unwrap();
+            let mark = status.job.relay.map(|it| format!("{it:08x}-cancelled"));
+            assert!(
+                mark.is_none_or(|it| keys(job, &it).is_empty()),
+                "at {millis} ms"
+            );
+            late_jobs.update(|it| it + u32::from(had_none && keys(job, ".job.json").len() == 2));
         });
+        assert!(late_jobs.get() > 0);
     }
 }
 
@@ -467,7 +480,7 @@ fn wait_does_not_call_a_sort_cancelled_that_ctrl_c_stopped_before_its_brief_was_
 #[test]
 fn a_standby_whose_first_record_lands_after_a_refusal_removes_it() {
     let mut standbys = 0;
-    for (latency, stall) in (20..200).step_by(10).flat_map(|it| [(it, 0), (it, 900)]) {
+    for (latency, stall) in (100..500).step_by(20).flat_map(|it| [(it, 0), (it, 900)]) {
         run(async {
             let options = format!(
                 "--latency {latency}ms --stall 100% --stall-time {stall}ms --fault-keys .standby"
