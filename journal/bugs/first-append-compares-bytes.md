@@ -7,7 +7,7 @@
 - **Fix:** That type only says how the column is stored. The job is also told that `NULL` is a null.
 - **Also:** The same command then looked for more, now by the table's strings, and took folders that it had just ruled out. So did 0.8.0. Leaving them would only put that off until the next run,
   so such a first week is refused, and asks for `--type`.
-- **Wrong guess:** That versions such as `4.1` and `4.10` suffer too. Of about 230 pairs of a `sort` and an `append`, only times and that null differed. And that the condition could simply go without the type:
+- **Wrong guess:** That versions such as `4.1` and `4.10` suffer too. Of 240 pairs of a `sort` and an `append`, only times and that null differed. And that the condition could simply go without the type:
   `10/`, left alone of `x/`, `9/` and `10/`, became a number.
 - **Test:** `test_a_first_week_compares_folders_as_a_sort_does` and the one after it, in `tests/interop/test_iceberg_folders.py`.
 - **Cost:** None.

@@ -8,6 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from lakes import Lake
+from support import expect, known_issue
 
 KINDS = pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
 
@@ -387,3 +388,12 @@ def test_a_folder_that_needs_its_type_may_stand_beside_any_sound_values(lake, ki
     put(lake, kind, folder, id=3)
     lake.append()
     assert values(lake) == [own, own, stored]
+
+
+@known_issue
+def test_so_it_may_in_parquet_beside_times_in_utc(lake):
+    put(lake, "parquet", "2026-01-01T09:00:00Z", id=1)
+    lake.append()
+    lake.put("own.parquet", pa.table({"id": [2], "k": [datetime(2026, 1, 3, 9, tzinfo=UTC)]}))
+    put(lake, "parquet", "__HIVE_DEFAULT_PARTITION__", id=3)
+    expect("separately" not in lake.start_append().communicate()[1])
