@@ -163,13 +163,29 @@ def test_nor_does_a_repair(skysort, minio):
     assert not job.names("/part-")
 
 
-def test_damage_that_has_been_repaired_is_not_repaired_by_the_next_driver_too(skysort, stand_in):
-    job, edition, uploads = Job(stand_in), r"/part-\w+-\d+-1\.", []
+def leave_a_damaged_part(job):
+    """It has no receipt, and is too large for a driver to read. Returns what the result should be."""
     expected = upload_records(job.s3, job.bucket, ["in/a"], 2000)
     faults = {"Bucket": "local-cloud-control", "Key": "faults"}
     job.s3.put_object(**faults, Body="--corrupt-object 100% --damage-keys part-")
-    assert deliver(kill_at(landing("/part-"), stand_in, *job.sort), stand_in) == 200
+    assert deliver(kill_at(landing("/part-"), job.env, *job.sort), job.env) == 200
     job.s3.put_object(**faults, Body="")
+    return expected
+
+
+def test_damage_from_before_the_commit_does_not_mislead_a_later_repair(skysort, stand_in):
+    job = Job(stand_in)
+    expected = leave_a_damaged_part(job)
+    kill_at(r"PUT .*/_SUCCESS", stand_in, *job.sort)
+    job.s3.delete_object(Bucket=job.bucket, Key=job.names(r"/part-\w+-\d+-1\.")[0])
+    kill_at(landing("/part-"), stand_in, *job.sort)
+    skysort(stand_in, *job.sort)
+    assert_result(job.s3, job.bucket, "out/", expected)
+
+
+def test_damage_that_has_been_repaired_is_not_repaired_by_the_next_driver_too(skysort, stand_in):
+    job, edition, uploads = Job(stand_in), r"/part-\w+-\d+-1\.", []
+    expected = leave_a_damaged_part(job)
     kill_at("GET .*" + edition, stand_in, *job.sort)
 
     def note(exchange):

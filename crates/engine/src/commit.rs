@@ -21,6 +21,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use skysort_core::commit::{
     CheckedFile, Destination, Editions, Etags, Finding, Inspection, Receipt, Renamed,
+    chosen_edition,
 };
 use skysort_core::formats::job::{Dropped, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest, Overview};
@@ -440,7 +441,8 @@ impl Parts {
             .boxed()
     }
 
-    /// The damage that the workers with these `records` have found, by cell, unless its repair has been stored.
+    /// The damage that the workers with these `records` have found, by cell, unless its repair has been stored
+    /// or committed.
     pub async fn read_damage(
         &self,
         records: &[String],
@@ -452,6 +454,7 @@ impl Parts {
             for (cell, inspection) in report.inspected {
                 if let Inspection::Damaged { at, .. } = &inspection
                     && !found.contains_key(&cell)
+                    && at.iter().all(|it| self.may_count(cell, &it.name))
                     && Box::pin(self.lacks_a_repair(at)).await
                 {
                     found.insert(cell, inspection);
@@ -459,6 +462,12 @@ impl Parts {
             }
         }
         found
+    }
+
+    /// Whether the edition called `name` can still be one of the result's files for `cell`.
+    fn may_count(&self, cell: u32, name: &str) -> bool {
+        let Editions { renamed, are_fixed } = &self.editions;
+        !are_fixed || chosen_edition(renamed, cell, &first_edition(name)) == name
     }
 
     /// Whether the place is seen to be free in which one of the files `at` these destinations is made again.
