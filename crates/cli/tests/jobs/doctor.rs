@@ -143,3 +143,17 @@ fn an_input_may_begin_with_a_page_of_empty_files() {
     world.input(10);
     world.run(DOCTOR).ok();
 }
+
+#[test]
+fn what_it_leaves_when_it_dies_with_its_workers_does_not_block_a_sort() {
+    let mut world = World::cloud("");
+    let expected = world.input(1000);
+    world.set_faults("--failed-delete 100% --fault-keys doctor-");
+    let doctor = world.start("doctor --output @out/");
+    until(|| !world.names("out/_work/").is_empty());
+    drop(doctor);
+    world.restart_cloud();
+    assert_ne!(world.names("out/_work/"), [""; 0]);
+    world.run("sort @in/ @out/").ok();
+    world.assert_result("out", &expected);
+}

@@ -33,6 +33,8 @@ use crate::http::Tuning;
 use crate::invoker::{Invoker, Lambda};
 use crate::store::{Location, Stores};
 
+/// What the name of an examination's folder starts with, among the intermediates.
+pub(crate) const FOLDER_STEM: &str = "doctor-";
 /// How long the function may be silent, or refuse to start a worker.
 const FUNCTION_PATIENCE: Duration = Duration::from_secs(15);
 const INVOKE_PAUSE: Duration = Duration::from_millis(500);
@@ -134,7 +136,7 @@ impl<'a> Doctor<'a> {
         Ok(Self {
             request,
             places: places.collect(),
-            folder: format!("{WORK}doctor-{:08x}/", rand::random::<u32>()),
+            folder: format!("{WORK}{FOLDER_STEM}{:08x}/", rand::random::<u32>()),
             stores: connect(&config, STORE_PATIENCE),
             config,
             lambda,

@@ -32,6 +32,7 @@ use skysort_core::step::{Kind, Step, StepId};
 pub(super) use self::result::Whole;
 use super::observing::recorded;
 use super::stages::Stages;
+use crate::doctor::FOLDER_STEM;
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::fate;
 use crate::store::{Condition, Payload, Store, StoreError, optional};
@@ -422,7 +423,7 @@ pub(super) fn files_of(job: &Job) -> JobFiles {
 }
 
 /// Empty markers, what file managers and killed writers leave, the list of an input whose
-/// job was never started, a relay's records, and a session, a lease or an index that was saved after
+/// job was never started, a relay's records, what `doctor` stores, and a session, a lease or an index that was saved after
 /// OUTPUT was emptied.
 pub(super) fn is_harmless(file: &InputFile) -> bool {
     let is_marker = file.bytes == 0
@@ -430,7 +431,8 @@ pub(super) fn is_harmless(file: &InputFile) -> bool {
     let is_temporary =
         file.path.starts_with(&format!("{RECORDS}.")) || file.path == probe::probe_name(WORK);
     let is_stray = is_list(&file.path) || Generation::is_session(&file.path);
-    let is_of_no_job = file.path.starts_with(RELAYS) || file.path == MANIFEST_INDEX;
+    let is_doctors = (file.path.strip_prefix(WORK)).is_some_and(|it| it.starts_with(FOLDER_STEM));
+    let is_of_no_job = file.path.starts_with(RELAYS) || file.path == MANIFEST_INDEX || is_doctors;
     is_marker || is_temporary || file.path == ".DS_Store" || is_stray || is_of_no_job
 }
 
