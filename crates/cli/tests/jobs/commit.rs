@@ -1,6 +1,8 @@
 //! Parts and records that are lost or changed around the commit. Success still means a whole
 //! result, and nothing deletes one.
 
+use std::time::Duration;
+
 use aws_sdk_s3::types::ChecksumAlgorithm;
 use serde_json::Value;
 use skysort_core::formats::sealed::{seal, unseal};
@@ -127,7 +129,18 @@ fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
     let expected = world.input(60_000);
     let line = "sort @in/ @out/ --passes 2 --file-size 1kB";
     let started = std::time::Instant::now();
-    let driver = world.asleep_before(line, "outcome.json");
+    world.set_faults("--request-timeout 100% --fault-keys outcome.json");
+    let driver = world.start(line);
+    // These take 30,000 requests, at the lowest priority. So a busy machine may need longer for all than a hang
+    // is waited for.
+    for parts in (500..=5000).step_by(500) {
+        until(|| {
+            std::thread::sleep(Duration::from_millis(200));
+            world.names("out/part-").len() >= parts
+        });
+    }
+    world.until_refusal(0);
+    world.put_to_sleep(&driver);
     // A driver tallies again only if it has slept for longer than its tally took.
     std::thread::sleep(started.elapsed());
     // A spare worker looks up each part that another has stored first.

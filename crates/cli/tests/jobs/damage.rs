@@ -11,6 +11,7 @@ use skysort_core::input::Intake;
 use skysort_core::spec::JobSpec;
 use skysort_engine::{Client, Event, Settings, SortOptions};
 
+use crate::evidence::delete_all;
 use crate::world::{DATA, PROGRAM, SMALL_CELLS, World};
 
 fn sort(passes: u8) -> String {
@@ -351,20 +352,25 @@ fn the_columns_of_another_split_are_not_believed() {
 
 #[test]
 fn an_empty_part_whose_name_has_died_is_made_again() {
-    let meets_a_dead_name = |_| {
+    let makes_one_again = |_| {
         let mut world = World::cloud("");
         world.put("in/a", &[7; 2_000_000]);
         let line = format!("{} --unique", sort(2).replace("500kB", "100kB"));
         world.run_until_upload(&line, "outcome.json");
         assert!(world.names("/blanks/").len() > 10);
+        // With their receipts, nobody would read them.
+        delete_all(&world, &["/attempts/"]);
+        let earlier = world.requests().len();
         world.set_faults("--dead-names 25% --fault-keys /blanks/");
         world.run(&line).ok();
         world.assert_result("out", &[7; 100]);
-        let requests = world.requests();
-        requests.iter().any(|it| it["fault"] == "dead-names")
+        world.requests()[earlier..].iter().any(|it| {
+            let is_blank = it["key"].as_str().is_some_and(|it| it.contains("/blanks/"));
+            is_blank && it["op"] == "put" && it["status"] == 200
+        })
     };
     // Names have the job's random id, so the fault can miss them all.
-    assert!((0..5).any(meets_a_dead_name));
+    assert!((0..5).any(makes_one_again));
 }
 
 #[test]

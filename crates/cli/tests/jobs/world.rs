@@ -472,22 +472,32 @@ impl World {
     pub fn start_until_upload(&self, line: &str, text: &str) -> Running {
         self.set_faults(&format!("--request-timeout 100% --fault-keys {text}"));
         let (before, running) = (self.requests().len(), self.start(line));
+        self.until_refusal(before);
+        running
+    }
+
+    /// Waits until an upload has been refused so, after the requests that came `before`.
+    pub fn until_refusal(&self, before: usize) {
         until(|| {
             self.requests()[before..]
                 .iter()
                 .any(|request| request["fault"] == "request-timeout")
         });
-        running
     }
 
     /// Starts `line`, and freezes it just before it stores the object whose name contains `text`.
     pub fn asleep_before(&self, line: &str, text: &str) -> Running {
         let driver = self.start_until_upload(line, text);
+        self.put_to_sleep(&driver);
+        driver
+    }
+
+    /// Freezes a `driver` whose upload is being refused, and ends that fault.
+    pub fn put_to_sleep(&self, driver: &Running) {
         driver.signal(Signal::STOP);
         // A try that was on its way must be refused too.
         std::thread::sleep(Duration::from_millis(300));
         self.set_faults("");
-        driver
     }
 
     /// Leaves the job of `line` unfinished, with none of the files of its result stored and no
