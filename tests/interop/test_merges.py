@@ -99,8 +99,9 @@ def test_nor_in_a_week_of_csv_for_a_tables_column_of_json(isolated, tmp_path):
     lake = Lake(isolated, tmp_path)
     lake.put("1.jsonl", [{"id": 1, "u": {"n": 1, "m": 2}}, {"id": 2, "u": "nobody"}])
     lake.append("--drop=u.n")
-    lake.put("2.csv", 'id,u\n3,"{""n"":1}"\n')
-    assert "no option can reach `u.n`" in lake.refusal("--drop=u.n")
+    for printed in ['"{""n"":1}"', '"{""\\u006e"":1}"', "{'n': 1}"]:
+        lake.put("2.csv", f"id,u\n3,{printed}\n")
+        assert "no option can reach `u.n`" in lake.refusal("--drop=u.n")
     for name, text in [("2.csv", "id,u\n3,\n"), ("3.csv", "id\n4\n"), ("4.csv", "id,u\n5,[deleted]\n")]:
         lake.put(name, text)
         lake.append("--drop=u.n")

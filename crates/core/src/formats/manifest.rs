@@ -33,6 +33,8 @@ const TRANSFORMED_FORMAT: u64 = 5;
 const CLOCKED_FORMAT: u64 = 6;
 /// The version of any table, in folders or not, that [is revised](is_revised).
 const REVISED_FORMAT: u64 = 7;
+/// The version of any table that has [`Table::nulls_of_parts`], without which its input would be misread.
+const NULLED_FORMAT: u64 = 8;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;
 /// How much of a key a manifest has, which is all of any fixed-width key.
@@ -286,7 +288,7 @@ impl Manifest {
         Damage::unless(
             match self.format {
                 PARTITIONED_FORMAT | CLOCKED_FORMAT => self.form.partitioned().is_some(),
-                REVISED_FORMAT => self.form.table().is_some(),
+                REVISED_FORMAT | NULLED_FORMAT => self.form.table().is_some(),
                 _ => self.form.partitioned().is_none(),
             },
             "its partitions do not fit its format",
@@ -310,10 +312,10 @@ fn check_format(bytes: &[u8]) -> Result<(), Damage> {
     }
     match serde_json::from_slice(bytes).map_err(Damage::new)? {
         Version {
-            format: PLAIN_FORMAT..=REVISED_FORMAT,
+            format: PLAIN_FORMAT..=NULLED_FORMAT,
         } => Ok(()),
         Version { format } => Err(Damage::new(format!(
-            "it has format {format}, and this version of skysort reads format {REVISED_FORMAT}"
+            "it has format {format}, and this version of skysort reads format {NULLED_FORMAT}"
         ))),
     }
 }

@@ -204,6 +204,9 @@ pub struct Table {
     /// under the job in its parts' names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub parts: BTreeMap<String, Parts>,
+    /// The words that are null only in the parts of earlier results of text, under the job in those parts' names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub nulls_of_parts: BTreeMap<String, Vec<String>>,
     /// The columns to sort by.
     pub keys: Vec<Key>,
     /// The levels of the result's folders. They take their values from the first keys.
@@ -243,13 +246,19 @@ pub struct Edition(u32);
 
 impl Edition {
     /// That of a new job.
-    pub const LATEST: Self = Self(1);
+    pub const LATEST: Self = Self(2);
 
     /// Whether it is that of releases up to 0.8.0. They ordered any text against a timestamp by its bytes, found no
     /// `NA` among figures, stored one that they kept as a null, replaced every half of a surrogate pair,
     /// joined `fee` and `Fee` unasked, and doubted neither a header that has the keys nor the line below it.
     pub fn is_first(&self) -> bool {
         self.0 == 0
+    }
+
+    /// Whether it is later than that of 0.9.0, which overlooked some of what a result among the input tells: its words
+    /// for null, which of its nested strings were guessed, which columns had no values, and which strings hide fields.
+    pub fn heeds_results(&self) -> bool {
+        self.0 > 1
     }
 }
 
@@ -318,7 +327,7 @@ pub struct Guesses {
     /// Those of a job of an earlier release.
     #[serde(flatten)]
     pub earlier: EarlierBindings,
-    /// The columns of a Parquet input that are strings only because an earlier job found no other
+    /// The columns and nested fields of a Parquet input that are strings only because an earlier job found no other
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub strings: Vec<String>,
@@ -573,6 +582,7 @@ impl Table {
             folder_values: Vec::new(),
             has_all_notes: false,
             parts: BTreeMap::new(),
+            nulls_of_parts: BTreeMap::new(),
             keys: Vec::new(),
             partitions: Vec::new(),
             keeps_partition_columns: false,
@@ -678,6 +688,7 @@ impl Table {
                 _ => Vec::new(),
             },
             parts: BTreeMap::new(),
+            nulls_of_parts: BTreeMap::new(),
             guesses: Box::default(),
             skip_lines: None,
             input_dialect: None,

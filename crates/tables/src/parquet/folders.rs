@@ -18,6 +18,8 @@ use skysort_core::word;
 use super::cast::is_utc;
 use super::datum::{ID_BYTES, Leaf};
 use super::fault::{Fault, Result};
+use super::guessed::has_no_strings;
+use super::hints::{Hint, Hints};
 use super::keys::natural_type;
 use super::meaning::{Meaning, describe, logical};
 use super::profile::{Seen, of_input};
@@ -25,10 +27,10 @@ use super::schema::{Schema, stored_bytes};
 use super::target::columns_of;
 use super::union::rebuild;
 use super::{Converter, Profiler, notes};
-use crate::Error;
-use crate::folders::{Folder, Folders, Values, unpadded};
+use crate::folders::{Folder, Values, unpadded};
 use crate::types::given::typed_twice;
 use crate::types::{self, Types};
+use crate::{Error, Listing};
 
 /// The column called `name` that has these `values`. It has the type that files have it as, if that
 /// is `known`, and the values fit it and stay distinct. So `month=01` joins the integers of an
@@ -97,10 +99,11 @@ fn is_early(value: &str) -> bool {
     ("0".."1900").contains(&value.trim_start()) && Timestamp::parse(value.as_bytes()).is_some()
 }
 
-/// The columns that `folders` give to Parquet files with these `schemas`, as `request` asks.
+/// The columns that the folders of `listing` give to Parquet `files` with these schemas, as `request` asks. The parts of
+/// results come with their hints.
 pub(super) fn columns<'a>(
-    folders: &Folders,
-    schemas: impl Iterator<Item = &'a Schema> + Clone,
+    listing: &Listing,
+    files: impl Iterator<Item = (&'a Schema, Option<&'a Hints>)> + Clone,
     request: &Request,
 ) -> std::result::Result<Vec<FolderColumn>, Error> {
     let of_table = request
@@ -110,9 +113,19 @@ pub(super) fn columns<'a>(
         .transpose()
         .map_err(of_input)?
         .unwrap_or_default();
-    let columns = folders.all.iter().map(|folder| {
+    let columns = listing.folders.all.iter().map(|folder| {
         let Folder { name, values, .. } = folder;
-        let own = schemas.clone().find_map(|schema| find(schema, name));
+        let is_open = request.edition().heeds_results() && has_no_strings(listing, name)?;
+        let own = files.clone().find_map(|(schema, hints)| {
+            let is_stopgap = |field: &Type| {
+                let leaf = schema.find(std::slice::from_ref(name)).map(|it| it.leaf);
+                logical(field) == Some(LogicalType::String)
+                    && hints.zip(leaf).and_then(|(hints, leaf)| hints.0.get(&leaf))
+                        == Some(&Hint::NoValues)
+            };
+            // Nulls are stored as strings for want of a type, and give the folders none.
+            find(schema, name).filter(|it| !(is_open && is_stopgap(it)))
+        });
         let mut types = request
             .types
             .iter()
@@ -166,7 +179,7 @@ pub(super) fn columns<'a>(
         Ok(FolderColumn {
             has_null_word: folder.has_null_word,
             constant: folder.constant(),
-            is_field: own.is_some(),
+            is_field: files.clone().any(|it| find(it.0, name).is_some()),
             ..column?
         })
     });

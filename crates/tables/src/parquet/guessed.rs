@@ -3,14 +3,20 @@
 //! A conversion stores a column as strings if no other type keeps all its values, and so does a sort
 //! with the values of folders. As a key, such a column is held to the same rule as a field of CSV.
 
+use std::collections::BTreeSet;
+
 use parquet::basic::LogicalType;
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Request, Table, is_same_name};
 
+use super::from_text::has_values;
 use super::meaning::logical;
 use super::profile::{Seen, causes, columns, has_only_nulls};
 use crate::listing::Earlier;
-use crate::transform::Origin;
+use crate::transform::{Origin, names};
 use crate::{Error, Listing};
+
+/// Every task carries the names of the guessed strings, so beyond so many, nested ones are noted only if an option names them.
+const MAX_STRINGS: usize = 500;
 
 /// Notes in `table`, which is Parquet, the strings that the results in `listing` only guessed, and
 /// the keys that are text only by such a guess.
@@ -19,12 +25,22 @@ pub(super) fn guess_strings(
     listing: &Listing,
     table: &mut Table,
 ) -> Result<(), Error> {
-    let mut strings = Vec::new();
+    let mut strings = BTreeSet::new();
     for earlier in &listing.results {
         strings.extend(guessed_strings(earlier)?);
     }
-    strings.sort();
-    strings.dedup();
+    let edited = names::edited(request).map_err(Error::Input)?;
+    for earlier in listing
+        .results
+        .iter()
+        .filter(|_| request.edition().heeds_results())
+    {
+        for name in nested_strings(earlier)? {
+            if strings.len() < MAX_STRINGS || edited.iter().any(|it| is_same_name(it, &name)) {
+                strings.insert(name);
+            }
+        }
+    }
     for (index, (asked, key)) in request.keys.iter().zip(&table.keys).enumerate() {
         let is_given = request.types.iter().any(|it| {
             is_same_name(&it.name, &key.name)
@@ -38,21 +54,21 @@ pub(super) fn guess_strings(
         for earlier in &listing.results {
             check_earlier_order(request, earlier, table, index)?;
         }
-        if strings.contains(&key.name)
+        if strings.contains(&key.name) && table.path(&key.name).len() == 1
             || listing.folders.get(&key.name).is_some_and(|it| !it.is_text)
         {
             table.guesses.key_types.push(key.name.clone());
         }
     }
-    table.guesses.strings = strings;
+    table.guesses.strings = Vec::from_iter(strings);
     table.guesses.has_all_strings = true;
     Ok(())
 }
 
-/// What the results in `listing` have made the strings of the column `name` from, unless one has compared them as text,
+/// What the results in `listing` have made the strings at `path` from, unless one has compared them as text,
 /// has met a word among them, or has taken them from folders.
-pub(super) fn origin(listing: &Listing, name: &String) -> Option<Origin> {
-    let mut all = None;
+pub(super) fn origin(listing: &Listing, path: &[String]) -> Option<Origin> {
+    let (name, mut all) = (&path.join("."), None);
     for earlier in &listing.results {
         let was_text = earlier
             .table
@@ -66,7 +82,8 @@ pub(super) fn origin(listing: &Listing, name: &String) -> Option<Origin> {
         {
             return None;
         }
-        let is_json = earlier.table.format == Format::Jsonl && !earlier.table.has_parquet;
+        let is_json =
+            path.len() > 1 || earlier.table.format == Format::Jsonl && !earlier.table.has_parquet;
         all = Some(if is_json && all != Some(Origin::Any) {
             Origin::Json
         } else {
@@ -87,20 +104,65 @@ fn guessed_strings(earlier: &Earlier) -> Result<Vec<String>, Error> {
         known.extend(table.guesses.strings.iter().cloned());
         return Ok(known);
     }
-    let is_told_key = |name: &String| {
-        let is_text = |key: &Key| key.name == *name && key.key_type == KeyType::Text;
-        table.keys.iter().any(is_text) && !table.guesses.key_types.contains(name)
-    };
     let columns = columns(table, &earlier.profile)?.into_iter();
     let names = columns
         .filter(|it| it.column_type == "Utf8")
         .map(|it| it.name);
-    let is_guess = |name: &String| table.given_type(name).is_none() && !is_told_key(name);
-    let mut strings = Vec::from_iter(names.filter(is_guess));
+    let mut strings = Vec::from_iter(names.filter(|it| !is_told(table, it)));
     if table.format == Format::Parquet {
         strings.extend(known);
     }
     Ok(strings)
+}
+
+/// The fields of structs that the result `earlier` has made strings of, if it was converted from text, and those that it
+/// had from other results.
+fn nested_strings(earlier: &Earlier) -> Result<Vec<String>, Error> {
+    let table = &earlier.table;
+    if table.format != Format::Jsonl && !table.has_parquet || table.output != Format::Parquet {
+        return Ok(Vec::new());
+    }
+    let schema = match Seen::of(table, &earlier.profile)? {
+        Seen::Mixed { text, .. } => text.schema()?,
+        text => text.schema()?,
+    };
+    let own = schema.descriptor.columns().iter().filter(|it| {
+        it.path().parts().len() > 1
+            && it.max_rep_level() == 0
+            && logical(it.self_type()) == Some(LogicalType::String)
+    });
+    let inherited = table.guesses.strings.iter().filter(|it| it.contains('.'));
+    let all = own.map(|it| it.path().string()).chain(inherited.cloned());
+    Ok(all.filter(|it| !is_told(table, it)).collect())
+}
+
+/// Whether the user gave `table` the type of the column `name`, or sorted by it as text.
+fn is_told(table: &Table, name: &String) -> bool {
+    let is_text = |key: &Key| key.name == *name && key.key_type == KeyType::Text;
+    table.given_type(name).is_some()
+        || table.keys.iter().any(is_text) && !table.guesses.key_types.contains(name)
+}
+
+/// Whether each result in `listing` that has the column `name` as strings tells of no value in it.
+pub(super) fn has_no_strings(listing: &Listing, name: &String) -> Result<bool, Error> {
+    for earlier in (listing.results.iter()).filter(|it| it.table.output == Format::Parquet) {
+        let seen = Seen::of(&earlier.table, &earlier.profile)?;
+        let schema = seen.schema()?;
+        let found = schema.find(std::slice::from_ref(name)).map(|it| it.field);
+        let Some(field) = found.filter(|it| logical(it) == Some(LogicalType::String)) else {
+            continue;
+        };
+        let is_in_text =
+            (seen.fields()).is_some_and(|it| has_values(it, &[field.name().to_owned()]));
+        // The profile of Parquet has no values, so only the notes on its folders can tell.
+        let may_be_in_parquet = !matches!(seen, Seen::Fields(_) | Seen::Renamed { .. })
+            && (earlier.folder_values(name))
+                .is_none_or(|it| !it.strings.is_empty() || !it.parsed.is_empty());
+        if is_in_text || may_be_in_parquet {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Refuses to take the key of `table` at `index` for text, if `earlier` was sorted by it otherwise, or keeps its quotes.

@@ -75,7 +75,7 @@ pub(super) fn arranged(fields: &[TypePtr], projection: &Projection) -> Result<Ve
 
 /// Refuses a file if an option of `table` names a field inside what its `schema` has as a map, a list, JSON or strings. A file
 /// may lack a field that others have, but this one may be there, and out of reach. If it is a part of an `earlier`
-/// result, that may have dropped the field already. There is none where its `hints` show only nulls and `{}`.
+/// result, that may have dropped the field already, though not from strings. There is none where its `hints` show only nulls and `{}`.
 pub(super) fn check_parents(
     table: &Table,
     (schema, hints): (&Schema, &Hints),
@@ -86,22 +86,32 @@ pub(super) fn check_parents(
     }
     let schema = Schema::new(hints.hollow(schema)?.get_fields().to_vec(), Vec::new())?;
     let is_settled = |name: &String| earlier.is_some_and(|it| it.edits.drop.contains(name));
-    for (name, path) in table.paths.iter().filter(|it| !is_settled(it.0)) {
+    for (name, path) in &table.paths {
+        let is_unseen = table.guesses.unseen.contains(name);
+        // The table has no edition while it is inferred, when an unseen name may yet be a column of the text beside the file.
+        let spares_strings = match table.edition.heeds_results() {
+            true => is_unseen && table.guesses.excused.contains(name),
+            false => is_unseen || is_settled(name),
+        };
         for parent in (1..path.len()).map(|depth| &path[..depth]) {
             if let Some(field) = schema.find(parent).map(|it| it.field)
                 && match logical(field) {
-                    // A name that no sampled row has may as well be that of a column of its own.
-                    Some(LogicalType::String) => {
-                        !are_null_words(field) && !table.guesses.unseen.contains(name)
-                    }
+                    Some(LogicalType::String) => !are_null_words(field) && !spares_strings,
+                    _ if is_settled(name) => false,
                     Some(LogicalType::Json) => true,
                     _ => field.is_group() && members(field).is_none(),
                 }
             {
+                let if_flat = match is_unseen {
+                    true => {
+                        ". If it is a column of its own, name a file that has it as the first INPUT"
+                    }
+                    false => "",
+                };
                 return Err(Fault::Refused(format!(
                     "`{0}` is a map, a list, JSON or a string here, so no option can reach `{name}`. Write the file again as \
                      JSON Lines or with a struct, or name only all of `{0}`. If it has had that option already, sort the \
-                     other files with it first, and merge the results without it",
+                     other files with it first, and merge the results without it{if_flat}",
                     parent.join(".")
                 )));
             }

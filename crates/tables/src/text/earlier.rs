@@ -126,6 +126,20 @@ pub fn add_parts(table: &mut Table, listing: &Listing, results: &[&Earlier]) {
         .collect();
 }
 
+/// Has the conversion `table` take the words for null of each result of text in `listing` for those, in its parts.
+pub fn add_nulls(table: &mut Table, request: &Request, listing: &Listing) {
+    if table.format == Format::Lines || !request.edition().heeds_results() {
+        return;
+    }
+    for result in (listing.results.iter()).filter(|it| it.table.output != Format::Parquet) {
+        let mut words = result.table.edits.nulls.clone();
+        words.retain(|it| !request.edits.nulls.contains(it));
+        if !words.is_empty() {
+            table.nulls_of_parts.insert(result.job.clone(), words);
+        }
+    }
+}
+
 /// `table` with the folder columns of the `model`, and then the others of `listing`.
 fn joined(
     table: Table,

@@ -13,7 +13,7 @@ use super::json::{Found, Outline};
 use super::keys::{REPEATED_HEADER, Value};
 use super::own_values::OwnValues;
 use super::scanner::Record;
-use super::{json, lines};
+use super::{json, lines, printed};
 use crate::MAX_RECORD_BYTES;
 use crate::listing::job_of;
 use crate::transform::{Account, Filter, Projection, Written};
@@ -24,7 +24,7 @@ const MAX_DEPTH: usize = 64;
 
 /// Edits the records of one table.
 pub struct Editor {
-    /// As it is [read](Table::as_read).
+    /// As it is [read](Table::as_read), with the file's own words for null.
     table: Table,
     filter: Option<Filter>,
     /// Where each of its columns is.
@@ -158,13 +158,19 @@ impl Editor {
     /// For the records of the file of `table` at `path`, which has this `own` table, unless all are kept as they are.
     pub fn new(table: &Table, own: &Table, path: &str) -> Result<Option<Self>, String> {
         let converts = table.output == Format::Parquet;
-        let is_asked = !table.edits.is_empty() || !table.guesses.unseen.is_empty();
+        let own_nulls = job_of(path).and_then(|job| table.nulls_of_parts.get(job));
+        let is_asked =
+            !table.edits.is_empty() || !table.guesses.unseen.is_empty() || own_nulls.is_some();
         let may_have_half_pairs = converts && table.format == Format::Jsonl;
         let own_values = OwnValues::of_file(table, own, path)?;
         if !is_asked && !may_have_half_pairs && own_values.is_empty() {
             return Ok(None);
         }
-        let table = table.as_read().into_owned();
+        let mut table = table.as_read().into_owned();
+        table
+            .edits
+            .nulls
+            .extend(own_nulls.into_iter().flatten().cloned());
         let (filter, projection) = (Filter::of_file(&table, path)?, Projection::of(&table));
         let compared = filter
             .iter()
@@ -291,7 +297,11 @@ impl Editor {
             let is_null = nulled
                 .iter()
                 .any(|&it| self.compared[it].place.path == self.table.path(&key.name));
-            let value = if is_null { &[] } else { value };
+            let value = if is_null || self.is_replaced(value) {
+                &[]
+            } else {
+                value
+            };
             self.values.push(text.len()..text.len() + value.len());
             text.extend_from_slice(value);
         }
@@ -493,13 +503,8 @@ impl Editor {
     #[inline]
     fn check_outers(&self, record: &[u8]) -> Result<(), String> {
         for (name, place) in &self.outers {
-            let has_member = |it: Written<'_>| {
-                let member = format!("\"{}\"", name.rsplit('.').next().unwrap_or_default());
-                matches!(it.text().trim_ascii(), [b'{' | b'[', ..])
-                    && String::from_utf8_lossy(it.text())
-                        .to_lowercase()
-                        .contains(&member.to_lowercase())
-            };
+            let member = name.rsplit('.').next().unwrap_or_default();
+            let has_member = |it: Written<'_>| printed::has_member(it.text(), member);
             if place.read(&self.table, place.find(&self.table, record)?, has_member) {
                 return Err(format!(
                     "`{}` is JSON in one field, so no option can reach `{name}`. Write the file again as JSON Lines",

@@ -92,6 +92,7 @@ pub fn infer(
     }
     if request.to_parquet {
         table.output = Format::Parquet;
+        earlier::add_nulls(&mut table, request, listing);
     }
     table.compression = request.compression.or(usual).unwrap_or(Compression::None);
     let known = known_columns(&table, request, listing, heads)?;

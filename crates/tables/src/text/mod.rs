@@ -25,6 +25,7 @@ mod keys;
 pub(crate) mod lines;
 mod names;
 mod own_values;
+mod printed;
 mod resume;
 mod scanner;
 mod shortcut;

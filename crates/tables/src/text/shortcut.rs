@@ -34,7 +34,8 @@ impl Shortcut {
             joins_spellings: false,
             ..*table.edits.clone()
         };
-        let is_plain = edits.is_empty() && table.guesses.unseen.is_empty();
+        let is_plain =
+            edits.is_empty() && table.guesses.unseen.is_empty() && table.nulls_of_parts.is_empty();
         (is_plain && (table.format, table.output) == (Format::Jsonl, Format::Parquet))
             .then_some(())?;
         let leads = Leads::new(table);

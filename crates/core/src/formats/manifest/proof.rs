@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CLOCKED_FORMAT, COMPRESSED_FORMAT, ENCODED_FORMAT, File, Hashed, Manifest, ManifestIndex,
-    Overview, PARTITIONED_FORMAT, PLAIN_FORMAT, REVISED_FORMAT, Section, TRANSFORMED_FORMAT,
-    check_files, has_clock, is_revised, is_transformed,
+    NULLED_FORMAT, Overview, PARTITIONED_FORMAT, PLAIN_FORMAT, REVISED_FORMAT, Section,
+    TRANSFORMED_FORMAT, check_files, has_clock, is_revised, is_transformed,
 };
 use crate::facts::Sifted;
 use crate::form::Form;
@@ -216,6 +216,13 @@ impl Expected {
         )?;
         let head = Manifest {
             format: match self.form.compression() {
+                _ if self
+                    .form
+                    .table()
+                    .is_some_and(|it| !it.nulls_of_parts.is_empty()) =>
+                {
+                    NULLED_FORMAT
+                }
                 _ if self.form.table().is_some_and(is_revised) => REVISED_FORMAT,
                 _ if self.form.table().is_some_and(has_clock) => CLOCKED_FORMAT,
                 _ if self.form.partitioned().is_some() => PARTITIONED_FORMAT,

@@ -135,8 +135,14 @@ pub(crate) fn infer(
             file.sample.name
         )));
     }
-    let schemas = files.iter().map(|file| &file.schema);
-    let columns = folders::columns(folders, schemas, request)?;
+    let result_of = |file: &Known<'_>| {
+        let job = job_of(folders.path(file.sample));
+        listing.results.iter().find(|it| Some(&*it.job) == job)
+    };
+    let schemas = files
+        .iter()
+        .map(|file| (&file.schema, result_of(file).map(|_| &file.footer.hints)));
+    let columns = folders::columns(listing, schemas, request)?;
     for file in &mut files {
         let added = file.add_columns(&columns, folders.path(file.sample));
         added.map_err(|fault| fault.of_file(&file.sample.name))?;
@@ -158,13 +164,11 @@ pub(crate) fn infer(
     }
     let mut layouts = Vec::new();
     for file in &files {
-        let job = job_of(folders.path(file.sample));
-        let earlier = listing.results.iter().find(|it| Some(&*it.job) == job);
         if has_doubts {
             check_parents(
                 &table,
                 (&file.schema, &file.footer.hints),
-                earlier.map(|it| &it.table),
+                result_of(file).map(|it| &it.table),
             )
             .map_err(|fault| fault.of_file(&file.sample.name))?;
         }
@@ -256,7 +260,7 @@ fn evidence(table: &Table, name: &String, files: &[Known<'_>]) -> Evidence {
 fn add_converted(evidence: &mut Evidence, path: &[String], listing: &Listing, samples: &[Sample]) {
     let name = path.join(".");
     let are_parts = samples.iter().all(|it| job_of(&it.name).is_some());
-    let Some(origin) = origin(listing, &name).filter(|_| are_parts) else {
+    let Some(origin) = origin(listing, path).filter(|_| are_parts) else {
         return;
     };
     let string = |text| match origin {

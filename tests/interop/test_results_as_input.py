@@ -1,0 +1,84 @@
+"""A job that reads a result gives the rows that it would have given from that result's input."""
+
+import pytest
+
+NULL = "__HIVE_DEFAULT_PARTITION__"
+CONVERT = "--by id --to parquet"
+
+
+def put_row(place, folder, kind, number):
+    rows = {"jsonl": [{"id": number}], "csv": f"id\n{number}\n", "parquet": {"id": [number]}}
+    place.put(f"{folder}/a.{kind}", rows[kind])
+
+
+def merged(place, weeks, options=CONVERT):
+    """The table after each of `weeks` has been merged with the result of those before it."""
+    last = []
+    for week in weeks:
+        table = place.table(options, inputs=[*last, f"in/{week}"], output=f"to{week}")
+        last = [f"to{week}"]
+    return table
+
+
+@pytest.mark.parametrize("kind", ["jsonl", "csv", "parquet"])
+@pytest.mark.parametrize(("folder", "value"), [("2.0", 2.0), ("7", 7), ("true", True), ("07", "07")])
+def test_weeks_of_nulls_give_a_folder_no_type(place, kind, folder, value):
+    for week, name in enumerate([NULL, NULL, folder]):
+        put_row(place, f"{week}/dose={name}", kind, week)
+    doses = merged(place, "012")["dose"].to_pylist()
+    assert (doses, type(doses[2])) == ([None, None, value], type(value))
+
+
+def test_a_folder_still_joins_the_strings_of_a_result_that_the_sample_misses(place):
+    for week in range(9):
+        put_row(place, f"{week}/dose={'A7' if week == 1 else NULL}", "jsonl", week)
+        place.run("sort", f"in/{week}", f"week{week}", *CONVERT.split())
+    put_row(place, "new/dose=7", "jsonl", 9)
+    table = place.table(CONVERT, inputs=[*(f"week{it}" for it in range(9)), "in/new"])
+    assert table["dose"].drop_null().to_pylist() == ["A7", "7"]
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize("is_sampled", [False, True])
+def test_a_merge_keeps_no_dropped_field_in_a_results_strings(place, is_merged, is_sampled):
+    place.put("0/a.csv", 'id,u\n1,"{""mail"":""a@b""}"\n')
+    place.sort(CONVERT, inputs=["in/0"], output="week")
+    place.sort("--by id", inputs=["week"], output="merged")
+    for number in range(9):
+        place.put(f"1/{number}.jsonl", [{"id": 2, "u": {"mail": "c@d"} if is_sampled or number == 4 else None}])
+    inputs = ["merged" if is_merged else "week", "in/1"]
+    assert "no option can reach `u.mail`" in place.refusal(f"{CONVERT} --drop u.mail", inputs=inputs)
+    assert place.rows(f"{CONVERT} --drop u --restart", inputs=inputs) == [{"id": 1}] + [{"id": 2}] * 9
+
+
+@pytest.mark.parametrize(
+    ("kind", "old", "new"),
+    [
+        ("csv", "id,x,s\n1,7,a\n2,-,-\n3,10,b\n", "id,x,s\n4,8,-\n"),
+        (
+            "jsonl",
+            [{"id": 1, "x": 7, "s": "a"}, {"id": 2, "x": "-", "s": "-"}, {"id": 3, "x": 10, "s": "b"}],
+            [{"id": 4, "x": 8, "s": "-"}],
+        ),
+    ],
+)
+def test_a_conversion_keeps_the_nulls_of_a_result_of_text_and_makes_no_others(place, kind, old, new):
+    place.put(f"0/a.{kind}", old)
+    place.put(f"1/a.{kind}", new)
+    place.sort("--by id --null -", inputs=["in/0"], output="week")
+    rows = place.rows("--by x --to parquet", inputs=["week", "in/1"])
+    assert [(it["x"], it["s"]) for it in rows] == [(7, "a"), (8, "-"), (10, "b"), (None, None)]
+    assert place.manifest["format"] == 8
+    assert place.ids("--by s --to parquet", inputs=["week", "in/1"], output="texts") == [4, 1, 3, 2]
+    assert place.ids(CONVERT, "--where=s IS NULL", inputs=["week", "in/1"], output="nulls") == [2]
+
+
+@pytest.mark.parametrize("column", ["x", "u.x"])
+@pytest.mark.parametrize("inputs", [["week0", "week1"], ["week0", "in/1"], ["again", "week1"]])
+def test_a_word_that_a_merge_stores_as_a_null_is_one_to_the_condition(place, column, inputs):
+    for week, value in enumerate(["NA", 7]):
+        place.put(f"{week}/a.jsonl", [{"id": week, "x": value, "u": {"x": value}}])
+        place.sort(CONVERT, inputs=[f"in/{week}"], output=f"week{week}")
+    place.sort("--by id", inputs=["week0"], output="again")
+    assert place.ids(CONVERT, f"--where={column} IS NULL", inputs=inputs) == [0]
+    assert place.ids(CONVERT, f"--where={column} IS NOT NULL", inputs=inputs, output="others") == [1]
