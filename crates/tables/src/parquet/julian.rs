@@ -1,22 +1,17 @@
 //! The names that Spark's legacy calendar gives to early days. It is the Julian one before 1582-10-15.
 
-use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
 use parquet::file::metadata::KeyValue;
-use skysort_core::table::key::Timestamp;
 use skysort_core::table::{Key, Profile, Table};
 
 use super::cast::is_utc;
 use super::meaning::Meaning;
 use super::notes::legacy_zone;
+use super::old_clocks::OldClocks;
 use super::profile::Seen;
 use crate::types::value::DAY_NANOS;
 
-const SECOND_NANOS: i128 = 1_000_000_000;
-
 /// 1900-01-01 in nanoseconds. Java's old rules give any earlier time the standard offset that its zone has now.
 const FIRST_RULED: i128 = -25_567 * DAY_NANOS;
-/// A day in January and one in July of 2022, when Spark 3.5 got its table of those rules.
-const WINTER_AND_SUMMER: [i128; 2] = [19_007 * DAY_NANOS, 19_188 * DAY_NANOS];
 
 /// 1582-10-15, and the Julian 1 March of the year 0, in days since 1970.
 const REFORM: i128 = -141_427;
@@ -29,7 +24,7 @@ pub enum Calendar {
     #[default]
     Gregorian,
     /// As Spark did before its version 3, by the clocks of this zone.
-    Legacy(TimeZone),
+    Legacy(OldClocks),
 }
 
 impl Calendar {
@@ -55,7 +50,7 @@ impl Calendar {
 
     fn of(notes: &[KeyValue], meaning: Meaning) -> Self {
         legacy_zone(notes, meaning).map_or(Self::Gregorian, |name| {
-            Self::Legacy(name.and_then(|it| zone(&it)).unwrap_or(TimeZone::UTC))
+            Self::Legacy(name.and_then(|it| OldClocks::of(&it)).unwrap_or_default())
         })
     }
 
@@ -64,10 +59,8 @@ impl Calendar {
         let (Self::Legacy(zone), ..FIRST_RULED) = (self, stored) else {
             return stored;
         };
-        let shown = renamed(stored + standard_offset(zone));
-        let clock = Offset::UTC.to_datetime(timestamp(shown));
-        let instant = zone.to_ambiguous_timestamp(clock).compatible();
-        shown - offset(zone, instant.map_or(shown, |it| it.as_nanosecond()))
+        let shown = renamed(stored + zone.standard_offset());
+        shown - zone.offset_when_showing(shown)
     }
 
     /// The stored time that has the name of this Gregorian one.
@@ -75,34 +68,11 @@ impl Calendar {
         let Self::Legacy(zone) = self else {
             return named;
         };
-        match julian(named + offset(zone, named)) - standard_offset(zone) {
+        match julian(named + zone.offset(named)) - zone.standard_offset() {
             stored @ ..FIRST_RULED => stored,
             _ => named,
         }
     }
-}
-
-/// The zone that Java calls `name`, as in `Asia/Tokyo` or `GMT+09:00`.
-fn zone(name: &str) -> Option<TimeZone> {
-    TimeZoneDatabase::bundled().get(name).ok().or_else(|| {
-        let time = format!("2020-01-01 00:00{}", &name[name.find(['+', '-'])?..]);
-        let seconds = Timestamp::parse(time.as_bytes())?.offset_seconds?;
-        Some(Offset::from_seconds(seconds).ok()?.to_time_zone())
-    })
-}
-
-/// No zone's offset changed in the years that jiff lacks.
-fn timestamp(nanos: i128) -> jiff::Timestamp {
-    jiff::Timestamp::from_nanosecond(nanos).unwrap_or(jiff::Timestamp::MIN)
-}
-
-fn offset(zone: &TimeZone, nanos: i128) -> i128 {
-    i128::from(zone.to_offset(timestamp(nanos)).seconds()) * SECOND_NANOS
-}
-
-fn standard_offset(zone: &TimeZone) -> i128 {
-    let [winter, summer] = WINTER_AND_SUMMER.map(|it| offset(zone, it));
-    winter.min(summer)
 }
 
 /// The time on a Gregorian clock that has the name which a `legacy` one shows.
@@ -133,7 +103,7 @@ mod tests {
     #[test]
     fn each_name_leads_back_to_a_day_of_that_name() {
         for name in ["UTC", "America/Los_Angeles", "GMT+08:00"] {
-            let calendar = Calendar::Legacy(zone(name).unwrap());
+            let calendar = Calendar::Legacy(OldClocks::of(name).unwrap());
             for day in FIRST_MARCH - 1000..FIRST_RULED / DAY_NANOS + 1000 {
                 let named = calendar.named(day * DAY_NANOS);
                 assert_eq!(calendar.named(calendar.stored(named)), named);

@@ -22,6 +22,7 @@ mod keys;
 mod layouts;
 mod meaning;
 mod notes;
+mod old_clocks;
 mod presence;
 mod profile;
 mod projection;
