@@ -301,3 +301,37 @@ def test_a_partition_of_fractions_is_not_put_out_of_order_for_its_spelling(place
     options = "--by id --partition-by dose:number"
     assert place.ids(f"{options} --restart") == [0, 1, 2]
     assert place.ids(options, inputs=["out", "in"], output="merged") == [0, 0, 1, 1, 2, 2]
+
+
+@pytest.mark.parametrize("declared", [pa.float64(), pa.int32(), pa.bool_()])
+def test_a_key_keeps_no_type_of_sampled_nulls_if_other_files_have_strings(place, declared):
+    codes = ["0042", "100", "42", "9", "NA"]
+    place.put_unsampled("parquet", {"k": pa.array([None], declared)}, {"k": codes})
+    assert "--by k:text" in place.refusal("--by k --unique")
+    assert place.table("--by k:text --unique --restart")["k"].to_pylist() == [*codes, None]
+
+
+def test_but_it_does_if_they_have_numbers(place):
+    place.put_unsampled("parquet", {"k": pa.array([None], pa.float64())}, {"k": [10.0, 9.0]})
+    assert place.table("--by k --unique")["k"].to_pylist() == [9, 10, None]
+
+
+def test_and_a_tables_strings_come_before_that_type(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("first.parquet", pa.table({"id": ["a"]}))
+    lake.append()
+    for name in range(9):
+        ids = ["0042", "42"] if name == 1 else pa.array([None], pa.float64())
+        lake.put(f"{name}.parquet", pa.table({"id": ids}))
+    lake.append("--unique")
+    assert sorted(lake.ids("id IS NOT NULL")) == ["0042", "42", "a"]
+
+
+@pytest.mark.parametrize("declared", [pa.null(), pa.string(), pa.float64()])
+def test_nor_do_nulls_of_parquet_decide_a_key_of_the_text_beside_them(place, declared):
+    for folder in ("numbers", "codes"):
+        place.put(f"{folder}/a.parquet", {"k": pa.array([None], declared)})
+    place.put("numbers/b.csv", "id,k\n1,10\n2,9\n")
+    assert place.table("--by k --to parquet", inputs=["in/numbers"])["k"].to_pylist() == [9, 10, None]
+    place.put("codes/b.jsonl", [{"k": "0042"}, {"k": "42"}])
+    assert "k:text" in place.refusal("--by k --to parquet --unique", inputs=["in/codes"], output="codes")

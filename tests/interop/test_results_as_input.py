@@ -82,3 +82,10 @@ def test_a_word_that_a_merge_stores_as_a_null_is_one_to_the_condition(place, col
     place.sort("--by id", inputs=["week0"], output="again")
     assert place.ids(CONVERT, f"--where={column} IS NULL", inputs=inputs) == [0]
     assert place.ids(CONVERT, f"--where={column} IS NOT NULL", inputs=inputs, output="others") == [1]
+
+
+def test_nested_strings_that_a_conversion_guessed_are_judged_as_a_key(place):
+    place.put("a.jsonl", [{"id": n, "u": {"v": it}} for n, it in enumerate(["1000", "5", "999"])])
+    place.sort(CONVERT, output="week")
+    assert "u.v:number" in place.refusal("--by u.v", inputs=["week"])
+    assert place.ids("--by u.v:number --restart", inputs=["week"]) == [1, 2, 0]

@@ -303,7 +303,8 @@ fn infer_mixed(
             .as_ref()
             .is_some_and(|it| agrees(it) && key.key_type != KeyType::Text || is_boolean(it));
         let is_known = !stored.table.guesses.unseen.contains(&key.name)
-            && !stored.table.guesses.key_types.contains(&key.name);
+            && !stored.table.guesses.key_types.contains(&key.name)
+            && !stored.table.guesses.keys_of_nulls.contains(&index);
         let is_typed = |it: &GivenType| {
             is_same_name(&it.name, &key.name) && it.column_type == ColumnType::Boolean
         };
@@ -334,6 +335,7 @@ fn infer_mixed(
         .retain(|name| stored.table.guesses.pruning.contains(name));
 
     table.guesses.strings = stored.table.guesses.strings;
+    table.guesses.keys_of_nulls = stored.table.guesses.keys_of_nulls;
     let [text_bytes, stored_bytes] =
         [&of_text, &of_parquet].map(|it| it.iter().map(|it| it.file_bytes as f64).sum::<f64>());
     text.expansion = (text.expansion * text_bytes + stored.expansion * stored_bytes)

@@ -305,6 +305,9 @@ pub struct Guesses {
     /// The names of the keys whose types were guessed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub key_types: Vec<String>,
+    /// The places of the keys that the sampled Parquet files have with only nulls, and that nobody has given a type.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub keys_of_nulls: Vec<usize>,
     /// The bindings of the keys of a job of an earlier release.
     #[serde(flatten)]
     pub earlier_keys: EarlierKeys,

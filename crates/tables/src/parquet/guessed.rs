@@ -29,14 +29,14 @@ pub(super) fn guess_strings(
     for earlier in &listing.results {
         strings.extend(guessed_strings(earlier)?);
     }
-    let edited = names::edited(request).map_err(Error::Input)?;
+    let named = names::all(request).map_err(Error::Input)?;
     for earlier in listing
         .results
         .iter()
         .filter(|_| request.edition().heeds_results())
     {
         for name in nested_strings(earlier)? {
-            if strings.len() < MAX_STRINGS || edited.iter().any(|it| is_same_name(it, &name)) {
+            if strings.len() < MAX_STRINGS || named.iter().any(|it| is_same_name(it, &name)) {
                 strings.insert(name);
             }
         }
@@ -54,10 +54,11 @@ pub(super) fn guess_strings(
         for earlier in &listing.results {
             check_earlier_order(request, earlier, table, index)?;
         }
-        if strings.contains(&key.name) && table.path(&key.name).len() == 1
+        if strings.contains(&key.name)
             || listing.folders.get(&key.name).is_some_and(|it| !it.is_text)
         {
             table.guesses.key_types.push(key.name.clone());
+            table.guesses.keys_of_nulls.retain(|&it| it != index);
         }
     }
     table.guesses.strings = Vec::from_iter(strings);

@@ -9,6 +9,7 @@ use skysort_core::word;
 use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
+use super::hints::are_null_words;
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
 use super::schema::{Schema, physical, repetition};
 use super::target::json_ids;
@@ -81,6 +82,26 @@ fn is_compared_as_double(table: &Table, name: &String) -> bool {
         .binding(name)
         .is_some_and(|it| it.domain == Domain::Double)
         || table.given_type(name) == Some(ColumnType::Double)
+}
+
+/// Refuses a file with this `hollow` schema if it has strings for a key of `table` that got another type for want of them.
+pub(super) fn check_keys_of_nulls(table: &Table, hollow: &Schema) -> Result<()> {
+    for &index in &table.guesses.keys_of_nulls {
+        let Some(Key { name, key_type, .. }) = table.keys.get(index) else {
+            continue;
+        };
+        let has_strings = (hollow.find(table.path(name)))
+            .is_some_and(|it| Meaning::of(it.field) == Meaning::Bytes && !are_null_words(it.field));
+        if *key_type != KeyType::Text && has_strings {
+            return Err(Fault::Refused(format!(
+                "`{name}` has strings here, but it was sorted as a {key_type}, since the sampled Parquet files have only \
+                 nulls there. Pass {}, or {} to read the strings so",
+                table.option_with(index, KeyType::Text),
+                table.option_with(index, *key_type)
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a file with this `own` schema if its columns would not read back from the `result` as they were

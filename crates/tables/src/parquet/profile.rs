@@ -12,7 +12,7 @@ use super::drift::Drift;
 use super::fault::{self, Fault};
 use super::from_text::{self, Causes, Fields};
 use super::hints::Hints;
-use super::keys::check_widened;
+use super::keys::{check_keys_of_nulls, check_widened};
 use super::layouts::Layouts;
 use super::meaning::logical;
 use super::notes::{arrow_fields, for_file};
@@ -349,6 +349,12 @@ impl Kind {
         })
     }
 
+    /// Its [hollow](Hints::hollow) schema.
+    fn hollow(&self) -> fault::Result<Schema> {
+        let root = self.hints.hollow(&self.member()?.schema)?;
+        Schema::new(root.get_fields().to_vec(), Vec::new())
+    }
+
     fn into_profile(self) -> FileProfile {
         let profile = Seen::of_schemas(vec![(self.schema, self.hints)]).into_profile();
         FileProfile {
@@ -373,6 +379,12 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
         return Ok(Seen::Schemas(Vec::new()));
     };
     let mut union = Union::of(kinds.iter().map(Kind::member))?;
+    for kind in kinds
+        .iter()
+        .filter(|it| !it.is_text && !table.guesses.keys_of_nulls.is_empty())
+    {
+        check_keys_of_nulls(table, &kind.hollow()?).map_err(|fault| fault.at(&kind.file))?;
+    }
     if let Some(target) = &table.target {
         union.schema = fit(table, target, &union)?;
     } else if !union.is_mixed && marked.iter().all(Option::is_none) {
@@ -395,8 +407,7 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
     }
     union.layouts.has(&union.schema)?;
     for kind in kinds {
-        let hollow = kind.hints.hollow(&kind.member()?.schema)?;
-        let own = Schema::new(hollow.get_fields().to_vec(), Vec::new())?;
+        let own = kind.hollow()?;
         check_widened(table, &own, &union.schema).map_err(|fault| fault.at(&kind.file))?;
         if table.target.is_some() && !kind.is_text {
             check_doubles(&own, &union.schema).map_err(|fault| fault.at(&kind.file))?;

@@ -108,6 +108,13 @@ pub fn guess_types(
             {
                 stored.key_type()
             }
+            false
+                if column.types.is_none()
+                    && let Some(stored) = &listing.beside
+                    && stored.guesses.keys_of_nulls.contains(&index) =>
+            {
+                stored.keys[index].key_type
+            }
             false => column.key_type(is_whole(listing, heads)),
         };
         table.guesses.key_types.push(name);

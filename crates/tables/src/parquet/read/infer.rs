@@ -391,6 +391,7 @@ fn name_columns(
 /// Gives the keys of `table` the types that they have in `all`, which is the union of `files`, unless
 /// `request` has others.
 fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'_>]) -> Result<()> {
+    let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;
     for (index, asked) in request.keys.iter().enumerate() {
         let found = all.schema.find(table.path(&table.keys[index].name));
         let is_uuid = found
@@ -424,13 +425,22 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
         });
         let in_target =
             domain_in_target(table, table.path(&table.keys[index].name))?.map(Domain::key_type);
-        table.keys[index].key_type = asked
-            .key_type
-            .or(natural)
-            .or(in_target)
-            .unwrap_or(KeyType::Text);
+        let has_values = (needed.find(table.path(&table.keys[index].name)))
+            .is_some_and(|it| Meaning::of(it.field) != Meaning::Null);
+        let is_declared = all
+            .schema
+            .find(table.path(&table.keys[index].name))
+            .is_some();
+        // Writers give a column of nulls any type.
+        let in_table = in_target.filter(|&it| it == KeyType::Text || natural.is_none());
+        let known = (asked.key_type)
+            .or(natural.filter(|_| has_values))
+            .or(in_table);
+        if known.is_none() && is_declared {
+            table.guesses.keys_of_nulls.push(index);
+        }
+        table.keys[index].key_type = known.or(natural).unwrap_or(KeyType::Text);
     }
-    let needed = Schema::new(all.needed.get_fields().to_vec(), Vec::new())?;
     for wide in KeyColumn::all(table, &needed) {
         wide.check()?;
         let is_single =
