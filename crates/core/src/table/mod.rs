@@ -257,6 +257,7 @@ impl Edition {
 
     /// Whether it is later than that of 0.9.0, which overlooked some of what a result among the input tells: its words
     /// for null, which of its nested strings were guessed, which columns had no values, and which strings hide fields.
+    /// That release also let any Parquet's nulls decide a key's type.
     pub fn heeds_results(&self) -> bool {
         self.0 > 1
     }

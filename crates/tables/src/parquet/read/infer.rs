@@ -436,7 +436,7 @@ fn type_keys(table: &mut Table, request: &Request, all: &Union, files: &[Known<'
         let known = (asked.key_type)
             .or(natural.filter(|_| has_values))
             .or(in_table);
-        if known.is_none() && is_declared {
+        if known.is_none() && is_declared && request.edition().heeds_results() {
             table.guesses.keys_of_nulls.push(index);
         }
         table.keys[index].key_type = known.or(natural).unwrap_or(KeyType::Text);
