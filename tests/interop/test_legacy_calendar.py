@@ -34,6 +34,7 @@ def test_cat_prints_and_seeks_such_a_day_by_sparks_name(place):
         ("America/Los_Angeles", datetime(1890, 1, 1, 8), "1890-01-01T08:00:00Z"),
         ("Europe/Paris", datetime(1890, 1, 1), "1890-01-01T00:50:39Z"),
         ("Europe/Paris", datetime(1901, 1, 1), "1901-01-01T00:00:00Z"),
+        ("America/New_York", datetime(1883, 11, 18, 17, 1), "1883-11-18T17:01:00Z"),
         ("Asia/Manila", datetime(1890, 1, 1), "1889-12-31T23:56:00Z"),
         ("Africa/Casablanca", datetime(1890, 1, 1), "1890-01-01T00:30:20Z"),
         ("+08:00", datetime(1582, 10, 14, 17), "1582-10-14T17:00:00Z"),

@@ -78,16 +78,13 @@ impl OldClocks {
         nanos(last.map_or(self.first, |it| it.1))
     }
 
-    /// The offset when they showed this time. Within a gap it is the later one, and within an overlap the earlier.
+    /// The offset when they showed this time. Within a gap it is the earlier one, and within an overlap the later.
     pub(super) fn offset_when_showing(&self, shown: i128) -> i128 {
-        let mut before = self.first;
-        for &(start, after) in &self.changes {
-            if shown < nanos(start) + nanos(before) {
-                break;
-            }
-            before = after;
-        }
-        nanos(before)
+        let last = self
+            .changes
+            .iter()
+            .rfind(|it| nanos(it.0) + nanos(it.1) <= shown);
+        nanos(last.map_or(self.first, |it| it.1))
     }
 }
 
