@@ -42,4 +42,5 @@ The laws on conversions then held on seeds 200000 to 220000.
 
 - **A bad row's `line` far into a file (K41).** Only a reader of all that precedes can count it, and `offset` locates the row exactly.
 - **CSV of lines such as `,,"` (K60).** A bound on the search for a record's start would fail sooner, but would also refuse smaller such files, which sort today.
-- **A row whose own value passes `--where` in a folder that fails it (K22).** [No rule can both see it and leave the file unread.](one-transform.md#a-file-that-has-its-folders-column-too) It now has an expected failure.
+
+A row whose own value passes `--where` in a folder that fails it (K22) [was tried in vain later](bugs/own-value-in-a-skipped-folder.md).
