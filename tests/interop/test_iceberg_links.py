@@ -59,3 +59,14 @@ def test_the_same_bytes_are_other_rows_in_a_folder_with_another_value(lake):
         Path(lake.raw, "stock.csv").write_text("id\n7\n")
         lake.append(by="day,id")
     assert sorted(row["day"] for row in lake.load().scan().to_arrow().to_pylist()) == [1, 2]
+
+
+def test_the_link_may_be_in_the_path_of_the_working_directory(lake, monkeypatch):
+    point(lake, "disk1")
+    lake.put("new/1.jsonl", clicks(0))
+    lake.raw, lake.env = "new/", lake.env | {"PWD": str(lake.folder / "raw")}
+    monkeypatch.chdir(lake.folder / "raw")
+    lake.append()
+    (lake.folder / "disk1").rename(lake.folder / "disk2")
+    point(lake, "disk2")
+    assert lake.append()["records"] == 0

@@ -4,7 +4,7 @@
 //! another disk, or move on to next week's folder, whose files have the same names. Their bytes tell which.
 
 use std::collections::HashSet;
-use std::path::{Path, absolute};
+use std::path::{Path, PathBuf, absolute};
 
 use skysort_core::input::taken::{Link, Marks};
 use skysort_core::input::{Refusal, Roster};
@@ -14,7 +14,12 @@ use super::{local_crc, urls};
 
 /// The links to folders in the paths of these `inputs`, as the user has written them.
 pub fn links_in(inputs: &[String]) -> Vec<Link> {
-    let paths = Vec::from_iter(inputs.iter().filter_map(|it| absolute(it).ok()));
+    // Only the shell knows through which links the working directory was reached.
+    let here = std::env::var_os("PWD").map(PathBuf::from);
+    let here = here.filter(|it| real_folder(it) == real_folder(".".as_ref()));
+    let here = here.unwrap_or_default();
+    let local = inputs.iter().filter(|it| !it.starts_with("s3://"));
+    let paths = Vec::from_iter(local.filter_map(|it| absolute(here.join(it)).ok()));
     // With a slash at its end, a link is followed.
     let steps = paths.iter().flat_map(|it| it.ancestors());
     let links = steps
