@@ -59,3 +59,15 @@ def test_a_conversion_keeps_a_lone_version(place):
     """The same bytes are a sound file of prices."""
     place.put("a.csv", "id,v\n1,3.10\n2,3.11\n")
     expect(place.table("--by id --to parquet")["v"].to_pylist() == ["3.10", "3.11"])
+
+
+@known_issue
+def test_another_programs_strings_do_not_become_nulls_once_they_have_been_sorted(place):
+    place.put("0/a.parquet", {"id": [1], "x": ["NA"]})
+    place.put("1/a.parquet", {"id": [2], "x": [7]})
+    assert "column `x` is" in place.refusal("--by id", output="together")
+    place.sort("--by id", inputs=["in/0"], output="week")
+    try:
+        expect(place.table("--by id", inputs=["week", "in/1"])["x"].null_count == 0)
+    except AssertionError as refusal:
+        assert "column `x` is" in str(refusal)

@@ -89,3 +89,11 @@ def test_nested_strings_that_a_conversion_guessed_are_judged_as_a_key(place):
     place.sort(CONVERT, output="week")
     assert "u.v:number" in place.refusal("--by u.v", inputs=["week"])
     assert place.ids("--by u.v:number --restart", inputs=["week"]) == [1, 2, 0]
+
+
+@pytest.mark.parametrize(("word", "option"), [("NA", ""), ("-", "--null -")])
+@pytest.mark.parametrize("condition", ["k = '{}' OR k = 5", "k IN ('5', '{}')"])
+def test_a_word_is_found_in_the_null_partition_of_a_result_of_text(place, word, option, condition):
+    place.put("a.csv", f"id,k\n1,5\n2,{word}\n3,7\n4,\n")
+    place.sort(f"--by id --partition-by k {option}", output="week")
+    assert place.ids("--by id", "--where", condition.format(word), inputs=["week"]) == [1, 2]

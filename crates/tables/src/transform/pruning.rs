@@ -11,6 +11,7 @@ use super::written::figure;
 use super::{Cell, Condition, Filter, Kind, Written};
 use crate::Listing;
 use crate::folders::Values;
+use crate::listing::Earlier;
 use crate::types::{given, value};
 
 /// Only so many folders of a path are looked at before their types are known, since all their readings are combined.
@@ -62,12 +63,22 @@ impl Pruner {
             .condition
             .as_deref()
             .and_then(|it| Condition::parse(it).ok());
-        // A result's folders may spell a time or a number otherwise than its rows do.
+        // A result's folders may spell a time, a number or a null otherwise than its rows do.
         let hides_spelling = |name: &String| {
-            condition
-                .as_ref()
-                .is_some_and(|it| it.has_pattern_for(name))
-                && listing.partition_types(name).any(|it| it != KeyType::Text)
+            let literals = condition.iter().flat_map(Condition::literals);
+            let literals = Vec::from_iter(
+                literals
+                    .filter(|it| is_same_name(it.0, name))
+                    .flat_map(|it| it.1),
+            );
+            let is_named =
+                |earlier: &Earlier| literals.iter().any(|it| earlier.table.edits.is_null(it));
+            let asks_for_spelling = condition.iter().any(|it| it.has_pattern_for(name))
+                || literals.iter().any(|it| value::is_null_word(it));
+            let has_named_null = listing.results.iter().any(is_named);
+            listing
+                .partition_types(name)
+                .any(|it| has_named_null || asks_for_spelling && it != KeyType::Text)
         };
         let folders = listing.folders.all.iter().map(|it| it.name.clone());
         Self::by(
