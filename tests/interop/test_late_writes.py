@@ -342,7 +342,7 @@ def upload_again(s3, where, sound):
 
 @pytest.mark.parametrize("store_again", [put_again, pytest.param(upload_again, marks=known_issue)])
 def test_a_part_that_is_put_again_just_after_its_check_is_checked_again(skysort, stand_in, store_again):
-    job, harmed, dates = Job(stand_in), [], {}
+    job, harmed, dates, harming = Job(stand_in), [], {}, threading.Lock()
     expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
 
     def set_faults(faults):
@@ -354,12 +354,15 @@ def test_a_part_that_is_put_again_just_after_its_check_is_checked_again(skysort,
         return re.sub(entry, lambda it: it[1] + it[2] + dates.setdefault(it[1], it[3]), body)
 
     def answer(exchange):
-        if exchange.command == "PUT" and ".outcome." in exchange.path and not harmed:
-            harmed.append({"Bucket": job.bucket, "Key": job.names("/part-")[0]})
-            sound = job.s3.get_object(**harmed[0])
-            set_faults("--corrupt-object 100% --damage-keys part-")
-            store_again(job.s3, harmed[0], sound)
-            set_faults("")
+        if exchange.command == "PUT" and ".outcome." in exchange.path:
+            # A driver that is kept waiting sends it again.
+            with harming:
+                if not harmed:
+                    harmed.append({"Bucket": job.bucket, "Key": job.names("/part-")[0]})
+                    sound = job.s3.get_object(**harmed[0])
+                    set_faults("--corrupt-object 100% --damage-keys part-")
+                    store_again(job.s3, harmed[0], sound)
+                    set_faults("")
         exchange.forward(stand_in["AWS_ENDPOINT_URL"], change=keep_dates)
 
     with serving(answer) as url:
