@@ -384,7 +384,7 @@ impl AttemptTable {
         let course = self.peers.course(&attempt.launch);
         AttemptEntry {
             fate: Fate::Vanished,
-            ..course.until_death(&attempt.entry, seconds.min(course.seconds))
+            ..course.likely(&attempt.entry, seconds.min(course.seconds))
         }
     }
 
@@ -412,7 +412,12 @@ impl AttemptTable {
         };
         let (mut entry, chance) = match attempt.is_silent() {
             true => (so_far, self.chance_frozen(attempt)),
-            false => (course.extend(&so_far, seconds), 1.0),
+            false => {
+                let mut entry = course.extend(&so_far, seconds);
+                let likely = course.likely(&attempt.entry, entry.billed_s.into());
+                entry.requests.get = entry.requests.get.min(likely.requests.get);
+                (entry, 1.0)
+            }
         };
         if attempt.launch.keeps_record {
             // Until it learns that it is stopped, it also starts to upload any next cell.

@@ -165,9 +165,9 @@ impl Course {
         }
     }
 
-    /// The same for a worker that died then. Its record may show that it had less to read than its peers,
+    /// The same for a worker that ends then. Its record may show that it had less to read than its peers,
     /// or was behind them.
-    pub fn until_death(&self, known: &AttemptEntry, seconds: f64) -> AttemptEntry {
+    pub fn likely(&self, known: &AttemptEntry, seconds: f64) -> AttemptEntry {
         let mut entry = self.extend(known, seconds);
         if known.opened_s > 0.0 {
             let paced_s = MOST_PACE * (seconds - f64::from(known.billed_s));

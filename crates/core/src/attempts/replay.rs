@@ -162,7 +162,7 @@ impl AttemptTable {
                     true => report.elapsed + pause / 2,
                     false => duration(known.billed_s).min(report.elapsed + pause),
                 };
-                latest = (self.peers.course(&launch)).until_death(&latest, life.as_secs_f64());
+                latest = (self.peers.course(&launch)).likely(&latest, life.as_secs_f64());
             }
             if !known.estimated || !has_outlasted || known.fate == Fate::Lost {
                 return self.amend(ticket, latest);

@@ -551,7 +551,7 @@ impl AttemptTable {
         let course = self.peers.course(&attempt.launch);
         let mut entry = match self.has_timed(ticket, &attempt.entry) {
             _ if attempt.has_ended() => attempt.entry.clone(),
-            true => course.until_death(&attempt.entry, self.age_s(attempt)),
+            true => course.likely(&attempt.entry, self.age_s(attempt)),
             false => self.vanished(attempt),
         };
         // A merger makes most of its reads before its first record, so one that has left none died

@@ -276,6 +276,18 @@ fn a_killed_worker_with_one_cell_is_not_billed_for_the_reads_of_many() {
 }
 
 #[test]
+fn nor_is_one_that_outlives_its_job() {
+    let mut table = table(0);
+    let [backup, peer] = [1, 12].map(|cells| start(&mut table, launch(0, cells)));
+    table.apply(backup, Event::Heard(&report(Phase::Working, 1, 0, 4)));
+    let reply = Reply::Reported(report(Phase::Ended, 13, 12, 40).into());
+    table.apply(peer, Event::Replied(&reply));
+    stay_awake_until(&mut table, 3);
+    table.end_job();
+    assert_eq!(table.entries_of(0)[0].requests.get, 8);
+}
+
+#[test]
 fn a_killed_worker_that_lagged_is_not_taken_to_have_caught_up() {
     let record = report(Phase::Working, 4, 0, 9);
     assert_eq!(killed_beside_a_peer(3, record, true), (19, 7));
