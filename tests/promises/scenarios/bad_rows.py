@@ -75,7 +75,7 @@ def bad_rows_get_their_limit_late(trial: Trial) -> None:
 
 LINES_UNCOUNTED = "bad-rows-are-set-aside-once: lines are not counted in time"
 #: Its kills strike at the ends of bursts of requests, which no record has counted yet.
-UNRECORDED_BURSTS = bill_misses(93, 100)
+UNRECORDED_BURSTS = bill_misses(92, 100)
 
 
 @scenario(repeats=4, quick_turns=(81003,), known_issues=(LINES_UNCOUNTED, UNRECORDED_BURSTS))
