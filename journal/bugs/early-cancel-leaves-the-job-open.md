@@ -8,5 +8,6 @@
 - **The same mistake elsewhere:** A `--restart` that came right after such a `cancel` took the late job for a colleague's, joined it, and exited 1 with `cancelled`. It now replaces that job.
 - **Wrong guess:** That it was enough not to interrupt those steps.
 - **Limits:** If the first driver does not live to end the job, `status` calls it unfinished until a `sort`, `resume` or `cancel` has. It cannot commit.
+  `status_calls_it_cancelled_until_then` is expected to fail. `status` could read the mark too, but would then tell of an outcome that `clean` and `wait` do not find.
 - **Test:** `a_job_that_is_stored_just_after_its_cancel_gets_its_outcome` and the two after it, in `crates/sim/src/laptop/relay_tests/stopping.rs`.
 - **Cost:** One read for a driver that joins a job with no session. A driver may leave up to 4 s later (reasoned).

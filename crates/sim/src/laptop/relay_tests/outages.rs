@@ -82,13 +82,10 @@ fn the_silence_of_drivers_that_can_store_nothing_counts_towards_the_patience() {
     });
 }
 
-#[test]
-fn cancel_and_status_keep_to_their_patience_whenever_an_outage_begins() {
+/// A moment of `cancel` or `status`, in ms, from which these `faults` make it outlast its patience.
+fn moment_that_outlasts_the_patience(faults: &str) -> Option<u32> {
     let patience = 20 * SECOND;
-    for (millis, cancels) in (0..3000)
-        .step_by(50)
-        .flat_map(|it| [(it, true), (it, false)])
-    {
+    let outlasts = |millis: u32, cancels| {
         run(async {
             let many = Scenario {
                 workers: Some(100),
@@ -103,11 +100,24 @@ fn cancel_and_status_keep_to_their_patience_whenever_an_outage_begins() {
                     false => command.status().await.map(drop),
                 }
             });
-            if within(millis * SECOND / 1000, &mut ask).await.is_none() {
-                set_faults(&job, "--outage");
-                let end = within(patience + 10 * SECOND, ask).await;
-                assert!(end.is_some(), "it went on, from {millis} ms");
+            if within(millis * SECOND / 1000, &mut ask).await.is_some() {
+                return false;
             }
-        });
-    }
+            set_faults(&job, faults);
+            within(patience + 10 * SECOND, ask).await.is_none()
+        })
+    };
+    ((0..3000).step_by(50)).find(|&it| outlasts(it, true) || outlasts(it, false))
+}
+
+#[test]
+fn cancel_and_status_keep_to_their_patience_whenever_an_outage_begins() {
+    assert_eq!(moment_that_outlasts_the_patience("--outage"), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_they_do_if_it_is_one_of_the_intermediates_alone() {
+    let moment = moment_that_outlasts_the_patience("--internal-error 100% --fault-keys _work/");
+    assert!(moment.is_none(), "known issue: from {moment:?} ms");
 }

@@ -428,6 +428,20 @@ fn a_restart_that_follows_that_cancel_at_once_replaces_that_job() {
     }
 }
 
+async fn job_that_lands_long_after_its_cancel() -> Arc<Tenant> {
+    let job = job("--stall 100% --stall-time 11s --fault-keys .job.json");
+    let (sort, other) = (Command::new(&job), Command::new(&job));
+    let cancel = async {
+        sleep(3 * SECOND).await;
+        other.cancel().await.unwrap();
+    };
+    futures::join!(sort.sort(false), cancel).0.unwrap_err();
+    await_key(&job, ".job.json").await;
+    set_faults(&job, "");
+    job.await_drivers().await;
+    job
+}
+
 #[test]
 fn such_a_job_is_ended_by_the_next_command_if_its_record_lands_after_its_driver_has_gone() {
     for (command, resumes) in [Command::new, on_laptop]
@@ -435,16 +449,7 @@ fn such_a_job_is_ended_by_the_next_command_if_its_record_lands_after_its_driver_
         .flat_map(|it| [(it, false), (it, true)])
     {
         run(async {
-            let job = job("--stall 100% --stall-time 11s --fault-keys .job.json");
-            let (sort, other) = (Command::new(&job), Command::new(&job));
-            let cancel = async {
-                sleep(3 * SECOND).await;
-                other.cancel().await.unwrap();
-            };
-            futures::join!(sort.sort(false), cancel).0.unwrap_err();
-            await_key(&job, ".job.json").await;
-            set_faults(&job, "");
-            job.await_drivers().await;
+            let job = job_that_lands_long_after_its_cancel().await;
             assert!(keys(&job, ".outcome").is_empty());
             let next = command(&job);
             let end = match resumes {
@@ -456,6 +461,16 @@ fn such_a_job_is_ended_by_the_next_command_if_its_record_lands_after_its_driver_
             next.sort(true).await.unwrap();
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn status_calls_it_cancelled_until_then() {
+    run(async {
+        let job = job_that_lands_long_after_its_cancel().await;
+        let (_, status) = Command::new(&job).status().await.unwrap();
+        assert!(status.outcome.is_some(), "known issue: {:?}", status.state);
+    });
 }
 
 #[test]
@@ -477,25 +492,45 @@ fn wait_does_not_call_a_sort_cancelled_that_ctrl_c_stopped_before_its_brief_was_
     });
 }
 
-#[test]
-fn a_standby_whose_first_record_lands_after_a_refusal_removes_it() {
-    let mut standbys = 0;
-    for (latency, stall) in (100..500).step_by(20).flat_map(|it| [(it, 0), (it, 900)]) {
+/// What refused sorts leave, if from some moment on a standby's requests take `stall` more.
+fn remains_of_refusals(stall: &str) -> Vec<String> {
+    let (mut late_records, mut remains) = (0, Vec::new());
+    for (latency, tenths) in (200..600)
+        .step_by(50)
+        .flat_map(|it| (0..40).map(move |at| (it, at)))
+    {
         run(async {
-            let options = format!(
-                "--latency {latency}ms --stall 100% --stall-time {stall}ms --fault-keys .standby"
-            );
-            let job = Tenant::new(&World::new(scenario(&options)), 0, true);
+            let latency = format!("--latency {latency}ms");
+            let job = job(&latency);
             let mut sort = Command::new(&job);
             sort.max_dollars = Some(0.005);
-            assert_eq!(kind(sort.sort(false).await), Some(ErrorKind::CostLimit));
+            let strike = async {
+                await_key(&job, ".bulletin").await;
+                sleep(tenths * SECOND / 10).await;
+                let faults = format!("--stall 100% --stall-time {stall} --fault-keys .standby");
+                set_faults(&job, &format!("{latency} {faults}"));
+            };
+            let (end, ()) = futures::join!(sort.sort(false), strike);
+            assert_eq!(kind(end), Some(ErrorKind::CostLimit));
+            let is_late = within(20 * SECOND, await_key(&job, ".standby")).await;
+            late_records += u32::from(is_late.is_some());
             job.await_drivers().await;
-            sleep(10 * SECOND).await;
-            assert_eq!(keys(&job, "_job/"), [""; 0], "{options}");
-            let is_standbys =
-                |it: &Event| matches!(it, Event::Stored { key, .. } if key.contains(".standby"));
-            standbys += u32::from(job.log().iter().any(is_standbys));
+            sleep(20 * SECOND).await;
+            remains.extend(keys(&job, "_job/"));
         });
     }
-    assert!(standbys > 0);
+    assert!(late_records > 0);
+    remains
+}
+
+#[test]
+fn a_standby_whose_first_record_lands_after_a_refusal_removes_it() {
+    assert_eq!(["1500ms", "3s"].map(remains_of_refusals).concat(), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_it_does_however_late_that_lands() {
+    let remains = remains_of_refusals("9s");
+    assert!(remains.is_empty(), "known issue: {remains:?}");
 }
