@@ -23,7 +23,7 @@ from .history import (
     is_cloud_drivers,
 )
 from .job import leftovers
-from .meter import metered, reported, unknowable
+from .meter import idle_drivers, metered, reported, unknowable
 from .record import Json, Record
 from .subject import ending
 
@@ -429,7 +429,7 @@ def bill_is_true(record: Record, history: History) -> Iterator[str]:
         name = f"command {number + 1}, {command.arguments[0]},"
         # The bill grows while `status` looks at a live job, and any moment of that look will do.
         is_live = command.arguments[0] == "status" and history.has_driver(command.end)
-        true = metered(history, command.start if is_live else command.end)
+        true = metered(history, command.start if is_live else command.end, idle=idle_drivers(history, command.end))
         most = metered(history, command.end, at_most=True)
         report, unknown = json.loads(command.stdout), unknowable(history, command.end)
         if unknown["dollars"] and (report.get("dollars_range") or [0])[-1] < true["dollars"]:

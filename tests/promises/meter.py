@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 
 from .history import RELAY, SESSION, History
 from .record import Command, Json, Record
@@ -27,15 +28,14 @@ def reported(report: Json) -> dict[str, float]:
     return {"GB-seconds": report["gb_seconds"], "requests": requests, "dollars": report["dollars"]}
 
 
-def metered(history: History, until: float, at_most: bool = False) -> dict[str, float]:
-    """The same figures, for all that the job's sorts, cloud drivers and workers had done by then.
+def metered(history: History, until: float, at_most: bool = False, idle: Sequence[Json] = ()) -> dict[str, float]:
+    """The same figures, for all that the job's sorts, cloud drivers and workers had done by then, less `idle` drivers.
 
     A client that gives up on a read, or on a stalled request, cannot know whether it is billed. Nor can a job know
     who has watched it. Such requests count only `at_most`, and so do those of a `wait` that ends just then.
     """
     record = history.record
     assert record.tariff
-    idle = [] if at_most else _idle_drivers(history, until)
     invocations = [it for it in history.invocations + history.cloud_drivers if it["start"] < until and it not in idle]
     leaving = [it for it in history.cloud_drivers if at_most and it["end"] < until + LEAVING_SECONDS]
     lives = (((it["end"] if it in leaving else min(it["end"], until)) - it["start"], it) for it in invocations)
@@ -80,8 +80,8 @@ def _had_nothing_to_do(record: Record, sort: Command) -> bool:
     return was_done and not any(entry["op"] == "invoke" for entry in sort.traffic)
 
 
-def _idle_drivers(history: History, until: float) -> list[Json]:
-    """The same for cloud drivers: their relay began after the job's success, and left no session or worker.
+def idle_drivers(history: History, until: float) -> list[Json]:
+    """Cloud drivers that had nothing to do: their relay began after the job's success, and left no session or worker.
 
     They count in the bill of the sort that started them, which is the one that ends at `until`.
     """

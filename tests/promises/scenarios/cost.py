@@ -5,7 +5,7 @@ import time
 
 from ..history import SILENCE_SECONDS
 from ..job import Job
-from ..processes import wait_until
+from ..processes import PATIENCE_SECONDS, wait_until
 from ..steps import STEPS, alter, reaches
 from ..trial import Trial, scenario
 from .bill import audited_job, control_of, dollars_spent, finish_and_ask
@@ -110,8 +110,8 @@ def resume_keeps_the_cost_limit(trial: Trial) -> None:
     first.trapped()
     first.kill()
     # A known issue: the job takes a minute longer if invocations never left the dead driver.
-    job.patience_seconds += SILENCE_SECONDS * (trial.seed % 2)
-    for _ in range(2):
+    for wait in (SILENCE_SECONDS * (trial.seed % 2), 0):
+        job.patience_seconds = PATIENCE_SECONDS + wait
         job.fails_as(job.run("resume", "--worker-link 8MiB"), "cost_limit", resumable=True)
     job.expect(trial.cloud.wait_for_workers(), "every worker should stop")
     job.succeeds(job.run("status", "--json"))

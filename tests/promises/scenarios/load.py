@@ -115,7 +115,7 @@ def more_workers_than_a_session_lists(trial: Trial) -> None:
     _many_workers(trial, is_live_bill_judged=False)
 
 
-@scenario(repeats=2, known_issues=("bill-is-true: command 1, status",))
+@scenario(repeats=2, known_issues=("bill-is-true: command 1, status, reported",))
 def live_bill_of_many_workers(trial: Trial) -> None:
     """A known issue: it misses 5% in some trials. The simulator's twin of it fails every time."""
     _many_workers(trial, is_live_bill_judged=True)
