@@ -3,7 +3,8 @@
 - **Found by:** an independent tester (a model).
 - **How it showed:** In a table that had had `add_files`, Spark read that column of such files as null, and pyiceberg could not scan them.
 - **Cause:** Files without field ids are read by the property `schema.name-mapping.default`. Spark and pyiceberg extend it with each new column, and `append` did not.
-- **Fix:** The commit that adds fields adds them to the mapping, if there is one. A new field takes its name from any sibling that had it, as in those engines.
-- **Limits:** Columns that earlier releases added stay unmapped. Mapping them unasked could change what a table reads, in a commit that no requirement guards.
+- **Fix:** The commit that adds fields adds them to the mapping, if there is one.
+- **Wrong guess:** That a new field should take its name from a sibling that had it, as in those engines. They do so on request. A second tester's file with a column's former name made nulls of the renamed column, and brought dropped values back.
+- **Limits:** Such a field stays unmapped. Columns that earlier releases added stay unmapped. Mapping them unasked could change what a table reads, in a commit that no requirement guards.
 - **Test:** `tests/interop/test_iceberg_name_mapping.py`.
 - **Cost:** None.

@@ -37,8 +37,9 @@ def test_files_that_have_moved_with_their_link_are_not_taken_again(lake, how, be
     lake.put("3.jsonl", clicks(120))
     assert [lake.append()["records"] for _ in range(2)] == [40, 0]
     assert lake.ids() == list(range(160))
-    lake.put("0.jsonl", clicks(0, 41))
-    assert "0.jsonl, which" in lake.refusal()
+    lake.raw = f"{Path(lake.raw).resolve()}/"
+    lake.put("0.jsonl", clicks(0, 400))
+    assert "0.jsonl has changed" in lake.refusal()
     assert lake.append("--exclude=0.jsonl")["records"] == 0
 
 
@@ -70,3 +71,30 @@ def test_the_link_may_be_in_the_path_of_the_working_directory(lake, monkeypatch)
     (lake.folder / "disk1").rename(lake.folder / "disk2")
     point(lake, "disk2")
     assert lake.append()["records"] == 0
+
+
+@pytest.mark.parametrize("name", ["day{}.jsonl", "day.jsonl"])
+def test_files_that_are_the_same_each_week_make_no_move_of_it(lake, name):
+    for week in range(2):
+        point(lake, f"week{week}")
+        lake.put(name.format(week), clicks(100 + week, 1))
+        lake.put("fees.jsonl", clicks(0))
+        assert lake.append()["records"] == 41
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_a_folder_that_has_only_some_files_of_one_that_is_gone_is_in_doubt(lake, has_moved):
+    for week in range(2):
+        point(lake, f"week{week}")
+        lake.put(f"day{week}.jsonl", clicks(100 + 40 * week))
+        lake.put("fee.jsonl", clicks(0, 1))
+        if week == 0:
+            lake.append()
+            shutil.rmtree(lake.folder / "week0")
+    assert "name it as INPUT" in lake.refusal()
+    if has_moved:
+        assert lake.append("--exclude=fee.jsonl")["records"] == 40
+    else:
+        for folder, records in [("week1", 41), ("raw", 0)]:
+            lake.raw = lake.folder / folder
+            assert lake.append()["records"] == records

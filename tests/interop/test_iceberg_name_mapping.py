@@ -19,14 +19,28 @@ def test_new_columns_join_the_name_mapping(isolated, request, tmp_path, has_cata
             pq.write_table(pa.Table.from_pylist([row]), stream)
         load().add_files([path])
 
-    lake.put("1.jsonl", [{"id": 1, "user": {"name": "a"}, "again": 1}])
+    lake.put("1.jsonl", [{"id": 1, "user": {"name": "a"}}])
     lake.append()
     assert load().name_mapping() is None
     add_file({"id": 2, "user": {"name": "b"}})
-    load().update_schema().delete_column("again").commit()
-    row = {"id": 3, "user": {"name": "c", "age": 3}, "again": 3, "items": [{"n": 3}]}
+    row = {"id": 3, "user": {"name": "c", "age": 3}, "items": [{"n": 3}]}
     lake.put("3.jsonl", [row])
     lake.append()
     assert load().name_mapping() == create_mapping_from_schema(load().schema())
     add_file(row | {"id": 4})
     assert by_id(load().scan().to_arrow().to_pylist())[2:] == [row, row | {"id": 4}]
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_new_column_takes_no_values_from_one_that_had_its_name(isolated, tmp_path, is_renamed):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.csv", "id,amount\n1,11\n")
+    lake.append()
+    pq.write_table(pa.table({"id": [2], "amount": [22]}), path := tmp_path / "added.parquet")
+    other(lake).add_files([str(path)])
+    with other(lake).update_schema() as change:
+        change.rename_column("amount", "price") if is_renamed else change.delete_column("amount")
+    before = by_id(lake.load().scan().to_arrow().to_pylist())
+    lake.put("3.csv", "id,amount\n3,33\n")
+    lake.append()
+    assert by_id(lake.load().scan().to_arrow().to_pylist())[:2] == [it | {"amount": None} for it in before]

@@ -13,7 +13,7 @@ use crate::layout::{is_blank, job_for};
 use crate::session::{Changed, Session};
 use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
-use crate::taken::{links_in, urls};
+use crate::taken::urls;
 use crate::{Lake, typing};
 
 impl Lake<'_> {
@@ -88,7 +88,6 @@ impl Lake<'_> {
         spec: &JobSpec,
         limit: Option<f64>,
     ) -> Result<(Roster, JobSpec)> {
-        session.links = links_in(&spec.source.inputs);
         let mut spec = spec.clone();
         (spec.sink.output, spec.sink.to_parquet) = (session.batches.table.url(""), true);
         let mut asked = self.client.check(&spec).await?;
@@ -97,6 +96,7 @@ impl Lake<'_> {
         }
         self.client.check_unseen_logs(&asked).await?;
         let listed = session.list(&asked, limit).await?;
+        (session.taken.follow_links(&spec.source.inputs, &listed)).await?;
         let Batches { table, data, .. } = &session.batches;
         check_apart(&listed, [table.url(DATA), data.url("")])?;
         Ok((listed, asked))

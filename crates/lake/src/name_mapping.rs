@@ -14,17 +14,15 @@ pub fn extended(table: &TableMetadata, grown: &Schema) -> Option<(String, String
     Some((PROPERTY.to_owned(), serde_json::to_string(&mapping).ok()?))
 }
 
-/// The `mapped` siblings, with those `fields` whose ids follow `last_id`. Each takes its name from any that had it.
+/// The `mapped` siblings, with those `fields` whose ids follow `last_id`. A name that a renamed or dropped one still has
+/// stays its own, or the new field would get that one's values in older files.
 fn extend(mapped: Vec<MappedField>, fields: &[NestedFieldRef], last_id: i32) -> Vec<MappedField> {
-    let new = fields.iter().filter(|it| it.id > last_id);
-    let added =
-        (new.clone()).map(|it| MappedField::new(Some(it.id), vec![it.name.clone()], Vec::new()));
-    let kept = mapped.into_iter().map(|own| {
-        let mut names = own.names().to_vec();
-        names.retain(|name| new.clone().all(|it| it.name != *name));
-        MappedField::new(own.field_id(), names, within(&own))
-    });
-    let all = kept.filter(|it| !it.names().is_empty()).chain(added);
+    let is_free = |name| mapped.iter().all(|it| !it.names().contains(name));
+    let new = fields
+        .iter()
+        .filter(|it| it.id > last_id && is_free(&it.name));
+    let added = new.map(|it| MappedField::new(Some(it.id), vec![it.name.clone()], Vec::new()));
+    let all = mapped.iter().cloned().chain(added);
     Vec::from_iter(all.map(|own| {
         let field = fields.iter().find(|it| Some(it.id) == own.field_id());
         let inner = field.map_or(Vec::new(), |it| fields_in(&it.field_type));

@@ -8,7 +8,6 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::Roster;
-use skysort_core::input::taken::Link;
 use skysort_engine::cost::Bill;
 use skysort_engine::result::Overview;
 use skysort_engine::spec::JobSpec;
@@ -60,8 +59,6 @@ pub struct Session<'a> {
     /// What tells its batches from all earlier ones, if it is to start afresh.
     pub restart: Option<Uuid>,
     pub probes: Probes,
-    /// Those in the paths of its INPUTs.
-    pub links: Vec<Link>,
     changed: Changed,
     /// The ids of the batches that it has worked on, and whether as inherited ones.
     tried: HashSet<(String, bool)>,
@@ -87,7 +84,6 @@ impl<'a> Session<'a> {
             taken,
             restart: options.restart.then(Uuid::new_v4),
             probes: Probes::default(),
-            links: Vec::new(),
             changed: Changed::default(),
             tried: HashSet::new(),
             has_seen_age: false,
@@ -299,7 +295,7 @@ impl<'a> Session<'a> {
                 .taken
                 .add_to(
                     next,
-                    (batch, unclaimed_order, &self.links),
+                    (batch, unclaimed_order),
                     &self.objects,
                     base.metadata.location(),
                 )

@@ -18,7 +18,6 @@ use skysort_engine::spec::Sink;
 use skysort_engine::taken::{Etags, name_of, read_list, read_volumes};
 use skysort_engine::{ErrorKind, Result};
 
-pub use self::links::links_in;
 use crate::batch::{Batch, RECORDS};
 use crate::catalog::Version;
 use crate::objects::{Objects, join, with_single_slashes};
@@ -41,6 +40,9 @@ pub struct Taken {
     /// The files that are not in those, and the other volumes.
     files: Marks,
     read: HashSet<String>,
+    /// The links in the paths of this command's INPUTs, and the taken files that have moved with them.
+    links: Vec<Link>,
+    moved: Marks,
 }
 
 impl Taken {
@@ -97,7 +99,7 @@ impl Taken {
     pub async fn add_to(
         &self,
         next: TableMetadataBuilder,
-        (batch, unclaimed_order, links): (&Batch, Option<i32>, &[Link]),
+        (batch, unclaimed_order): (&Batch, Option<i32>),
         objects: &Objects,
         location: &str,
     ) -> Result<TableMetadataBuilder> {
@@ -119,7 +121,8 @@ impl Taken {
                 .map(ToString::to_string),
         );
         longer.dropped.extend(batch.spec.transform.drop.clone());
-        longer.links.extend(links.iter().cloned());
+        longer.links.extend(self.links.iter().cloned());
+        longer.latest.extend(self.moved.clone());
         crate::typing::remember(&mut longer, batch)?;
         for (index, (url, file)) in urls(&batch.roster)
             .filter(|_| !batch.is_rewrite())
@@ -247,16 +250,12 @@ impl Taken {
                 }
             }
         }
-        let mut new = Roster {
+        Ok(Roster {
             folder: listed.folder.clone(),
             files,
             skipped: listed.skipped.clone(),
             results: listed.results.clone(),
-        };
-        for link in &self.list.links {
-            links::leave_out_moved(link, &self.files, &mut new).await?;
-        }
-        Ok(new)
+        })
     }
 }
 

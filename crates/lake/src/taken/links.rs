@@ -1,36 +1,48 @@
 //! Knowing taken files again once a link in INPUT's own path leads elsewhere.
 //!
 //! Files are noted by their real paths, so the table also notes where each such link led. A link may follow its folder to
-//! another disk, or move on to next week's folder, whose files have the same names. Their bytes tell which.
+//! another disk, or move on to next week's folder, which may have some of the same names and even bytes.
 
-use std::collections::HashSet;
 use std::path::{Path, PathBuf, absolute};
 
+use skysort_core::input::Roster;
 use skysort_core::input::taken::{Link, Marks};
-use skysort_core::input::{Refusal, Roster};
-use skysort_engine::Result;
+use skysort_engine::{ErrorKind, Result};
 
-use super::{local_crc, urls};
+use super::{Taken, local_crc, urls};
 
-/// The links to folders in the paths of these `inputs`, as the user has written them.
-pub fn links_in(inputs: &[String]) -> Vec<Link> {
+impl Taken {
+    /// Learns of the links in these `inputs`, as the user has written them, and of the files that have moved with those.
+    /// Its next commit notes both. Fails if it cannot tell whether some `listed` files have.
+    pub async fn follow_links(&mut self, inputs: &[String], listed: &Roster) -> Result<()> {
+        let paths = as_named(inputs);
+        let is_named = |link: &&Link| paths.iter().any(|it| it.starts_with(&link.path));
+        for link in self.list.links.iter().filter(is_named) {
+            let moved = moved_files(link, &self.files, listed).await?;
+            self.files.extend(moved.clone());
+            self.moved.extend(moved);
+        }
+        // With a slash at its end, a link is followed.
+        let steps =
+            (paths.iter().flat_map(|it| it.ancestors())).map(|it| it.components().as_path());
+        self.links = Vec::from_iter(steps.filter(|it| it.is_symlink()).filter_map(|link| {
+            Some(Link {
+                path: link.to_str()?.to_owned(),
+                folder: real_folder(link)?,
+            })
+        }));
+        Ok(())
+    }
+}
+
+/// The absolute paths of the local `inputs`, with their links.
+fn as_named(inputs: &[String]) -> Vec<PathBuf> {
     // Only the shell knows through which links the working directory was reached.
     let here = std::env::var_os("PWD").map(PathBuf::from);
     let here = here.filter(|it| real_folder(it) == real_folder(".".as_ref()));
     let here = here.unwrap_or_default();
     let local = inputs.iter().filter(|it| !it.starts_with("s3://"));
-    let paths = Vec::from_iter(local.filter_map(|it| absolute(here.join(it)).ok()));
-    // With a slash at its end, a link is followed.
-    let steps = paths.iter().flat_map(|it| it.ancestors());
-    let links = steps
-        .map(|it| it.components().as_path())
-        .filter(|it| it.is_symlink());
-    Vec::from_iter(links.filter_map(|link| {
-        Some(Link {
-            path: link.to_str()?.to_owned(),
-            folder: real_folder(link)?,
-        })
-    }))
+    Vec::from_iter(local.filter_map(|it| absolute(here.join(it)).ok()))
 }
 
 fn real_folder(path: &Path) -> Option<String> {
@@ -38,9 +50,8 @@ fn real_folder(path: &Path) -> Option<String> {
     Some(real.join("").to_str()?.to_owned())
 }
 
-/// Leaves out of the `new` files those that were `taken` where `link` then led, if that folder has moved. It has if most
-/// of the bytes under the same names are the same. Then it fails if any are not.
-pub async fn leave_out_moved(link: &Link, taken: &Marks, new: &mut Roster) -> Result<()> {
+/// The files that were `taken` where `link` then led, by their present paths, if that folder has moved.
+async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Marks> {
     // The same bytes are other rows in a folder that gives them other values.
     let values = |folder: &str| {
         Vec::from_iter(
@@ -52,34 +63,49 @@ pub async fn leave_out_moved(link: &Link, taken: &Marks, new: &mut Roster) -> Re
     };
     let has_changed = |now: &String| *now != link.folder && values(now) == values(&link.folder);
     let Some(now) = real_folder(link.path.as_ref()).filter(has_changed) else {
-        return Ok(());
+        return Ok(Marks::new());
     };
-    let namesake =
-        |url: &str| taken.get_key_value(&format!("{}{}", link.folder, url.strip_prefix(&now)?));
-    // An earlier run has found that it is another folder.
-    let mut in_folder = taken
-        .range(now.clone()..)
-        .take_while(|it| it.0.starts_with(&now));
-    if in_folder.any(|(url, _)| namesake(url).is_some()) {
-        return Ok(());
+    let earlier = (taken.range(link.folder.clone()..)).map_while(|(old, mark)| {
+        Some((
+            old,
+            format!("{now}{}", old.strip_prefix(&link.folder)?),
+            mark,
+        ))
+    });
+    // An earlier run has decided it.
+    if earlier.clone().any(|(_, new, _)| taken.contains_key(&new)) {
+        return Ok(Marks::new());
     }
-    let (mut same, mut same_bytes) = (HashSet::new(), 0);
-    let (mut changed, mut changed_bytes) = (None, 0);
-    for (url, file) in urls(new) {
-        let Some((earlier, mark)) = namesake(&url) else {
-            continue;
-        };
-        if mark.bytes == file.bytes && mark.crc64 == Some(local_crc(url.clone()).await?) {
-            same.insert(file.path.clone());
-            same_bytes += file.bytes;
+    let (mut same, mut changed, mut missing_bytes) = (Marks::new(), Marks::new(), 0);
+    for (old, new, mark) in earlier {
+        let bytes = Path::new(&new)
+            .metadata()
+            .ok()
+            .filter(|it| it.is_file())
+            .map(|it| it.len());
+        if bytes == Some(mark.bytes) && mark.crc64 == Some(local_crc(new.clone()).await?) {
+            same.insert(new, mark.clone());
+        } else if Path::new(old).exists() {
+            // The two folders differ, so neither is the other's copy.
+            return Ok(Marks::new());
+        } else if bytes.is_some() {
+            changed.insert(new, mark.clone());
         } else {
-            changed.get_or_insert(format!("{url}, which {} had as {earlier},", link.path));
-            changed_bytes += file.bytes;
+            missing_bytes += mark.bytes;
         }
     }
-    if same_bytes > changed_bytes {
-        changed.map_or(Ok(()), |it| Err(Refusal::ChangedSinceTaken(it)))?;
-        new.files.retain(|it| !same.contains(&it.path));
+    let [same_bytes, changed_bytes] =
+        [&same, &changed].map(|it| it.values().map(|it| it.bytes).sum::<u64>());
+    if changed.is_empty() && same_bytes > missing_bytes {
+        return Ok(same);
     }
-    Ok(())
+    let is_namesake = |url: &String| same.contains_key(url) || changed.contains_key(url);
+    match urls(listed).find(|(url, _)| same_bytes > changed_bytes && is_namesake(url)) {
+        Some((url, _)) => Err(ErrorKind::Input.error(format!(
+            "{} led to {} when the table took its files, and {now} has only some of those as they were. If that folder has \
+             moved, delete or --exclude the files that were taken, such as {url}. If this is another, name it as INPUT",
+            link.path, link.folder
+        ))),
+        None => Ok(Marks::new()),
+    }
 }
