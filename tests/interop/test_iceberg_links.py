@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from lakes import Lake, clicks
+from support import expect, known_issue
 
 
 @pytest.fixture
@@ -98,3 +99,15 @@ def test_a_folder_that_has_only_some_files_of_one_that_is_gone_is_in_doubt(lake,
         for folder, records in [("week1", 41), ("raw", 0)]:
             lake.raw = lake.folder / folder
             assert lake.append()["records"] == records
+
+
+@known_issue
+def test_a_copy_is_known_though_it_lacks_a_file_that_its_original_still_has(lake):
+    point(lake, "disk1")
+    for week in range(2):
+        lake.put(f"{week}.jsonl", clicks(40 * week))
+    lake.append()
+    point(lake, "disk2")
+    lake.put("1.jsonl", clicks(40))
+    lake.start_append().communicate()
+    expect(lake.ids() == list(range(80)))
