@@ -51,6 +51,13 @@ def test_a_merge_keeps_no_dropped_field_in_a_results_strings(place, is_merged, i
     assert place.rows(f"{CONVERT} --drop u --restart", inputs=inputs) == [{"id": 1}] + [{"id": 2}] * 9
 
 
+def test_but_a_result_may_have_dropped_it_before_it_made_strings(place):
+    for week in range(3):
+        place.put(f"{week}/a.jsonl", [{"id": week, "u": {"mail": "a@b", "n": week}}])
+    table = merged(place, "012", f"{CONVERT} --drop u.mail --type u=text")
+    assert table["u"].to_pylist() == ['{"n":0}', '{"n":1}', '{"n":2}']
+
+
 @pytest.mark.parametrize(
     ("kind", "old", "new"),
     [

@@ -335,6 +335,10 @@ pub struct Guesses {
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub strings: Vec<String>,
+    /// The fields to drop that a result in the input has dropped from objects before it stored those as strings, under the
+    /// job in its parts' names.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub dropped_from_strings: BTreeMap<String, Vec<String>>,
     /// How the text behind the results in the input spelt the short fractions of each column that they store as
     /// numbers, with spaces between. A merge must not take `3.10` for `3.1`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

@@ -75,22 +75,26 @@ pub(super) fn arranged(fields: &[TypePtr], projection: &Projection) -> Result<Ve
 
 /// Refuses a file if an option of `table` names a field inside what its `schema` has as a map, a list, JSON or strings. A file
 /// may lack a field that others have, but this one may be there, and out of reach. If it is a part of an `earlier`
-/// result, that may have dropped the field already, though not from strings. There is none where its `hints` show only nulls and `{}`.
+/// result, that may have dropped the field already. There is none where its `hints` show only nulls and `{}`.
 pub(super) fn check_parents(
     table: &Table,
     (schema, hints): (&Schema, &Hints),
-    earlier: Option<&Table>,
+    earlier: Option<(&str, &Table)>,
 ) -> Result<()> {
     if table.paths.is_empty() {
         return Ok(());
     }
     let schema = Schema::new(hints.hollow(schema)?.get_fields().to_vec(), Vec::new())?;
-    let is_settled = |name: &String| earlier.is_some_and(|it| it.edits.drop.contains(name));
+    let is_settled = |name: &String| earlier.is_some_and(|it| it.1.edits.drop.contains(name));
+    let dropped = earlier.and_then(|it| table.guesses.dropped_from_strings.get(it.0));
     for (name, path) in &table.paths {
         let is_unseen = table.guesses.unseen.contains(name);
         // The table has no edition while it is inferred, when an unseen name may yet be a column of the text beside the file.
         let spares_strings = match table.edition.heeds_results() {
-            true => is_unseen && table.guesses.excused.contains(name),
+            true => {
+                is_unseen && table.guesses.excused.contains(name)
+                    || dropped.is_some_and(|it| it.contains(name))
+            }
             false => is_unseen || is_settled(name),
         };
         for parent in (1..path.len()).map(|depth| &path[..depth]) {
@@ -120,7 +124,28 @@ pub(super) fn check_parents(
     Ok(())
 }
 
-/// The same of the results in `listing`, by their manifests, apart from those of the `sampled` jobs.
+/// Notes in `table` which of its fields to drop each result in `listing` has dropped from what it has as strings.
+pub(super) fn note_dropped(table: &mut Table, listing: &Listing) -> std::result::Result<(), Error> {
+    for earlier in (listing.results.iter()).filter(|it| it.table.output == Format::Parquet) {
+        let mut names = table.edits.drop.clone();
+        names.retain(|it| table.path(it).len() > 1 && earlier.table.edits.drop.contains(it));
+        if names.is_empty() {
+            continue;
+        }
+        let schema = Seen::of(&earlier.table, &earlier.profile)?.schema()?;
+        names.retain(|name| {
+            let path = table.path(name);
+            let mut parents = (1..path.len()).filter_map(|depth| schema.find(&path[..depth]));
+            parents.any(|it| logical(it.field) == Some(LogicalType::String))
+        });
+        if !names.is_empty() {
+            (table.guesses.dropped_from_strings).insert(earlier.job.clone(), names);
+        }
+    }
+    Ok(())
+}
+
+/// The same as [`check_parents`], of the results in `listing`, by their manifests, apart from those of the `sampled` jobs.
 pub(super) fn check_parents_in_results(
     table: &Table,
     listing: &Listing,
@@ -145,8 +170,12 @@ pub(super) fn check_parents_in_results(
                 Hints(strings.map(|it| (it.0, Hint::NoValues)).collect())
             }
         };
-        check_parents(table, (&schema, &hints), Some(&earlier.table))
-            .map_err(|fault| of_input(fault.at(&earlier.name)))?;
+        check_parents(
+            table,
+            (&schema, &hints),
+            Some((&earlier.job, &earlier.table)),
+        )
+        .map_err(|fault| of_input(fault.at(&earlier.name)))?;
     }
     Ok(())
 }

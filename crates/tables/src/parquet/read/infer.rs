@@ -30,7 +30,7 @@ use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::notes::has_noted_unit;
 use crate::parquet::presence::unmarked;
 use crate::parquet::profile::of_input;
-use crate::parquet::projection::{check_parents, check_parents_in_results};
+use crate::parquet::projection::{check_parents, check_parents_in_results, note_dropped};
 use crate::parquet::schema::{Schema, paths_in, physical};
 use crate::parquet::target::fit;
 use crate::parquet::union::{Member, Union};
@@ -157,6 +157,7 @@ pub(crate) fn infer(
     table.guesses.pruning = Pruner::before_sampling(listing).into_folders();
     let named = name_columns(&mut table, request, listing, &files);
     named.map_err(|what| Fault::Refused(what).of_file(&samples[0].name))?;
+    note_dropped(&mut table, listing)?;
     let has_doubts = !request.edition().is_first();
     if has_doubts {
         let jobs = samples.iter().filter_map(|it| job_of(folders.path(it)));
@@ -168,7 +169,7 @@ pub(crate) fn infer(
             check_parents(
                 &table,
                 (&file.schema, &file.footer.hints),
-                result_of(file).map(|it| &it.table),
+                result_of(file).map(|it| (&*it.job, &it.table)),
             )
             .map_err(|fault| fault.of_file(&file.sample.name))?;
         }

@@ -219,11 +219,11 @@ impl Decoder {
             && table.target.iter().all(|it| !it.is_source)
         {
             // The driver has checked what each result has dropped.
-            let is_merged = table.target.is_none() && job_of(source.path()).is_some();
+            let merged = job_of(source.path()).filter(|_| table.target.is_none());
             check_parents(
                 table,
                 (&opened.layout.own, &footer.hints),
-                is_merged.then_some(table),
+                merged.map(|job| (job, table)),
             )?;
         }
         let Opened {
