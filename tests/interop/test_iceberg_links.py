@@ -38,10 +38,20 @@ def test_files_that_have_moved_with_their_link_are_not_taken_again(lake, how, be
     lake.put("3.jsonl", clicks(120))
     assert [lake.append()["records"] for _ in range(2)] == [40, 0]
     assert lake.ids() == list(range(160))
-    lake.raw = f"{Path(lake.raw).resolve()}/"
     lake.put("0.jsonl", clicks(0, 400))
-    assert "0.jsonl has changed" in lake.refusal()
-    assert lake.append("--exclude=0.jsonl")["records"] == 0
+    for path in [lake.raw, Path(lake.raw).resolve()]:
+        lake.raw = path
+        assert "0.jsonl has changed" in lake.refusal()
+        assert lake.append("--exclude=0.jsonl")["records"] == 0
+
+
+def test_they_may_move_again(lake):
+    for disk in range(4):
+        if disk:
+            (lake.folder / f"disk{disk - 1}").rename(lake.folder / f"disk{disk}")
+        point(lake, f"disk{disk}")
+        lake.put(f"{disk}.jsonl", clicks(40 * disk))
+        assert lake.append()["records"] == 40
 
 
 def test_a_link_may_move_on_to_a_folder_whose_files_have_the_same_names(lake):

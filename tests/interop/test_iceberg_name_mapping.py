@@ -6,6 +6,7 @@ import pytest
 from lakes import Lake, by_id
 from other_writer import other
 from pyiceberg.table.name_mapping import create_mapping_from_schema
+from support import expect, known_issue
 
 
 @pytest.mark.parametrize("has_catalog", [False, True])
@@ -44,3 +45,10 @@ def test_a_new_column_takes_no_values_from_one_that_had_its_name(isolated, tmp_p
     lake.put("3.csv", "id,amount\n3,33\n")
     lake.append()
     assert by_id(lake.load().scan().to_arrow().to_pylist())[:2] == [it | {"amount": None} for it in before]
+
+
+@known_issue
+def test_such_a_column_is_mapped_for_the_files_that_come_later(isolated, tmp_path):
+    test_a_new_column_takes_no_values_from_one_that_had_its_name(isolated, tmp_path, is_renamed=False)
+    table = Lake(isolated, tmp_path).load()
+    expect(table.schema().find_field("amount").field_id in [it.field_id for it in table.name_mapping()])

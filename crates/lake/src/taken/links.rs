@@ -17,11 +17,18 @@ impl Taken {
     pub async fn follow_links(&mut self, inputs: &[String], listed: &Roster) -> Result<()> {
         let paths = as_named(inputs);
         let is_named = |link: &&Link| paths.iter().any(|it| it.starts_with(&link.path));
+        // A folder that has moved before has had several places, and the last had most of its files.
+        let mut doubt = None;
         for link in self.list.links.iter().filter(is_named) {
-            let moved = moved_files(link, &self.files, listed).await?;
-            self.files.extend(moved.clone());
-            self.moved.extend(moved);
+            match moved_files(link, &self.files, listed).await? {
+                Ok(moved) => self.moved.extend(moved),
+                Err(why) => doubt = Some(why),
+            }
         }
+        if let Some(why) = doubt.filter(|_| self.moved.is_empty()) {
+            return Err(ErrorKind::Input.error(why));
+        }
+        self.files.extend(self.moved.clone());
         // With a slash at its end, a link is followed.
         let steps =
             (paths.iter().flat_map(|it| it.ancestors())).map(|it| it.components().as_path());
@@ -50,8 +57,9 @@ fn real_folder(path: &Path) -> Option<String> {
     Some(real.join("").to_str()?.to_owned())
 }
 
-/// The files that were `taken` where `link` then led, by their present paths, if that folder has moved.
-async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Marks> {
+/// The files that were `taken` where `link` then led, by their present paths, if that folder has moved, or why
+/// that is in doubt.
+async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Result<Marks, String>> {
     // The same bytes are other rows in a folder that gives them other values.
     let values = |folder: &str| {
         Vec::from_iter(
@@ -63,7 +71,7 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Mark
     };
     let has_changed = |now: &String| *now != link.folder && values(now) == values(&link.folder);
     let Some(now) = real_folder(link.path.as_ref()).filter(has_changed) else {
-        return Ok(Marks::new());
+        return Ok(Ok(Marks::new()));
     };
     let earlier = (taken.range(link.folder.clone()..)).map_while(|(old, mark)| {
         Some((
@@ -74,7 +82,7 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Mark
     });
     // An earlier run has decided it.
     if earlier.clone().any(|(_, new, _)| taken.contains_key(&new)) {
-        return Ok(Marks::new());
+        return Ok(Ok(Marks::new()));
     }
     let (mut same, mut changed, mut missing_bytes) = (Marks::new(), Marks::new(), 0);
     for (old, new, mark) in earlier {
@@ -87,7 +95,7 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Mark
             same.insert(new, mark.clone());
         } else if Path::new(old).exists() {
             // The two folders differ, so neither is the other's copy.
-            return Ok(Marks::new());
+            return Ok(Ok(Marks::new()));
         } else if bytes.is_some() {
             changed.insert(new, mark.clone());
         } else {
@@ -97,15 +105,15 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Mark
     let [same_bytes, changed_bytes] =
         [&same, &changed].map(|it| it.values().map(|it| it.bytes).sum::<u64>());
     if changed.is_empty() && same_bytes > missing_bytes {
-        return Ok(same);
+        return Ok(Ok(same));
     }
     let is_namesake = |url: &String| same.contains_key(url) || changed.contains_key(url);
     match urls(listed).find(|(url, _)| same_bytes > changed_bytes && is_namesake(url)) {
-        Some((url, _)) => Err(ErrorKind::Input.error(format!(
+        Some((url, _)) => Ok(Err(format!(
             "{} led to {} when the table took its files, and {now} has only some of those as they were. If that folder has \
              moved, delete or --exclude the files that were taken, such as {url}. If this is another, name it as INPUT",
             link.path, link.folder
         ))),
-        None => Ok(Marks::new()),
+        None => Ok(Ok(Marks::new())),
     }
 }
