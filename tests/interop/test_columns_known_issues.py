@@ -1,5 +1,9 @@
 """Open bugs of columns and their types. Each test is expected to fail."""
 
+import shutil
+import zlib
+from pathlib import Path
+
 import pyarrow as pa
 import pytest
 from support import expect, known_issue
@@ -71,3 +75,21 @@ def test_another_programs_strings_do_not_become_nulls_once_they_have_been_sorted
         expect(place.table("--by id", inputs=["week", "in/1"])["x"].null_count == 0)
     except AssertionError as refusal:
         assert "column `x` is" in str(refusal)
+
+
+@known_issue
+def test_codes_that_an_early_release_converted_need_no_type(place):
+    """Up to 0.8.0, a manifest did not say that a column had a word."""
+    place.put("a.csv", "id,d,x\n1,1,10115\n2,1,30301-1234\n3,1,90210\n4,2,60601\n")
+    place.sort("--by id --to parquet --partition-by d", output="all")
+    manifest, note = Path("all/_manifest.json"), rb",\"is_word\":true"
+    sealed = manifest.read_bytes().rpartition(b',"crc32":')[0]
+    assert note in sealed
+    early = sealed.replace(note, b"")
+    manifest.write_bytes(early + b',"crc32":%d}\n' % zlib.crc32(early))
+    shutil.rmtree("all/_job")
+    try:
+        assert place.ids("--by id --where", "d = 2 AND x < '7'", inputs=["all"]) == [4]
+    except AssertionError as refusal:
+        assert "x=text" in str(refusal)
+        expect(False)
