@@ -93,3 +93,14 @@ def test_codes_that_an_early_release_converted_need_no_type(place):
     except AssertionError as refusal:
         assert "x=text" in str(refusal)
         expect(False)
+
+
+@known_issue
+def test_declared_strings_are_compared_by_their_bytes_after_a_week_of_nulls(place):
+    place.put("0/a.jsonl", [{"id": 0, "v": None}])
+    place.put("1/a.parquet", {"id": [1, 2], "v": ["2026-03-01 00:00:00", "2026-01-05"]})
+    options = "--by id --to parquet --where", "v > '2026-03-01'"
+    assert place.ids(*options, output="together") == [1]
+    place.sort("--by id --to parquet", inputs=["in/0"], output="week")
+    assert place.ids(*options, "--type=v=text", inputs=["week", "in/1"], output="typed") == [1]
+    expect(place.ids(*options, inputs=["week", "in/1"]) == [1])

@@ -104,3 +104,12 @@ def test_a_word_is_found_in_the_null_partition_of_a_result_of_text(place, word, 
     place.put("a.csv", f"id,k\n1,5\n2,{word}\n3,7\n4,\n")
     place.sort(f"--by id --partition-by k {option}", output="week")
     assert place.ids("--by id", "--where", condition.format(word), inputs=["week"]) == [1, 2]
+
+
+def test_nested_nulls_are_no_guess_of_strings(place):
+    place.put("0/a.jsonl", [{"id": 0, "u": {"v": None}}])
+    place.sort(CONVERT, inputs=["in/0"], output="week")
+    place.put("1/a.parquet", {"id": [1, 2], "u": [{"v": "2026-03-01 00:00:00"}, {"v": "2026-01-05"}]})
+    assert place.ids("--by id --where", "u.v > '2026-03-01'", inputs=["week", "in/1"]) == [1]
+    place.put("2/a.jsonl", [{"id": it, "u": {"v": it}} for it in (10, 9)])
+    assert place.ids("--by u.v --to parquet", inputs=["week", "in/2"], output="numbers") == [9, 10, 0]

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use parquet::basic::LogicalType;
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Request, Table, is_same_name};
 
-use super::from_text::has_values;
+use super::from_text::{Fields, has_values};
+use super::hints::Hint;
 use super::meaning::logical;
 use super::profile::{Seen, causes, columns, has_only_nulls};
 use crate::listing::Earlier;
@@ -123,11 +124,18 @@ fn nested_strings(earlier: &Earlier) -> Result<Vec<String>, Error> {
     if table.format != Format::Jsonl && !table.has_parquet || table.output != Format::Parquet {
         return Ok(Vec::new());
     }
-    let schema = match Seen::of(table, &earlier.profile)? {
-        Seen::Mixed { text, .. } => text.schema()?,
-        text => text.schema()?,
+    let text = match Seen::of(table, &earlier.profile)? {
+        Seen::Mixed { text, .. } => *text,
+        text => text,
     };
-    let own = schema.descriptor.columns().iter().filter(|it| {
+    let (schema, hints) = (
+        text.schema()?,
+        text.fields().map(Fields::hints).unwrap_or_default(),
+    );
+    // Of nulls nothing was guessed, and other files may declare strings there.
+    let leaves = schema.descriptor.columns().iter().enumerate();
+    let with_values = leaves.filter(|it| hints.0.get(&it.0) != Some(&Hint::NoValues));
+    let own = with_values.map(|it| it.1).filter(|it| {
         it.path().parts().len() > 1
             && it.max_rep_level() == 0
             && logical(it.self_type()) == Some(LogicalType::String)
