@@ -144,8 +144,8 @@ fn an_input_may_begin_with_a_page_of_empty_files() {
     world.run(DOCTOR).ok();
 }
 
-#[test]
-fn what_it_leaves_when_it_dies_with_its_workers_does_not_block_a_sort() {
+/// Has it die with its workers, and then sorts into its output.
+fn sort_after_its_death() -> World {
     let mut world = World::cloud("");
     let expected = world.input(1000);
     world.set_faults("--failed-delete 100% --fault-keys doctor-");
@@ -156,4 +156,18 @@ fn what_it_leaves_when_it_dies_with_its_workers_does_not_block_a_sort() {
     assert_ne!(world.names("out/_work/"), [""; 0]);
     world.run("sort @in/ @out/").ok();
     world.assert_result("out", &expected);
+    world
+}
+
+#[test]
+fn what_it_leaves_when_it_dies_with_its_workers_does_not_block_a_sort() {
+    sort_after_its_death();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_does_that_outlast_a_clean_up() {
+    let world = sort_after_its_death();
+    world.run("clean @out/").ok();
+    assert!(world.names("/doctor-").is_empty(), "known issue");
 }

@@ -333,6 +333,42 @@ fn a_table_opens_and_merges() {
     }
 }
 
+/// Gives the parts in `out/` the metadata that those of the fixture `result` had.
+fn restore_labels(world: &World, result: &str) {
+    let metadata = fs::read(fixture(&format!("{result}.metadata.json"))).unwrap();
+    let (s3, runtime) = world.s3();
+    for (part, metadata) in serde_json::from_slice::<BTreeMap<String, _>>(&metadata).unwrap() {
+        let put = s3
+            .put_object()
+            .bucket("bucket")
+            .body(world.get(&part).into());
+        (runtime.block_on(put.key(part).set_metadata(metadata).send())).unwrap();
+    }
+}
+
+/// It was sorted under `--unique` from one row with a key and 9,000 with none, which filled several cells.
+fn regains_its_manifest_without_its_dropped_nulls(version: &str) -> bool {
+    let (world, result) = (World::cloud(""), format!("{version}/unique"));
+    world.put_fixture(&result, "out");
+    restore_labels(&world, &result);
+    world.run("verify @out/").ok();
+    world.delete("out/_manifest.json");
+    world.run("clean @out/");
+    !world.names("out/_manifest.json").is_empty()
+}
+
+#[test]
+fn a_result_whose_empty_cells_dropped_nulls_regains_its_manifest() {
+    assert!(regains_its_manifest_without_its_dropped_nulls("0.9.0"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_does_one_of_0_8_0() {
+    let is_regained = regains_its_manifest_without_its_dropped_nulls("0.8.0");
+    assert!(is_regained, "known issue");
+}
+
 /// They were sorted from `feed` with `--by u.id --where n>0 --null=- --max-bad-rows 1`.
 #[test]
 fn results_with_bad_rows_and_partitions_open_merge_and_regain_their_manifests() {
@@ -356,15 +392,7 @@ fn results_with_bad_rows_and_partitions_open_merge_and_regain_their_manifests() 
         );
         assert_eq!(world.manifest("again").records, 3);
 
-        let metadata = fs::read(fixture(&format!("{result}.metadata.json"))).unwrap();
-        let (s3, runtime) = world.s3();
-        for (part, metadata) in serde_json::from_slice::<BTreeMap<String, _>>(&metadata).unwrap() {
-            let put = s3
-                .put_object()
-                .bucket("bucket")
-                .body(world.get(&part).into());
-            (runtime.block_on(put.key(part).set_metadata(metadata).send())).unwrap();
-        }
+        restore_labels(&world, result);
         let manifest = world.get("out/_manifest.json");
         world.delete("out/_manifest.json");
         world.run("clean @out/").ok();
