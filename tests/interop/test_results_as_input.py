@@ -113,3 +113,10 @@ def test_nested_nulls_are_no_guess_of_strings(place):
     assert place.ids("--by id --where", "u.v > '2026-03-01'", inputs=["week", "in/1"]) == [1]
     place.put("2/a.jsonl", [{"id": it, "u": {"v": it}} for it in (10, 9)])
     assert place.ids("--by u.v --to parquet", inputs=["week", "in/2"], output="numbers") == [9, 10, 0]
+
+
+def test_a_result_of_parquet_keeps_no_such_word_so_its_folders_still_rule_rows_out(place):
+    place.put("a.csv", "id,k\n1,5\n2,-\n3,7\n")
+    place.sort(f"{CONVERT} --partition-by k --null -", output="week")
+    assert place.ids("--by id --where", "k IN ('-', 5)", inputs=["week"]) == [1]
+    assert not place.manifest.get("filtered")

@@ -194,13 +194,9 @@ impl Listing {
 
     /// The type of key by which each result that is partitioned by the column `name` has spelt its folders.
     pub(crate) fn partition_types(&self, name: &str) -> impl Iterator<Item = KeyType> {
-        let levels = self
-            .results
+        self.results
             .iter()
-            .flat_map(|it| it.table.partitions.iter().zip(&it.table.keys));
-        let own = levels
-            .filter(move |(level, _)| level.period.is_none() && is_same_name(&level.name, name));
-        own.map(|(_, key)| key.key_type)
+            .flat_map(move |it| it.partition_types(name))
     }
 
     /// Notes how the folders in `path` are spelt, unless its `result` remembers how its own input spelt them.
@@ -264,6 +260,14 @@ impl Listing {
 }
 
 impl Earlier {
+    /// The type of key by which it has spelt its folders, if it is partitioned by the column `name`.
+    pub fn partition_types(&self, name: &str) -> impl Iterator<Item = KeyType> {
+        let levels = self.table.partitions.iter().zip(&self.table.keys);
+        let own = levels
+            .filter(move |(level, _)| level.period.is_none() && is_same_name(&level.name, name));
+        own.map(|(_, key)| key.key_type)
+    }
+
     /// What it remembers of the folders called `name`.
     pub fn folder_values(&self, name: &str) -> Option<&FolderValues> {
         (self.table.folder_values.iter()).find(|it| is_same_name(&it.name, name))

@@ -65,20 +65,15 @@ impl Pruner {
             .and_then(|it| Condition::parse(it).ok());
         // A result's folders may spell a time, a number or a null otherwise than its rows do.
         let hides_spelling = |name: &String| {
-            let literals = condition.iter().flat_map(Condition::literals);
-            let literals = Vec::from_iter(
-                literals
-                    .filter(|it| is_same_name(it.0, name))
-                    .flat_map(|it| it.1),
-            );
-            let is_named =
-                |earlier: &Earlier| literals.iter().any(|it| earlier.table.edits.is_null(it));
-            let asks_for_spelling = condition.iter().any(|it| it.has_pattern_for(name))
-                || literals.iter().any(|it| value::is_null_word(it));
-            let has_named_null = listing.results.iter().any(is_named);
-            listing
-                .partition_types(name)
-                .any(|it| has_named_null || asks_for_spelling && it != KeyType::Text)
+            condition.as_ref().is_some_and(|condition| {
+                condition.has_pattern_for(name)
+                    && listing.partition_types(name).any(|it| it != KeyType::Text)
+                    || listing.request.edition().heeds_results()
+                        && listing
+                            .results
+                            .iter()
+                            .any(|it| hides_word(it, condition, name))
+            })
         };
         let folders = listing.folders.all.iter().map(|it| it.name.clone());
         Self::by(
@@ -243,6 +238,18 @@ impl Readings {
         all.dedup();
         Some(all)
     }
+}
+
+/// Whether `condition` compares the column `name` with a word that rows of `earlier` may have in its partition for null.
+fn hides_word(earlier: &Earlier, condition: &Condition, name: &str) -> bool {
+    let literals = condition.literals().filter(|it| is_same_name(it.0, name));
+    let (table, literals) = (&earlier.table, Vec::from_iter(literals.flat_map(|it| it.1)));
+    table.output != Format::Parquet
+        && earlier.partition_types(name).any(|key_type| {
+            (literals.iter()).any(|it| {
+                table.edits.is_null(it) || key_type != KeyType::Text && value::is_null_word(it)
+            })
+        })
 }
 
 /// Whether the decoders of `table`, which has this `condition`, keep no row that has these `values` of folders
