@@ -6,6 +6,7 @@
 - **Fix:** The files of a probe that fails are halved until one fails alone. That stays new and is named, and all others are still read. If one of them has a row that passes, they are all to be taken, and the damage stops the command as it stops a sort.
 - **Wrong guess:** That a failed probe could count as one with no rows. One damaged file would hide the passing rows of all the others.
 - **A regression:** A misspelt `--by` then failed each file alone, and the command succeeded. A refused sample now leads to probes only if one of three files passes alone.
+  And a row that passed, but did not fit the table, counted as damage. An error of one file must now name it, or it is the command's.
 - **Limits:** So a folder that has only damaged files still stops the command. After 64 failed probes it fails with the first error.
 - **Test:** `test_a_faulty_file_that_the_inputs_own_folder_rules_out_stops_nothing_and_leaves_nothing` and the one after it, in `tests/interop/test_iceberg_folders.py`.
 - **Cost:** For one damaged file among n, each run has up to 2 log2 n more probes, which read the files about twice more (reasoned). They are in the bill, and each leaves a mark in `_skysort/`.

@@ -226,6 +226,15 @@ def test_nor_does_it_hide_another_files_own_value(lake, skysort, own):
     assert lake.ids() == [own]
 
 
+def test_a_row_that_passes_by_its_own_value_and_does_not_fit_is_no_damage(lake):
+    put(lake, "jsonl", 5, id=0, x=1)
+    lake.append()
+    for number in range(1, 10):
+        put(lake, "jsonl", 1, id=number, **({"k": 5, "x": 1.5} if number == 2 else {"x": 1}))
+    lake.raw += "k=1/"
+    assert "`x`" in lake.refusal("--where=k=5")
+
+
 def test_a_misspelt_key_is_not_blamed_on_the_files_that_the_inputs_own_folder_rules_out(lake):
     for number in range(3):
         put(lake, "csv", 1, id=number)

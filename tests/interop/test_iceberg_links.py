@@ -45,12 +45,13 @@ def test_files_that_have_moved_with_their_link_are_not_taken_again(lake, how, be
         assert lake.append("--exclude=0.jsonl")["records"] == 0
 
 
-def test_they_may_move_again(lake):
-    for disk in range(4):
-        if disk:
-            (lake.folder / f"disk{disk - 1}").rename(lake.folder / f"disk{disk}")
-        point(lake, f"disk{disk}")
-        lake.put(f"{disk}.jsonl", clicks(40 * disk))
+def test_they_may_move_again_and_back(lake):
+    disks = ["a", "b", "c", "a", "b"]
+    for week, disk in enumerate(disks):
+        if week:
+            (lake.folder / disks[week - 1]).rename(lake.folder / disk)
+        point(lake, disk)
+        lake.put(f"{week}.jsonl", clicks(40 * week))
         assert lake.append()["records"] == 40
 
 

@@ -42,7 +42,7 @@ impl Probes {
     fn add(&mut self, files: &[InputFile], kept: Result<u64>) -> Result<()> {
         match kept {
             Ok(records) => self.has_found_rows |= records > 0,
-            Err(error) if !is_of_files(&error) => return Err(error),
+            Err(error) if !is_of(files, &error) => return Err(error),
             Err(_) if self.failures.len() == MOST_FAILURES => return Err(self.failures[0].clone()),
             Err(error) => {
                 self.failures.push(error.clone());
@@ -58,8 +58,13 @@ impl Probes {
     }
 }
 
-fn is_of_files(error: &Error) -> bool {
-    error.kind() == ErrorKind::Input && !error.is_resumable()
+/// Whether `error` may be that some of these `files` cannot be read. Such a one names its file, unlike that of rows
+/// which have passed and do not fit the table.
+fn is_of(files: &[InputFile], error: &Error) -> bool {
+    let is_named = |file: &InputFile| error.to_string().contains(&file.path);
+    error.kind() == ErrorKind::Input
+        && !error.is_resumable()
+        && (files.len() > 1 || files.iter().all(is_named))
 }
 
 impl Session<'_> {

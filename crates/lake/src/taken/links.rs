@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf, absolute};
 
 use skysort_core::input::Roster;
-use skysort_core::input::taken::{Link, Marks};
+use skysort_core::input::taken::{Link, Mark, Marks};
 use skysort_engine::{ErrorKind, Result};
 
 use super::{Taken, local_crc, urls};
@@ -80,12 +80,19 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Resu
             mark,
         ))
     });
-    // An earlier run has decided it.
-    if earlier.clone().any(|(_, new, _)| taken.contains_key(&new)) {
+    // A file that has been noted as moved has kept its mark. Any other namesake was taken as one of another folder.
+    let is_another =
+        |new: &String, mark: &Mark| taken.get(new).is_some_and(|it| it.etag != mark.etag);
+    if earlier.clone().any(|(_, new, mark)| is_another(&new, mark)) {
         return Ok(Ok(Marks::new()));
     }
-    let (mut same, mut changed, mut missing_bytes) = (Marks::new(), Marks::new(), 0);
+    let (mut same, mut changed) = (Marks::new(), Marks::new());
+    let (mut known_bytes, mut missing_bytes) = (0, 0);
     for (old, new, mark) in earlier {
+        if taken.contains_key(&new) {
+            known_bytes += mark.bytes;
+            continue;
+        }
         let bytes = Path::new(&new)
             .metadata()
             .ok()
@@ -104,6 +111,7 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Resu
     }
     let [same_bytes, changed_bytes] =
         [&same, &changed].map(|it| it.values().map(|it| it.bytes).sum::<u64>());
+    let same_bytes = same_bytes + known_bytes;
     if changed.is_empty() && same_bytes > missing_bytes {
         return Ok(Ok(same));
     }
