@@ -9,5 +9,5 @@
 - **A regression:** At first only namesakes were weighed, on every run. A second tester's small file that was the same each week was left out, and a moved file that grew doubled the rest. In the mend of that, a second move, or one back, was judged by the first place alone, and doubled the files that came between. No release had any of it.
 - **Limits:** A link is known from the first commit of 0.9.1 that goes through it. A folder whose files mostly changed before the first run after their move passes for another, as does a copy that differs from an original that is still there.
   A next week's folder passes for a moved one if it repeats most of an earlier week's names and bytes, changes none, and the rest of that week is gone.
-- **Test:** `tests/interop/test_iceberg_links.py`. Its last, of such a copy, is expected to fail: those are the very files of a next week with one unchanged.
+- **Test:** `tests/interop/test_iceberg_links.py`. Two are expected to fail. Such a copy has the very files of a next week with one unchanged. And a week whose forerunner is deleted is in doubt even for an unchanged file with no rows, which 0.9.0 took.
 - **Cost:** Each run reads the moved files for their CRCs, as it does any local file whose inode has changed.

@@ -406,3 +406,12 @@ def test_so_it_may_in_parquet_beside_times_in_utc(lake):
     lake.put("own.parquet", pa.table({"id": [2], "k": [datetime(2026, 1, 3, 9, tzinfo=UTC)]}))
     put(lake, "parquet", "__HIVE_DEFAULT_PARTITION__", id=3)
     expect("separately" not in lake.start_append().communicate()[1])
+
+
+@known_issue
+def test_so_may_a_null_folder_of_strings_beside_booleans_that_are_all_null(lake):
+    put(lake, "parquet", "a", id=1)
+    lake.append()
+    lake.put("own.parquet", pa.table({"id": [2], "k": pa.array([None], pa.bool_())}))
+    put(lake, "parquet", "__HIVE_DEFAULT_PARTITION__", id=3)
+    expect("error" not in lake.start_append().communicate()[0])

@@ -122,3 +122,13 @@ def test_a_copy_is_known_though_it_lacks_a_file_that_its_original_still_has(lake
     lake.put("1.jsonl", clicks(40))
     lake.start_append().communicate()
     expect(lake.ids() == list(range(80)))
+
+
+@known_issue
+def test_a_file_with_no_rows_puts_no_week_in_doubt(lake):
+    for week in range(2):
+        shutil.rmtree(lake.folder / "week0", ignore_errors=True)
+        point(lake, f"week{week}")
+        lake.put(f"day{week}.csv", f"id\n{week}\n")
+        lake.put("late.csv", "id\n")
+        expect("name it as INPUT" not in lake.start_append().communicate()[1])
