@@ -235,6 +235,14 @@ def test_a_row_that_passes_by_its_own_value_and_does_not_fit_is_no_damage(lake):
     assert "`x`" in lake.refusal("--where=k=5")
 
 
+@known_issue
+def test_nor_is_one_passed_over_whose_key_does_not_fit(lake):
+    for number in range(9):
+        lake.put(f"k=1/{number}.jsonl", [{"id": "x", "k": 5} if number == 1 else {"id": number}])
+    lake.raw += "k=1/"
+    expect("`id`" in lake.start_append("--where=k=5").communicate()[1])
+
+
 def test_a_misspelt_key_is_not_blamed_on_the_files_that_the_inputs_own_folder_rules_out(lake):
     for number in range(3):
         put(lake, "csv", 1, id=number)
