@@ -21,7 +21,7 @@ use crate::driver::input::Comparison;
 use crate::driver::request::Occupant;
 use crate::driver::sessions::Bundle;
 use crate::driver::{Client, Event, Progress, Settings, SortOptions, SortRequest, Sorted};
-use crate::error::{ErrorKind, Result};
+use crate::error::{Error, ErrorKind, Result};
 use crate::store::{Condition, Store, StoreError, Written};
 
 /// The payload that starts a driver.
@@ -464,7 +464,12 @@ impl Relay {
     /// [removed](Self::remove) with its other records.
     pub(super) async fn cancel(&self, canceller: Canceller) -> Result<()> {
         let (name, payload) = (self.cancel_mark(), seal(&canceller).into());
-        self.store.put(&name, &payload, &Condition::Absent).await?;
+        // Only that of a `cancel` ends a job, so it takes the other's place.
+        let condition = match canceller {
+            Canceller::Own => Condition::Absent,
+            Canceller::Other => Condition::Any,
+        };
+        self.store.put(&name, &payload, &condition).await?;
         self.stop().await
     }
 
@@ -472,19 +477,24 @@ impl Relay {
         Ok(self.store.head(&self.cancel_mark()).await?.is_some())
     }
 
-    /// Who has left that mark, if it says.
+    /// Who has left that mark, if it is there. One that does not say counts as a `cancel`'s.
     pub(super) async fn canceller(&self) -> Result<Option<Canceller>> {
-        Ok(read_if_sound(&self.store, &self.cancel_mark()).await?)
+        if !self.is_cancelled().await? {
+            return Ok(None);
+        }
+        let said = read_if_sound(&self.store, &self.cancel_mark()).await?;
+        Ok(said.or(Some(Canceller::Other)))
     }
 
     pub(super) async fn check_not_cancelled(&self) -> Result<()> {
-        if !self.is_cancelled().await? {
-            return Ok(());
-        }
         let url = self.store.url("");
-        Err(ErrorKind::Cancelled.error(format!(
-            "the sort into {url} was cancelled before its job began"
-        )))
+        match self.canceller().await? {
+            None => Ok(()),
+            Some(Canceller::Own) => Err(Error::interrupted()),
+            Some(Canceller::Other) => Err(ErrorKind::Cancelled.error(format!(
+                "the sort into {url} was cancelled before its job began"
+            ))),
+        }
     }
 
     pub(super) fn cancel_mark(&self) -> String {

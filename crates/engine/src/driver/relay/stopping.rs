@@ -170,13 +170,14 @@ impl Relay {
         stored.job().is_ok_and(|it| it.relay == Some(self.id))
     }
 
-    /// Whether the `stored` job is that of a relay which was cancelled as it began it.
+    /// Whether the `stored` job is that of a relay that a `cancel` marked as it began it.
     pub async fn was_forestalled(store: &Store, stored: &StoredJob) -> Result<bool> {
         let Some(id) = stored.job().ok().and_then(|it| it.relay) else {
             return Ok(false);
         };
         let store = store.clone();
-        Ok(!stored.is_committed() && Self { store, id }.is_cancelled().await?)
+        let relay = Self { store, id };
+        Ok(!stored.is_committed() && relay.canceller().await? == Some(Canceller::Other))
     }
 
     /// Cancels those of the `relays` that are still [`unbegun`](Self::unbegun). Says whether there were any.

@@ -8,7 +8,7 @@ use skysort_core::relay::BEAT;
 use tokio::time::{Instant, sleep};
 
 use super::finding::{Found, stop_of};
-use super::records::{Canceller, Relay};
+use super::records::Relay;
 use super::watching::{Until, Watcher};
 use crate::driver::lease::{LAPSE, PERIOD};
 use crate::driver::output::{Output, StoredJob};
@@ -83,10 +83,9 @@ impl Client {
                 match end {
                     Some(Ok(sorted)) => return Ok(End::Seen(sorted)),
                     Some(Err(error)) if error.kind() == ErrorKind::Interrupted => {
-                        let cancel = found.relay.check_not_cancelled().await;
-                        let is_ctrl_c = cancel.is_err()
-                            && found.relay.canceller().await == Ok(Some(Canceller::Own));
-                        heard = cancel.err().filter(|_| !is_ctrl_c).map(|it| (None, it));
+                        let cancel = found.relay.check_not_cancelled().await.err();
+                        let cancel = cancel.filter(|it| it.kind() != ErrorKind::Interrupted);
+                        heard = cancel.map(|it| (None, it));
                     }
                     // It may be a refusal of that one command, or the end of a job that has been replaced.
                     Some(Err(error)) if is_its_own => {

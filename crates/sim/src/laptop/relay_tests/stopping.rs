@@ -492,6 +492,34 @@ fn wait_does_not_call_a_sort_cancelled_that_ctrl_c_stopped_before_its_brief_was_
     });
 }
 
+/// The sort has not heard that its brief is stored, and `wait` has started a driver for that.
+#[test]
+fn such_a_ctrl_c_cancels_no_job_that_is_stored_just_then() {
+    let mut jobs = 0;
+    for millis in (10_000..13_000).step_by(50) {
+        run(async {
+            let job = job("--slow-ack 100% --stall-time 20s --fault-keys .brief");
+            let (sort, other) = (Command::new(&job), Command::new(&job));
+            let mut wait = pin!(other.wait());
+            let moment = async {
+                await_key(&job, ".brief").await;
+                // Its second try must not be answered either.
+                set_faults(&job, "--request-timeout 100% --fault-keys .brief");
+                within(millis * SECOND / 1000, &mut wait).await;
+            };
+            let stopped = interrupted(&sort, sort.sort(false), moment).await;
+            assert_eq!(kind(stopped), Some(ErrorKind::Interrupted));
+            assert_eq!(keys(&job, "-cancelled").len(), 1);
+            set_faults(&job, "");
+            job.await_drivers().await;
+            jobs += keys(&job, ".job.json").len();
+            let again = within(10 * SECOND, Command::new(&job).sort(false)).await;
+            assert!(again.is_none(), "{again:?}, at {millis} ms");
+        });
+    }
+    assert!(jobs > 0);
+}
+
 /// What refused sorts leave, if from some moment on a standby's requests take `stall` more.
 fn remains_of_refusals(stall: &str) -> Vec<String> {
     let (mut late_records, mut remains) = (0, Vec::new());
