@@ -118,6 +118,8 @@ pub struct Config {
     /// Whether what has been merged is kept, so that a lost cell takes only its own merge to make
     /// again. A local folder loses nothing, and has little room.
     pub keeps_sources: bool,
+    /// Whether the job has committed, so that the run mends or checks its result.
+    pub is_committed: bool,
 }
 
 /// The scheduler of one job.

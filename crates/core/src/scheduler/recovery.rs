@@ -126,6 +126,10 @@ impl Scheduler<'_> {
                 | Stop::Untyped(error)
                 | Stop::BadRows(error),
             ) if attempt.is_replayed => Some(Stop::Retry(error)),
+            // The commit itself ends the workers from before it. One of this run ends the run by its reply.
+            Some(stop @ Stop::Ended) if self.config.is_committed => {
+                Some(Stop::Retry(stop.to_string()))
+            }
             stop => stop,
         };
         let owned = attempt.owns();

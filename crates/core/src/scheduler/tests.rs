@@ -39,6 +39,7 @@ impl Rig {
         let table = Box::leak(Box::new(table));
         let config = Config {
             keeps_sources: false,
+            is_committed: false,
             workers,
             patience: PATIENCE,
             outwaits_quota: false,

@@ -20,6 +20,25 @@ fn only_its_own_workers_halt_a_run() {
 }
 
 #[test]
+fn a_worker_that_the_commit_has_ended_does_not_end_a_repair() {
+    for is_committed in [false, true] {
+        let mut rig = Rig::with_table(inherited([0..5, 5..10]), 10, 2);
+        rig.scheduler.config.is_committed = is_committed;
+        let late = ended(0..0, Some(Stop::Ended));
+        for ticket in Vec::from_iter(rig.scheduler.table.open_tickets()) {
+            rig.records.insert(ticket, late.clone());
+        }
+        rig.run(5.0);
+        if is_committed {
+            assert_eq!(rig.verdict, None);
+            rig.reply(rig.invoked[0].ticket.number, Reply::Reported(late.into()));
+            rig.run(1.0);
+        }
+        assert_eq!(rig.verdict, Some(Err(Stop::Ended)));
+    }
+}
+
+#[test]
 fn the_figures_of_a_deleted_record_stay_in_the_session_through_later_runs() {
     let mut rig = Rig::new(4, 1);
     rig.run(0.5);

@@ -110,6 +110,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             has_records: ledger.recorder.has_job(),
             memory_bytes: run.memory_bytes,
             keeps_sources: !run.output.is_local(),
+            is_committed: run.is_committed,
         };
         let (steps, tuning) = (run.steps.to_vec(), client.environment.tuning());
         let table = ledger.recorder.advance(&mut ledger.table);
