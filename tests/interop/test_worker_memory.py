@@ -8,6 +8,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -27,6 +28,15 @@ def peaks(cloud):
                 yield int(status.get("VmHWM", "0")) * 1024
 
 
+def in_single_pages(program, folder):
+    """A copy that the kernel caches page by page. It counts a larger piece whole, though one page of it is used."""
+    copy = folder / Path(program).name
+    with open(program, "rb") as source, copy.open("wb", buffering=0) as target:
+        shutil.copyfileobj(source, target, os.sysconf("SC_PAGE_SIZE"))
+    copy.chmod(0o755)
+    return copy
+
+
 @pytest.mark.parametrize(
     ("mebibytes", "data", "options"),
     [
@@ -42,7 +52,7 @@ def test_the_real_worker_sorts_and_verifies_within_its_memory(
     log = tmp_path / "invocations"
     command = [os.environ["SKYSORT"], "local-cloud", "--dir", tmp_path / "cloud", "--latency", "0ms"]
     command += ["--memory", f"{mebibytes}MiB", "--concurrency", "4", "--keep-warm", "1h", "--invocation-log", log]
-    command += ["--other-version", "100%", "--other-worker", worker]
+    command += ["--other-version", "100%", "--other-worker", in_single_pages(worker, tmp_path)]
     with running(command, isolated, stdout=subprocess.PIPE) as cloud:
         env = isolated | json.loads(cloud.stdout.readline())["env"]
         client("s3", env).create_bucket(Bucket="job")
