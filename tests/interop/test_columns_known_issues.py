@@ -66,15 +66,19 @@ def test_a_conversion_keeps_a_lone_version(place):
 
 
 @known_issue
-def test_another_programs_strings_do_not_become_nulls_once_they_have_been_sorted(place):
-    place.put("0/a.parquet", {"id": [1], "x": ["NA"]})
-    place.put("1/a.parquet", {"id": [2], "x": [7]})
-    assert "column `x` is" in place.refusal("--by id", output="together")
-    place.sort("--by id", inputs=["in/0"], output="week")
+@pytest.mark.parametrize("case", ["nested", "beside text"])
+def test_another_programs_strings_do_not_become_nulls_once_they_have_been_sorted(place, case):
+    wrap = (lambda it: {"y": it}) if case == "nested" else (lambda it: it)
+    place.put("0/a.parquet", {"id": [1], "x": [wrap("NA")]})
+    if case == "beside text":
+        place.put("0/b.jsonl", [{"id": 0}])
+    place.put("1/a.parquet", {"id": [2], "x": [wrap(7)]})
+    assert "column `x" in place.refusal("--by id --to parquet", output="together")
+    place.sort("--by id --to parquet", inputs=["in/0"], output="week")
     try:
-        expect(place.table("--by id", inputs=["week", "in/1"])["x"].null_count == 0)
+        expect(wrap("NA") in place.table("--by id", inputs=["week", "in/1"])["x"].to_pylist())
     except AssertionError as refusal:
-        assert "column `x` is" in str(refusal)
+        assert "column `x" in str(refusal)
 
 
 @known_issue
@@ -96,8 +100,9 @@ def test_codes_that_an_early_release_converted_need_no_type(place):
 
 
 @known_issue
-def test_declared_strings_are_compared_by_their_bytes_after_a_week_of_nulls(place):
-    place.put("0/a.jsonl", [{"id": 0, "v": None}])
+@pytest.mark.parametrize(("name", "text"), [("a.csv", "id,v\n0,\n"), ("a.jsonl", [{"id": 0, "v": "-"}])])
+def test_declared_strings_are_compared_by_their_bytes_beside_guessed_ones(place, name, text):
+    place.put(f"0/{name}", text)
     place.put("1/a.parquet", {"id": [1, 2], "v": ["2026-03-01 00:00:00", "2026-01-05"]})
     options = "--by id --to parquet --where", "v > '2026-03-01'"
     assert place.ids(*options, output="together") == [1]

@@ -115,6 +115,41 @@ def test_nested_nulls_are_no_guess_of_strings(place):
     assert place.ids("--by u.v --to parquet", inputs=["week", "in/2"], output="numbers") == [9, 10, 0]
 
 
+def test_declared_strings_are_compared_by_their_bytes_after_a_week_of_nulls(place):
+    place.put("0/a.jsonl", [{"id": 0, "v": None}])
+    place.put("1/a.parquet", {"id": [1, 2], "v": ["2026-03-01 00:00:00", "2026-01-05"]})
+    options = f"{CONVERT} --where", "v > '2026-03-01'"
+    assert place.ids(*options, output="together") == [1]
+    place.sort(CONVERT, inputs=["in/0"], output="week")
+    assert place.ids(*options, "--type=v=text", inputs=["week", "in/1"], output="typed") == [1]
+    assert place.ids(*options, inputs=["week", "in/1"]) == [1]
+
+
+def test_a_week_of_empty_strings_in_csv_is_still_a_guess(place):
+    place.put("0/a.csv", 'id,v\n0,""\n')
+    place.put("1/a.csv", "id,v\n1,10\n2,9\n")
+    place.sort(CONVERT, inputs=["in/0"], output="week")
+    assert place.ids("--by v --to parquet", inputs=["week", "in/1"]) == [2, 1, 0]
+
+
+def test_another_programs_strings_do_not_become_nulls_once_they_have_been_sorted(place):
+    place.put("0/a.parquet", {"id": [1], "x": ["NA"]})
+    place.put("1/a.parquet", {"id": [2], "x": [7]})
+    assert "column `x` is" in place.refusal("--by id", output="together")
+    place.sort("--by id", inputs=["in/0"], output="week")
+    assert "column `x` is" in place.refusal("--by id", inputs=["week", "in/1"], output="merged")
+    place.put("2/a.csv", "id,x\n3,8\n")
+    assert place.table(CONVERT, inputs=["week", "in/2"])["x"].to_pylist() == ["NA", "8"]
+
+
+def test_guessed_words_still_become_nulls_once_they_have_been_sorted_again(place):
+    place.put("0/a.csv", "id,x\n1,NA\n")
+    place.put("1/a.parquet", {"id": [2], "x": [7]})
+    place.sort(CONVERT, inputs=["in/0"], output="week")
+    place.sort("--by id", inputs=["week"], output="again")
+    assert place.table("--by id", inputs=["again", "in/1"])["x"].to_pylist() == [None, 7]
+
+
 def test_a_result_of_parquet_keeps_no_such_word_so_its_folders_still_rule_rows_out(place):
     place.put("a.csv", "id,k\n1,5\n2,-\n3,7\n")
     place.sort(f"{CONVERT} --partition-by k --null -", output="week")

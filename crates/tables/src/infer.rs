@@ -335,6 +335,7 @@ fn infer_mixed(
         .retain(|name| stored.table.guesses.pruning.contains(name));
 
     table.guesses.strings = stored.table.guesses.strings;
+    table.guesses.strings_by_job = stored.table.guesses.strings_by_job;
     table.guesses.dropped_from_strings = stored.table.guesses.dropped_from_strings;
     table.guesses.keys_of_nulls = stored.table.guesses.keys_of_nulls;
     let [text_bytes, stored_bytes] =

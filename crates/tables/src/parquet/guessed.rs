@@ -28,7 +28,18 @@ pub(super) fn guess_strings(
 ) -> Result<(), Error> {
     let mut strings = BTreeSet::new();
     for earlier in &listing.results {
-        strings.extend(guessed_strings(earlier)?);
+        let mut own = guessed_strings(earlier)?;
+        if request.edition().heeds_results() {
+            // Of nulls nothing was guessed, and other files may declare strings there. They still take a `--type`.
+            let nulls = columns_of_nulls(earlier)?;
+            let is_typed = |name| request.types.iter().any(|it| is_same_name(&it.name, name));
+            own = Vec::from_iter(
+                own.iter()
+                    .filter(|it| !nulls.contains(*it) || is_typed(*it))
+                    .cloned(),
+            );
+        }
+        strings.extend(own);
     }
     let named = names::all(request).map_err(Error::Input)?;
     for earlier in listing
@@ -64,6 +75,17 @@ pub(super) fn guess_strings(
     }
     table.guesses.strings = Vec::from_iter(strings);
     table.guesses.has_all_strings = true;
+    Ok(())
+}
+
+/// Notes in `table` the guessed columns of each result in `listing` that names them all.
+pub(super) fn note_guessed_columns(table: &mut Table, listing: &Listing) -> Result<(), Error> {
+    for earlier in (listing.results.iter()).filter(|it| it.table.guesses.has_all_strings) {
+        let schema = Seen::of(&earlier.table, &earlier.profile)?.schema()?;
+        let mut names = guessed_strings(earlier)?;
+        names.retain(|it| schema.find(std::slice::from_ref(it)).is_some());
+        (table.guesses.strings_by_job).insert(earlier.job.clone(), names);
+    }
     Ok(())
 }
 
@@ -115,6 +137,24 @@ fn guessed_strings(earlier: &Earlier) -> Result<Vec<String>, Error> {
         strings.extend(known);
     }
     Ok(strings)
+}
+
+/// The top-level columns in which the result `earlier` has only nulls, if it was converted from JSON alone. The profile of
+/// fields and folders does not tell a null from an empty string, which is a guess.
+fn columns_of_nulls(earlier: &Earlier) -> Result<BTreeSet<String>, Error> {
+    let seen = Seen::parse(&earlier.profile)?.filter(|_| earlier.table.format == Format::Jsonl);
+    let Some(seen @ (Seen::Fields(fields) | Seen::Renamed { fields, .. })) = &seen else {
+        return Ok(BTreeSet::new());
+    };
+    let (schema, hints) = (seen.schema()?, fields.hints());
+    let leaves = schema.descriptor.columns().iter().enumerate();
+    let nulls = leaves.filter(|(leaf, it)| {
+        hints.0.get(leaf) == Some(&Hint::NoValues) && it.path().parts().len() == 1
+    });
+    let names = nulls.map(|it| it.1.name().to_owned());
+    Ok(names
+        .filter(|it| earlier.folder_values(it).is_none())
+        .collect())
 }
 
 /// The fields of structs that the result `earlier` has made strings of, if it was converted from text, and those that it

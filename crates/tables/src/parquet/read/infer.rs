@@ -24,7 +24,7 @@ use crate::parquet::cast::is_utc;
 use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
-use crate::parquet::guessed::{guess_strings, origin};
+use crate::parquet::guessed::{guess_strings, note_guessed_columns, origin};
 use crate::parquet::keys::{KeyColumn, natural_type};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::notes::has_noted_unit;
@@ -158,6 +158,12 @@ pub(crate) fn infer(
     let named = name_columns(&mut table, request, listing, &files);
     named.map_err(|what| Fault::Refused(what).of_file(&samples[0].name))?;
     note_dropped(&mut table, listing)?;
+    if request.edition().heeds_results() {
+        note_guessed_columns(&mut table, listing)?;
+    }
+    for file in &mut files {
+        (file.footer).keep_declared_words(&table, folders.path(file.sample));
+    }
     let has_doubts = !request.edition().is_first();
     if has_doubts {
         let jobs = samples.iter().filter_map(|it| job_of(folders.path(it)));

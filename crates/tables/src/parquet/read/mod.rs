@@ -130,14 +130,14 @@ impl Decoder {
         let mut screen = Screen::new(&self.table)?;
         if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
             let bytes = take(body, range.end)?;
-            let footer = screen.footer(
+            let mut footer = screen.footer(
                 &self.table,
                 &(String::new(), bytes.clone()),
                 self.memory_bytes,
             )?;
             let reader = self.reader(
                 &**file,
-                &footer,
+                &mut footer,
                 outlet.account,
                 self.memory_bytes - range.end,
             )?;
@@ -152,8 +152,8 @@ impl Decoder {
                 reader.read(group, source, group.rows, outlet)?;
             }
         } else if !range.is_empty() {
-            let footer = screen.footer(&self.table, &**file, self.memory_bytes)?;
-            let reader = self.reader(&**file, &footer, outlet.account, self.memory_bytes)?;
+            let mut footer = screen.footer(&self.table, &**file, self.memory_bytes)?;
+            let reader = self.reader(&**file, &mut footer, outlet.account, self.memory_bytes)?;
             let mut position = range.start;
             for group in footer
                 .groups
@@ -186,10 +186,11 @@ impl Decoder {
     fn reader<'a>(
         &'a mut self,
         source: &'a dyn File,
-        footer: &Footer,
+        footer: &mut Footer,
         account: &mut Account,
         memory_bytes: u64,
     ) -> Result<GroupReader<'a>> {
+        footer.keep_declared_words(&self.table, source.path());
         let file = &footer.file;
         let opened = match self.last.take() {
             Some(last)
