@@ -156,6 +156,11 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 - [Checking the tests that 0.9.0 changed](checking-the-tests-of-0.9.0.md)
 - [Limits of tables and partitions, checked against other tools](lake-limits-and-peers.md)
+- [What the bill's judge got wrong](what-the-bills-judge-got-wrong.md)
+- [Issues of results that 0.9.1 looked at, and left](results-left-as-they-are.md)
+- [What 0.9.1 mended, and what is left](mending-0.9.1.md)
+- [Checking the last tests that 0.9.0 changed](checking-the-tests-of-0.9.1.md)
+- [Checking the tests that 0.9.1 changed, again](checking-the-tests-of-0.9.1-again.md)
 - [What 0.9.0 mended, what it left, and what that cost](mending-0.9.0.md)
 - [What became of the 144 issues that 0.7 recorded](recorded-issues.md)
 - [The rules for input, beside other programs](rules-beside-peers.md)

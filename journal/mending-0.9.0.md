@@ -1,5 +1,6 @@
 # What 0.9.0 mended, what it left, and what that cost
 
+[0.9.1](mending-0.9.1.md) took up what this page leaves open.
 [Each bug has a page](bugs/README.md#mended-or-found-for-090), and [one table](recorded-issues.md) has every older issue with its verdict.
 
 Independent testers (models) worked in five waves. Each wave of fixes made new bugs, and some of those lost rows.

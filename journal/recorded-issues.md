@@ -26,7 +26,7 @@ The verdicts are the maintainers' own. Two independent checkers, [one](checking-
 | K19 | a cut line closed by a later quote | no bug | [page](rules-beside-peers.md) |
 | K20 | a cut object takes the next | no bug | [page](rules-beside-peers.md) |
 | K21 | a rejected record widens a type | fixed in 0.8.0 | does not repeat |
-| K22 | folders skip files whose rows differ | open: a fix would read every file | [page](columns-left-as-they-are.md) |
+| K22 | folders skip files whose rows differ | tried in vain | [page](bugs/own-value-in-a-skipped-folder.md) |
 | K23 | false statistics are trusted | no bug | [page](rules-beside-peers.md) |
 | K24 | `--where` depends on the sample | fixed | 0.8.0, and [page](bugs/word-among-sampled-timestamps.md) |
 | K25 | `Oslo,,` or `#` as a title | no bug | [page](rules-beside-peers.md) |
@@ -50,7 +50,7 @@ The verdicts are the maintainers' own. Two independent checkers, [one](checking-
 | K43 | whoever may invoke a function uses its role | no bug | That is how Lambda grants rights. The role reaches only the deployed locations. |
 | K44 | no test enforces an IAM policy | not reached | It needs AWS. |
 | K45 | a writer to OUTPUT can forge a result | no bug | they can rewrite the manifest too |
-| K46 | phrases of input stay in `_job/` | not reached | they are in the job's record, which is written once; the manual says so |
+| K46 | phrases of input stay in `_job/` | not reached | [two designs, neither sound](results-left-as-they-are.md) (reasoned) |
 | K47 | workers may list whole buckets | no bug | Without that right S3 calls a missing key forbidden. |
 | K48 | scratch buckets' names can be foreseen | no bug | Every request names the owner. |
 | K49 | 1 TB on 500 machines stalled | tried in vain | a simulated overload does not reproduce it; [page](an-overloaded-store.md) |
@@ -66,7 +66,7 @@ The verdicts are the maintainers' own. Two independent checkers, [one](checking-
 | K59 | damaged part is read ten times | fixed in 0.8.0 | its script passes |
 | K60 | `,,"` outlasts the patience | not reached | [why](columns-left-as-they-are.md) a bound is no fix |
 | K61 | `--unique --keep-together` fails on many duplicates | fixed in part | [page](bugs/duplicates-fail-a-sound-job.md); the bounds of time and memory remain |
-| K62 | very slow workers never finish a large value | not reached | a file's reach would have to follow measured speeds |
+| K62 | very slow workers never finish a large value | not reached | [it needs other cuts](results-left-as-they-are.md) (reasoned) |
 | K63 | full quota outlasts the default patience | open, by choice | [page](what-lambda-leaves-unknown.md) |
 | K64 | gen and verify wait for vanished workers | not reached | the one design found costs more than it mends: [page](what-lambda-leaves-unknown.md) |
 | K65 | gen and verify misjudge an outage | fixed | [page](bugs/unrecorded-workers-and-the-patience.md) |
@@ -77,7 +77,7 @@ The verdicts are the maintainers' own. Two independent checkers, [one](checking-
 | K70 | `cancel` refuses without proof of a gap | no fix possible | without its cuts or scratch it looks like a result that lost its records (K1); the refusal names a way on |
 | K71 | late part blocks an emptied OUTPUT | fixed | [page](bugs/part-lands-after-its-job.md) |
 | K72 | lone lease blocks the next job | fixed in 0.8.0 | since 0.7.0: [page](bugs/late-objects-block-an-emptied-output.md) |
-| K73 | held-up taking back stops another sort | not reached | no deletion can be revoked; the second sort stops with an error |
+| K73 | held-up taking back stops another sort | not reached | [three designs, none sound](results-left-as-they-are.md) (reasoned) |
 | K74 | lost manifest as INPUT advises `cancel` | fixed | [page](bugs/unfinished-input-advises-cancel.md) |
 | K75 | named `--memory` too little for unread input | no fix possible | a zstd frame or a row that nobody has read can need any amount |
 | K76 | two units of time are refused | no bug | a rule; [page](rules-beside-peers.md) |
@@ -122,7 +122,7 @@ The verdicts are the maintainers' own. Two independent checkers, [one](checking-
 | K115 | old versions stay under a damaged outcome | fixed | [page](bugs/versions-stay-under-a-damaged-outcome.md) |
 | K116 | killed claim commits beside strangers | fixed | [page](bugs/killed-claim-commits-beside-strangers.md) |
 | K117 | late worker leaves an upload open | no fix possible | an opening can land after everyone has ended |
-| K118 | records and replaced files stay | not reached | |
+| K118 | records and replaced files stay | not reached | [most have a reader](results-left-as-they-are.md) (reasoned) |
 | K119 | half-written parts of 0.3.0 stay | fixed | [page](bugs/half-written-parts-of-early-versions.md); once a day old |
 | K120 | a held-up deploy undoes another | no fix possible | IAM has no conditional write (reasoned). |
 | K121 | a dry run's location is not remembered | no fix possible | A dry run may store nothing, and says so. |

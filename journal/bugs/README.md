@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.8.0 unless the page says otherwise, and some were made by those fixes.
+Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.9.1 unless the page says otherwise, and some were made by those fixes.
 
 ## Choosing and reading the input
 
@@ -416,6 +416,47 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [An upload that was under way when versioning was enabled destroyed the object](stand-in-upload-outlasts-settings.md)
 - [A listing of versions left out one that existed throughout](stand-in-version-listing.md)
 
+## Mended or found for 0.9.1
+
+[The summary](../mending-0.9.1.md) says which are still open.
+
+- [`cancel` and `status` outlasted their patience](cancel-outlasts-its-patience.md)
+- [The clean-up of a local partitioned result deleted other programs' hidden files](clean-up-deletes-others-hidden-files.md)
+- [A conversion made strings of a result's nulls](conversion-forgets-a-results-nulls.md)
+- [An early Ctrl-C could cancel its job for good](ctrl-c-cancels-a-late-job.md)
+- [A damaged file stopped `append`, though `--where` ruled its folder out](damaged-file-stops-a-probe.md)
+- [What a dead `doctor` left kept a sort out of its OUTPUT](doctors-leavings-block-a-sort.md)
+- [A merge kept a dropped field in a result's strings](dropped-field-stays-in-a-results-strings.md)
+- [A `cancel` just before the job was stored could leave it open](early-cancel-leaves-the-job-open.md)
+- [Two sorts of a table were refused with no way on](evolved-table-cannot-be-sorted.md)
+- [A driver deleted the last records of workers that had finished](finished-worker-loses-its-record.md)
+- [A first `append --where` compared times by their bytes](first-append-compares-bytes.md)
+- [`append` refused `paid=False/` beside files with their own booleans](folder-beside-own-values.md)
+- [Three kinds of folder that 0.8.0 took were wrong or refused in 0.9.0](folders-that-0.8.0-took.md)
+- [A result's guess covers another program's strings (open)](guess-covers-declared-strings.md)
+- [A killed merger of one cell was billed for the reads of twelve](killed-merger-is-billed-for-its-peers-reads.md)
+- [Among many kills, `status` gave 91 to 95% of the dollars](killed-twins-lower-the-bill.md)
+- [A late part landed where its upload could not be aborted](late-part-where-aborts-are-denied.md)
+- [A worker that the commit had ended stopped the repair of a part](late-worker-cancels-a-mend.md)
+- [Lasting misreads had a sound job's record called damaged](misread-record-called-damaged.md)
+- [A column that `append` added was null in files that `add_files` brought later](name-mapping-lacks-new-columns.md)
+- [Guessed strings inside a struct passed for declared ones](nested-strings-lose-their-mark.md)
+- [A column of nulls decided a key's type](nulls-decide-a-keys-type.md)
+- [Damage from before the commit kept a lost part from being made again](old-finding-blocks-the-mend.md)
+- [`--where` misses a row whose own value passes in a folder that fails (open)](own-value-in-a-skipped-folder.md)
+- [The page cache swayed the worker's peak memory](page-cache-sways-the-workers-peak.md)
+- [A week of CSV kept a dropped field that was printed otherwise](printed-object-keeps-a-dropped-field.md)
+- [One refused abort left the other uploads open](refused-abort-ends-the-others.md)
+- [`append` took every file again once INPUT's link led to another disk](repointed-link-doubles-a-table.md)
+- [`cat` put Spark's early timestamps off in 25 zones](revised-zones-in-the-legacy-calendar.md)
+- [Another program's `NA` becomes null in a later merge (open)](sorted-words-become-nulls.md)
+- [On the stand-in, an upload landed after its abort had been answered](stand-in-aborted-upload-lands.md)
+- [A refused sort left its standby's first record](standby-leaves-its-first-record.md)
+- [A result that was finished after an upgrade never got `_SUCCESS`](upgraded-result-lacks-its-marker.md)
+- [`wait` called a sort cancelled that Ctrl-C had stopped](wait-calls-ctrl-c-a-cancel.md)
+- [After a week of nulls, a folder's numbers were stored as strings](week-of-nulls-types-a-folder.md)
+- [`--where` skipped the null partition that had its word](word-in-a-null-partition.md)
+
 ## Mended or found for 0.9.0
 
 [The summary](../mending-0.9.0.md) says which are still open.
@@ -443,11 +484,9 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [`doctor` failed a sound input](doctor-reads-one-page.md)
 - [A deploy replaced the boundary of the drivers' role unasked](drivers-boundary-replaced.md)
 - [Under a short time limit, each cloud driver repaired the same part again, for ever](each-driver-repairs-a-part-again.md)
-- [A `cancel` just before the job is stored can leave it open](early-cancel-leaves-the-job-open.md)
 - [An option passed over a field inside JSON or a map](field-out-of-reach.md)
 - [Three more ways for an option to pass over a field inside JSON](fields-out-of-reach-in-strings.md)
 - [The first of several jobs kept the slots of their standbys](first-job-keeps-standbys-slots.md)
-- [Three kinds of folder that 0.8.0 took are now wrong or refused (open)](folders-that-0.8.0-took.md)
 - [Under `month=01/`, `append` stored a row's own `007` as 7](folders-type-reaches-rows.md)
 - [A command that only followed took a job past a later `--max-cost`](follower-misses-a-spent-limit.md)
 - [`--max-cost` refused a job with `--where` that would have cost far less](forecast-refuses-a-filtered-job.md)
@@ -460,7 +499,6 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A job that could not finish within `--max-cost` spent the rest on one worker](job-crawls-near-its-limit.md)
 - [A filter changed the values that it kept](kept-null-stored-as-a-word.md)
 - [A sort that was killed just after its claim committed beside other files](killed-claim-commits-beside-strangers.md)
-- [Among many kills, `status` gave 94% of the dollars (open)](killed-twins-lower-the-bill.md)
 - [An emptied job's file landed between the next job's listing and its abort](late-file-slips-past-a-new-job.md)
 - [A later command's `--workers` and `--max-bad-rows` did not reach the leader](later-limits-do-not-reach-the-leader.md)
 - [Drivers that were listing the input passed `--max-cost`](listing-drivers-pass-the-limit.md)
