@@ -94,6 +94,27 @@ def test_files_that_are_the_same_each_week_make_no_move_of_it(lake, name):
         assert lake.append()["records"] == 41
 
 
+@pytest.mark.parametrize("name", ["day{}.jsonl", "day.jsonl"])
+def test_nor_do_weeks_that_have_expired_before_the_last(lake, name):
+    for week in range(4):
+        point(lake, f"week{week}")
+        shutil.rmtree(lake.folder / f"week{week - 2}", ignore_errors=True)
+        lake.put(name.format(week), clicks(100 + week, 1))
+        lake.put("fees.jsonl", clicks(0))
+        assert lake.append()["records"] == 41
+
+
+def test_however_small_the_file_that_is_missing_it_puts_a_move_in_doubt(lake):
+    for week in range(2):
+        shutil.rmtree(lake.folder / "week0", ignore_errors=True)
+        point(lake, f"week{week}")
+        lake.put(f"day{week}.jsonl", clicks(100 + week, 1))
+        lake.put("fees.jsonl", clicks(0))
+        if week == 0:
+            lake.append()
+    assert "name it as INPUT" in lake.refusal()
+
+
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_a_folder_that_has_only_some_files_of_one_that_is_gone_is_in_doubt(lake, has_moved):
     for week in range(2):

@@ -121,6 +121,8 @@ impl Taken {
                 .map(ToString::to_string),
         );
         longer.dropped.extend(batch.spec.transform.drop.clone());
+        // Only a link's last place can be what its next is a copy of.
+        (longer.links).retain(|old| self.links.iter().all(|it| it.path != old.path));
         longer.links.extend(self.links.iter().cloned());
         longer.latest.extend(self.moved.clone());
         crate::typing::remember(&mut longer, batch)?;

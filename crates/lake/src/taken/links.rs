@@ -17,16 +17,9 @@ impl Taken {
     pub async fn follow_links(&mut self, inputs: &[String], listed: &Roster) -> Result<()> {
         let paths = as_named(inputs);
         let is_named = |link: &&Link| paths.iter().any(|it| it.starts_with(&link.path));
-        // A folder that has moved before has had several places, and the last had most of its files.
-        let mut doubt = None;
         for link in self.list.links.iter().filter(is_named) {
-            match moved_files(link, &self.files, listed).await? {
-                Ok(moved) => self.moved.extend(moved),
-                Err(why) => doubt = Some(why),
-            }
-        }
-        if let Some(why) = doubt.filter(|_| self.moved.is_empty()) {
-            return Err(ErrorKind::Input.error(why));
+            let moved = moved_files(link, &self.files, listed).await?;
+            (self.moved).extend(moved.map_err(|why| ErrorKind::Input.error(why))?);
         }
         self.files.extend(self.moved.clone());
         // With a slash at its end, a link is followed.
@@ -87,7 +80,7 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Resu
         return Ok(Ok(Marks::new()));
     }
     let (mut same, mut changed) = (Marks::new(), Marks::new());
-    let (mut known_bytes, mut missing_bytes) = (0, 0);
+    let (mut known_bytes, mut is_whole) = (0, true);
     for (old, new, mark) in earlier {
         if taken.contains_key(&new) {
             known_bytes += mark.bytes;
@@ -106,13 +99,13 @@ async fn moved_files(link: &Link, taken: &Marks, listed: &Roster) -> Result<Resu
         } else if bytes.is_some() {
             changed.insert(new, mark.clone());
         } else {
-            missing_bytes += mark.bytes;
+            is_whole = false;
         }
     }
     let [same_bytes, changed_bytes] =
         [&same, &changed].map(|it| it.values().map(|it| it.bytes).sum::<u64>());
     let same_bytes = same_bytes + known_bytes;
-    if changed.is_empty() && same_bytes > missing_bytes {
+    if changed.is_empty() && is_whole {
         return Ok(Ok(same));
     }
     let is_namesake = |url: &String| same.contains_key(url) || changed.contains_key(url);
