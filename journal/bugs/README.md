@@ -420,6 +420,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 [The summary](../mending-0.9.1.md) says which are still open.
 
+- [A merge with JSON loosens declared strings in a struct (open)](merge-with-json-loosens-nested-strings.md)
+- [Several commands pass `--max-cost` in an outage (open)](many-sorts-pass-max-cost.md)
 - [`cancel` and `status` outlasted their patience](cancel-outlasts-its-patience.md)
 - [The clean-up of a local partitioned result deleted other programs' hidden files](clean-up-deletes-others-hidden-files.md)
 - [A conversion made strings of a result's nulls](conversion-forgets-a-results-nulls.md)
@@ -433,7 +435,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A first `append --where` compared times by their bytes](first-append-compares-bytes.md)
 - [`append` refused `paid=False/` beside files with their own booleans](folder-beside-own-values.md)
 - [Three kinds of folder that 0.8.0 took were wrong or refused in 0.9.0](folders-that-0.8.0-took.md)
-- [A result's guess covers another program's strings (open)](guess-covers-declared-strings.md)
+- [A result's guess covers another program's strings (partly open)](guess-covers-declared-strings.md)
 - [A killed merger of one cell was billed for the reads of twelve](killed-merger-is-billed-for-its-peers-reads.md)
 - [Among many kills, `status` gave 91 to 95% of the dollars](killed-twins-lower-the-bill.md)
 - [A late part landed where its upload could not be aborted](late-part-where-aborts-are-denied.md)
@@ -449,7 +451,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [One refused abort left the other uploads open](refused-abort-ends-the-others.md)
 - [`append` took every file again once INPUT's link led to another disk](repointed-link-doubles-a-table.md)
 - [`cat` put Spark's early timestamps off in 25 zones](revised-zones-in-the-legacy-calendar.md)
-- [Another program's `NA` becomes null in a later merge (open)](sorted-words-become-nulls.md)
+- [Another program's `NA` becomes null in a later merge (partly open)](sorted-words-become-nulls.md)
 - [On the stand-in, an upload landed after its abort had been answered](stand-in-aborted-upload-lands.md)
 - [A refused sort left its standby's first record](standby-leaves-its-first-record.md)
 - [A result that was finished after an upgrade never got `_SUCCESS`](upgraded-result-lacks-its-marker.md)

@@ -109,3 +109,13 @@ def test_declared_strings_are_compared_by_their_bytes_beside_guessed_ones(place,
     place.sort("--by id --to parquet", inputs=["in/0"], output="week")
     assert place.ids(*options, "--type=v=text", inputs=["week", "in/1"], output="typed") == [1]
     expect(place.ids(*options, inputs=["week", "in/1"]) == [1])
+
+
+@known_issue
+def test_declared_strings_in_a_struct_are_still_compared_by_their_bytes_after_a_merge_with_json(place):
+    place.put("0/a.parquet", {"id": [1, 2], "u": [{"v": "2026-03-01 00:00:00"}, {"v": "2026-01-05"}]})
+    place.put("1/a.jsonl", [{"id": 3, "u": {"v": "2026-01-05 00:00:00"}}])
+    options = "--by id --to parquet --where", "u.v > '2026-03-01'"
+    assert place.ids(*options, output="together") == [1]
+    place.sort("--by id --to parquet", output="merged")
+    expect(place.ids(*options, inputs=["merged"]) == [1])

@@ -115,6 +115,19 @@ def test_however_small_the_file_that_is_missing_it_puts_a_move_in_doubt(lake):
     assert "name it as INPUT" in lake.refusal()
 
 
+def test_an_earlier_move_hides_no_doubt_about_the_next(lake):
+    for week, disk in enumerate("abc"):
+        if week:
+            (lake.folder / "abc"[week - 1]).rename(lake.folder / disk)
+        point(lake, disk)
+        if week < 2:
+            lake.put(f"{week}.jsonl", clicks(40 * week))
+            lake.put(f"fee{week}.jsonl", clicks(100 + week, 1))
+            lake.append()
+    lake.put("fee1.jsonl", clicks(101, 2))
+    assert "name it as INPUT" in lake.refusal()
+
+
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_a_folder_that_has_only_some_files_of_one_that_is_gone_is_in_doubt(lake, has_moved):
     for week in range(2):
