@@ -22,6 +22,9 @@ pub struct Summary {
     pub bytes: u64,
     pub etag: String,
     pub modified: SystemTime,
+    /// When its upload was opened, if it was uploaded in parts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened: Option<SystemTime>,
     pub checksum: Option<Checksum>,
     /// `None` is S3 Standard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -136,6 +139,7 @@ pub struct Put {
 /// parts.
 #[derive(Clone, Deserialize, Serialize)]
 pub struct Assembly {
+    pub opened: Option<SystemTime>,
     pub parts: usize,
     pub bytes: u64,
     pub etag: String,
@@ -143,6 +147,11 @@ pub struct Assembly {
 }
 
 impl Summary {
+    /// The time that clients see. S3 dates a multipart object by its opening.
+    pub fn date(&self) -> SystemTime {
+        self.opened.unwrap_or(self.modified)
+    }
+
     pub fn version_id(&self) -> &str {
         self.version.as_deref().unwrap_or(NULL_VERSION)
     }
@@ -157,6 +166,7 @@ impl Entry {
                 bytes: 0,
                 etag: String::new(),
                 modified: SystemTime::now(),
+                opened: None,
                 checksum: None,
                 storage_class: None,
                 version: None,

@@ -22,6 +22,7 @@ pub enum Fault {
     Kill,
     Slow,
     OutOfMemory,
+    HangBelow,
     Vanish,
     Pause,
     InvokeTwice,

@@ -4,6 +4,7 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use rand::Rng;
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
@@ -106,6 +107,9 @@ impl Invocation {
             if drawn {
                 self.note(fault);
             }
+        }
+        if worker.version.memory_bytes < conditions.hang_below_bytes {
+            (self.draw.timed).push((Fault::HangBelow, self.draw.rng.random()));
         }
         worker.pass.handle.set_slowdown(if self.draw.slow {
             FunctionConditions::SLOWDOWN.into()
@@ -276,6 +280,9 @@ impl Invocation {
                     host.invoke_again(self.request_id.clone(), self.request.clone())
                 }
                 Fault::Pause => self.pause(host),
+                Fault::HangBelow => {
+                    (self.pace).pause_until(Instant::now() + host.conditions().timeout)
+                }
                 Fault::OutOfMemory => return Some(self.out_of_memory()),
                 Fault::Vanish => return Some((Fate::Vanished, Bytes::new())),
                 _ => return Some(self.killed()),

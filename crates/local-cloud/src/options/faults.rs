@@ -22,6 +22,9 @@ pub struct StoreFaults {
     /// Requests answered 500 InternalError, with no effect
     #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
     pub internal_error: f64,
+    /// Failures of completions and copies that are answered 200, with the error as the body
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub error_in_200: f64,
     /// Requests that stand still for --stall-time; a download does so at a random byte
     #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
     pub stall: f64,

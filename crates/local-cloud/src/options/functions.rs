@@ -64,6 +64,10 @@ pub struct FunctionConditions {
     #[arg(long, value_name = "SHARE", default_value = "0%", value_parser = parse_share)]
     pub out_of_memory: f64,
 
+    /// Workers with less memory than this hang for good at a random moment, as Lambda's can at their limit
+    #[arg(long = "hang-below", value_name = "SIZE", default_value = "0B", value_parser = parse_size)]
+    pub hang_below_bytes: u64,
+
     /// Share of invocations killed at a random moment, whose caller never gets an answer
     #[arg(long, value_name = "SHARE", default_value = "0%", value_parser = parse_share)]
     pub vanish: f64,

@@ -39,8 +39,8 @@ pub fn headers(found: Found, with_checksum: bool) -> HeadObjectOutput {
             content_type: labels
                 .content_type
                 .or_else(|| Some("binary/octet-stream".to_owned())),
-            e_tag: Some(ETag::Strong(summary.etag)),
-            last_modified: Some(summary.modified.into()),
+            e_tag: Some(ETag::Strong(summary.etag.clone())),
+            last_modified: Some(summary.date().into()),
             metadata: Some(labels.metadata.into_iter().collect()),
             object_lock_mode: labels.lock_mode.map(Into::into),
             replication_status: labels
@@ -115,13 +115,14 @@ pub async fn attributes(
         .checksum
         .as_ref()
         .filter(|_| asked(ObjectAttributes::CHECKSUM));
+    let date = summary.date();
     let class = summary
         .storage_class
         .unwrap_or(StorageClass::STANDARD.to_owned());
     Ok(GetObjectAttributesOutput {
         checksum: checksum.map(|checksum| checksums::fields(Some(checksum))),
         e_tag: asked(ObjectAttributes::ETAG).then_some(ETag::Strong(summary.etag)),
-        last_modified: Some(summary.modified.into()),
+        last_modified: Some(date.into()),
         object_parts,
         object_size: asked(ObjectAttributes::OBJECT_SIZE).then_some(summary.bytes as i64),
         storage_class: asked(ObjectAttributes::STORAGE_CLASS).then_some(class.into()),

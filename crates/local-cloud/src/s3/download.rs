@@ -240,7 +240,7 @@ impl Wanted {
                 .is_none_or(|etag| etag.value() == summary.etag)
         };
         let seconds = summary
-            .modified
+            .date()
             .duration_since(SystemTime::UNIX_EPOCH)
             .unwrap_or_default()
             .as_secs();

@@ -274,6 +274,14 @@ impl Exchange {
         Ok(())
     }
 
+    /// Rolls for whether a failure is sent as a success. S3 can send the status of these operations before it
+    /// knows their outcome.
+    pub fn hides_failure(&self) -> bool {
+        let op = self.record.lock().unwrap().op.clone();
+        matches!(&*op, "complete-multipart" | "copy" | "copy-part")
+            && self.strikes("error-in-200", self.faults.error_in_200)
+    }
+
     /// Logs the outcome, and applies the faults that strike the reply to a write that has landed.
     pub async fn finish(&self, status: StatusCode) -> std::result::Result<(), HangUp> {
         self.note(|record| record.status = status.as_u16());

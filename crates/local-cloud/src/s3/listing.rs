@@ -67,7 +67,7 @@ pub async fn list_v2(
         key: Some(encode(&name[key_start..])),
         size: Some(summary.bytes as i64),
         e_tag: Some(ETag::Strong(summary.etag.clone())),
-        last_modified: Some(summary.modified.into()),
+        last_modified: Some(summary.date().into()),
         storage_class: Some(storage_class(summary).into()),
         checksum_algorithm: checksums::algorithms(summary.checksum.as_ref()),
         checksum_type: checksums::checksum_type(summary.checksum.as_ref()),

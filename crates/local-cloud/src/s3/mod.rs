@@ -143,6 +143,9 @@ impl S3Endpoint {
             let mut rest = frames();
             while let Ok(Some(Ok(_))) = tokio::time::timeout(idle_timeout, rest.next()).await {}
         }
+        if !response.status().is_success() && exchange.hides_failure() {
+            *response.status_mut() = http::StatusCode::OK;
+        }
         // hyper sends no 100 Continue for an empty body, and the AWS CLI then misreads the next reply
         // on the connection.
         if asks_first && is_empty {

@@ -1,7 +1,7 @@
 //! Multipart uploads. An upload and its parts are records in the store, and completion copies the
 //! parts into one.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3ErrorCode, S3Request, dto::*};
@@ -42,6 +42,9 @@ struct Multipart {
     #[serde(default)]
     folder: String,
     object: Put,
+    /// An upload that 0.9.1 or earlier opened does not say when.
+    #[serde(default)]
+    opened: Option<SystemTime>,
     /// The algorithm that the client chose for every part.
     algorithm: Option<Algorithm>,
     coverage: Coverage,
@@ -68,6 +71,7 @@ pub async fn create(
         id,
         folder: object_name(&input.bucket, ""),
         object: new_object!(input).approve(exchange).await?,
+        opened: Some(SystemTime::now()),
         algorithm,
         coverage,
     };
@@ -287,18 +291,36 @@ pub async fn list(
         .store
         .list_all(format!("{records}{prefix}"))
         .await?;
-    let open = stored.into_iter().filter_map(|(name, summary)| {
+    let open = stored.iter().filter_map(|(name, summary)| {
         let (key, id) = name[records.len()..].rsplit_once('/')?;
-        key.starts_with(&prefix).then(|| MultipartUpload {
-            key: Some(encode_key(key, input.encoding_type.is_some())),
-            upload_id: Some(id.to_owned()),
-            initiated: Some(summary.modified.into()),
-            ..MultipartUpload::default()
-        })
+        key.starts_with(&prefix).then_some((key, id, summary))
     });
+    let is_later = |key: &str, id: &str| match (&input.key_marker, &input.upload_id_marker) {
+        (Some(last_key), Some(last_id)) => (key, id) > (last_key, last_id),
+        (Some(last_key), None) => key > last_key.as_str(),
+        (None, _) => true,
+    };
+    let mut page = Vec::from_iter(open.filter(|(key, id, _)| is_later(key, id)));
+    page.sort_by_key(|&(key, id, _)| (key, id));
+    let mut limit = page_limit(input.max_uploads)?.min(page.len());
+    let cut = exchange.strikes_at("short-page", exchange.faults.short_page, limit as u64);
+    limit = cut.map_or(limit, |last| last as usize + 1);
+    let is_truncated = (1..page.len()).contains(&limit);
+    let uploads = Vec::from_iter(
+        page[..limit]
+            .iter()
+            .map(|(key, id, summary)| MultipartUpload {
+                key: Some(encode_key(key, input.encoding_type.is_some())),
+                upload_id: Some(id.to_string()),
+                initiated: Some(summary.modified.into()),
+                ..MultipartUpload::default()
+            }),
+    );
     Ok(ListMultipartUploadsOutput {
-        uploads: Some(open.collect()),
-        is_truncated: Some(false),
+        next_key_marker: uploads.last().and_then(|it| it.key.clone()),
+        next_upload_id_marker: uploads.last().and_then(|it| it.upload_id.clone()),
+        uploads: Some(uploads),
+        is_truncated: Some(is_truncated),
         encoding_type: input.encoding_type.clone(),
         ..Default::default()
     })
@@ -397,6 +419,7 @@ impl Multipart {
         let etags: String = summaries().map(|part| &*part.etag).collect();
         let checksums = summaries().filter_map(|part| Some((part.checksum.as_ref()?, part.bytes)));
         let assembly = Assembly {
+            opened: self.opened,
             parts: parts.len(),
             bytes: summaries().map(|part| part.bytes).sum(),
             etag: format!(

@@ -57,7 +57,7 @@ pub async fn list(
         let is_latest = Some(at == 0 || all[at - 1].0 != *key);
         let key = Some(encode(key));
         let version_id = Some(summary.version_id().to_owned());
-        let last_modified = Some(summary.modified.into());
+        let last_modified = Some(summary.date().into());
         if summary.is_delete_marker {
             delete_markers.push(DeleteMarkerEntry {
                 key,

@@ -26,6 +26,9 @@ use crate::{
     store::Chunks,
 };
 
+/// The names and values of an object's `x-amz-meta-*` headers may have this size together.
+const MAX_METADATA_BYTES: usize = 2048;
+
 const STORAGE_CLASSES: [&str; 8] = [
     StorageClass::STANDARD,
     StorageClass::REDUCED_REDUNDANCY,
@@ -73,6 +76,13 @@ impl NewObject {
     pub async fn approve(mut self, exchange: &Exchange) -> Result<Put> {
         let settings = exchange.bucket(&self.bucket).await?;
         let name = object_name(&self.bucket, &self.key);
+        let sizes = (self.labels.metadata.iter()).map(|(name, value)| name.len() + value.len());
+        if sizes.sum::<usize>() > MAX_METADATA_BYTES {
+            return Err(Refusal::new(
+                S3ErrorCode::MetadataTooLarge,
+                "An object's metadata may have 2 KiB.",
+            ));
+        }
         let encryption = self.labels.encryption.as_ref();
         if settings
             .policy

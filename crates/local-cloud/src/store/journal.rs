@@ -1,5 +1,5 @@
-//! A shard's record on disk: one JSON line for each batch of changes, folded into one line at each
-//! start.
+//! A shard's record on disk: one line for each batch of changes, folded into one line at each start.
+//! A line is JSON, a tab and a hash of the JSON. Lines that 0.9.1 or earlier wrote have no hash.
 
 use std::{
     collections::HashMap,
@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use super::disk::replace_file;
 use crate::{
@@ -64,7 +65,7 @@ impl Journal {
         let mut entries = HashMap::new();
         let mut lines = text.split_inclusive(|&byte| byte == b'\n').peekable();
         while let Some(line) = lines.next() {
-            let line: Line<Batch> = match serde_json::from_slice(line) {
+            let line = match decode(line) {
                 // A power cut can tear an appended last line, which was never acknowledged.
                 Err(_) if lines.peek().is_none() && line.len() < text.len() => break,
                 parsed => parsed.with_context(|| format!("{} is damaged", path.display()))?,
@@ -151,8 +152,21 @@ pub fn apply(entries: &mut HashMap<String, Entry>, changes: Batch) {
 
 fn encode(line: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut bytes = serde_json::to_vec(line)?;
-    bytes.push(b'\n');
+    bytes.extend(format!("\t{}\n", hash(&bytes)).bytes());
     Ok(bytes)
+}
+
+fn decode(line: &[u8]) -> anyhow::Result<Line<Batch>> {
+    // JSON escapes its own tabs.
+    let mut fields = line.trim_ascii_end().splitn(2, |&byte| byte == b'\t');
+    let json = fields.next().unwrap_or_default();
+    let is_sound = fields.next().is_none_or(|it| it == hash(json).as_bytes());
+    ensure!(is_sound, "a line does not match its hash");
+    Ok(serde_json::from_slice(json)?)
+}
+
+fn hash(json: &[u8]) -> String {
+    format!("{:016x}", XxHash3_64::oneshot(json))
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ mod shard;
 mod stalls;
 mod storage;
 mod table;
+mod watermark;
 
 use std::{
     collections::BTreeMap,
@@ -242,6 +243,7 @@ impl Store {
             // The suffix of a multipart upload tells clients that this ETag is not an MD5.
             etag: format!("{:032x}-1", written.hash),
             modified: SystemTime::now(),
+            opened: None,
             checksum: written.checksum,
             storage_class: put.storage_class,
             version: None,
@@ -253,6 +255,7 @@ impl Store {
                 parts: assembly.parts,
                 bytes: written.bytes - assembly.bytes,
             });
+            summary.opened = assembly.opened;
             summary.bytes = assembly.bytes;
             summary.etag = assembly.etag;
             summary.checksum = assembly.checksum;

@@ -24,10 +24,11 @@ use super::{
     blobs::Blobs,
     clock::since_epoch,
     disk::on_disk,
-    journal::{Journal, Place},
+    journal::{Batch, Journal, Place},
     layout::Layout,
     stalls::LONGEST_CALL,
     table::Table,
+    watermark::Watermark,
 };
 use crate::{
     entry::{Change, Changed, Entry},
@@ -55,6 +56,7 @@ pub struct Shard {
     blobs: Arc<Blobs>,
     state: Mutex<Table>,
     journal: Mutex<Journal>,
+    watermark: Watermark,
     changed: Notify,
     /// The latest settled version; `None` until the index has vouched for this disk.
     settled: watch::Sender<Option<u64>>,
@@ -80,12 +82,14 @@ impl Shard {
             groups: 0,
         };
         let (mut stamp, entries) = Journal::replay(&dir, place)?;
+        let watermark = Watermark::check(&dir, stamp.version)?;
         if stamp.version == 0 {
             stamp.term.lineage = rand::random_range(1..=u64::MAX);
         } else if stamp.term.lineage == 0 {
             stamp.term.lineage = lineage_of(stamp.version, &entries);
         }
         let journal = Mutex::new(Journal::create(&dir, place, durable, stamp, &entries)?);
+        watermark.raise(stamp.version)?;
         blobs.sweep(&entries.values().map(|entry| entry.blob).collect())?;
         let state = Mutex::new(Table::new(stamp.version, entries).with_floor(version_floor()));
         Ok(Self {
@@ -97,6 +101,7 @@ impl Shard {
             blobs,
             state,
             journal,
+            watermark,
             changed: Notify::new(),
             settled: watch::Sender::new(None),
             is_sound: watch::Sender::new(false),
@@ -251,9 +256,7 @@ impl Shard {
         while !batch.is_empty() {
             let shard = self.clone();
             let batch = batch.clone();
-            match on_disk(move || shard.journal.lock().unwrap().append(report.version, &batch))
-                .await
-            {
+            match on_disk(move || shard.append(report.version, &batch)).await {
                 Ok(()) => break,
                 Err(error) => eprintln!(
                     "cannot write the journal in {}: {error}",
@@ -265,6 +268,12 @@ impl Shard {
         }
         self.blobs.discard(replaced.iter().map(|entry| entry.blob));
         report
+    }
+
+    fn append(&self, version: u64, batch: &Batch) -> std::io::Result<()> {
+        let mut journal = self.journal.lock().unwrap();
+        journal.append(version, batch)?;
+        self.watermark.raise(version)
     }
 
     async fn send(&self, report: Report) -> Result<Verdict> {

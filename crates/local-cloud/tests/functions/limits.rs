@@ -162,6 +162,12 @@ pub async fn memory_and_descriptors_are_capped() {
     assert!(rig.log(2).await[0]["peak_memory_bytes"].as_u64().unwrap() > 50 << 20);
 }
 
+pub async fn a_worker_that_is_too_small_can_hang_until_its_timeout() {
+    let rig = Rig::start("--hang-below 3GiB --timeout 2s").await;
+    assert_eq!(rig.error_type(json!({})).await, "Sandbox.Timedout");
+    assert_eq!(rig.log(1).await[0]["faults"][0]["fault"], "hang-below");
+}
+
 pub async fn time_is_capped() {
     let rig = Rig::start("--timeout 200ms").await;
     assert_eq!(

@@ -44,6 +44,7 @@ fn main() {
         sizes::the_configuration_names_the_sizes_and_the_scratch_buckets,
         sizes::each_size_has_its_own_memory_and_its_own_warm_workers,
         sizes::a_worker_gets_no_more_than_its_share_of_a_processor,
+        limits::a_worker_that_is_too_small_can_hang_until_its_timeout,
         limits::time_is_capped,
         limits::callers_over_the_quota_get_429_and_events_wait,
         limits::new_workers_are_rationed,

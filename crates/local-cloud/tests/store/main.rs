@@ -8,9 +8,11 @@ mod dead;
 mod faults;
 mod fleet;
 mod harness;
+mod journal;
 mod limits;
 #[path = "../common/ports.rs"]
 mod ports;
 mod support;
 mod unserved;
+mod uploads;
 mod versions;
