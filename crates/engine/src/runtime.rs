@@ -1,5 +1,6 @@
 //! Ending an asynchronous runtime.
 
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
@@ -9,31 +10,57 @@ const GRACE: Duration = Duration::from_millis(250);
 
 /// Drops the tasks of `runtime`, and waits for its threads unless they are stuck.
 ///
-/// glibc can crash if a thread is detached just as it exits (journal/bugs/crash-at-exit.md).
+/// No thread is ever detached, since glibc can crash if that happens just as the thread exits
+/// (journal/bugs/crash-at-exit.md). Tokio's own timeout detaches them, so another thread joins them, however late.
 pub fn end(runtime: Runtime) {
-    runtime.shutdown_timeout(GRACE);
+    let (ending, ended) = channel::<()>();
+    let joiner = std::thread::spawn(move || drop((runtime, ending)));
+    match ended.recv_timeout(GRACE) {
+        // To drop its handle would detach the joiner.
+        Err(RecvTimeoutError::Timeout) => std::mem::forget(joiner),
+        _ => drop(joiner.join()),
+    }
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::sync::Arc;
-    use std::time::Instant;
-
     use super::*;
 
+    #[expect(unsafe_code, reason = "a thread's attributes have no safe form")]
+    fn is_detached() -> bool {
+        unsafe extern "C" {
+            fn pthread_attr_getdetachstate(of: *const libc::pthread_attr_t, state: *mut i32)
+            -> i32;
+        }
+        let (mut attributes, mut state) = (std::mem::MaybeUninit::uninit(), 0);
+        // SAFETY: the first call fills the attributes that the others read and free.
+        unsafe {
+            assert_eq!(
+                libc::pthread_getattr_np(libc::pthread_self(), attributes.as_mut_ptr()),
+                0
+            );
+            assert_eq!(
+                pthread_attr_getdetachstate(attributes.as_ptr(), &mut state),
+                0
+            );
+            libc::pthread_attr_destroy(attributes.as_mut_ptr());
+        }
+        state == libc::PTHREAD_CREATE_DETACHED
+    }
+
     #[test]
-    fn no_thread_is_let_go_while_it_exits() {
-        let threads = Arc::new(());
-        let held = threads.clone();
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(2)
-            .on_thread_stop(move || {
-                let _held = &held;
-                std::thread::sleep(GRACE / 5);
-            })
-            .build();
-        let began = Instant::now();
-        end(runtime.unwrap());
-        assert!(Arc::strong_count(&threads) == 1 || began.elapsed() >= GRACE);
+    fn threads_that_end_late_are_joined_and_not_waited_for() {
+        let runtime = Runtime::new().unwrap();
+        let ((start, started), (release, released)) = (channel(), channel::<()>());
+        let (tell, told) = channel();
+        runtime.spawn_blocking(move || {
+            start.send(()).unwrap();
+            _ = released.recv();
+            tell.send(is_detached()).unwrap();
+        });
+        started.recv().unwrap();
+        end(runtime);
+        drop(release);
+        assert!(!told.recv().unwrap());
     }
 }
