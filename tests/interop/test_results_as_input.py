@@ -75,7 +75,6 @@ def test_a_conversion_keeps_the_nulls_of_a_result_of_text_and_makes_no_others(pl
     place.sort("--by id --null -", inputs=["in/0"], output="week")
     rows = place.rows("--by x --to parquet", inputs=["week", "in/1"])
     assert [(it["x"], it["s"]) for it in rows] == [(7, "a"), (8, "-"), (10, "b"), (None, None)]
-    assert place.manifest["format"] == 8
     assert place.ids("--by s --to parquet", inputs=["week", "in/1"], output="texts") == [4, 1, 3, 2]
     assert place.ids(CONVERT, "--where=s IS NULL", inputs=["week", "in/1"], output="nulls") == [2]
 

@@ -1,7 +1,6 @@
 """`verify` and the other checks of a result pass what is sound, and nothing else."""
 
 import itertools
-import json
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -50,14 +49,6 @@ def test_one_misread_listing_blames_no_sound_result(skysort, stand_in, true):
     commands = [["verify", "s3://job/out/", "--local"], sort, ["clean", "s3://job/out/"]]
     tried = [next(n for n in itertools.count() if not is_misread(command, n + 1)) for command in commands]
     assert all(tried)
-
-
-def test_a_key_that_files_have_in_two_widths_raises_the_format(skysort, isolated, tmp_path):
-    """0.8.0 would sort its floats by other digits, and call the result wrong."""
-    write(tmp_path / "in", a=pa.array([0.1], pa.float32()), b=pa.array([0.1]))
-    for by, number in [("k", 2), ("took", 7)]:
-        skysort(isolated, "sort", tmp_path / "in", tmp_path / by, "--by", by)
-        assert json.loads((tmp_path / by / "_manifest.json").read_text())["format"] == number
 
 
 def test_clean_asks_no_more_once_its_patience_has_ended(skysort, stand_in):

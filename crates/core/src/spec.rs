@@ -261,7 +261,6 @@ impl JobSpec {
             partitions: _,
             target: self.sink.target,
             keeps_partition_columns: self.sink.keeps_partition_columns,
-            edition: _,
         } = request;
         let levels = request.partitions.len();
         let keyed = request
@@ -328,7 +327,6 @@ impl JobSpec {
             partitions: partitions.collect(),
             target: self.sink.target.clone(),
             keeps_partition_columns: self.sink.keeps_partition_columns,
-            edition: None,
         })
     }
 

@@ -347,12 +347,3 @@ fn a_key_of_json_merges_a_number_with_its_string_only_as_text() {
         }
     }
 }
-
-/// The rows have `fee` and `Fee`, `NA` under `IS NULL`, a word among timestamps, and keys of booleans and long doubles.
-#[test]
-fn an_input_is_verified_by_the_rules_of_the_release_that_sorted_it() {
-    let world = crate::world::World::local();
-    world.put_fixture("0.8.0/odd-feed", "feed");
-    world.put_fixture("0.8.0/odd", "out");
-    world.run("verify out --input feed").ok();
-}

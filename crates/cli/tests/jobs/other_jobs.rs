@@ -362,17 +362,6 @@ fn an_empty_manifest_that_names_no_job_needs_a_record_to_vouch_for_it() {
 }
 
 #[test]
-fn an_empty_manifest_is_stored_as_the_version_before_committed_it() {
-    let world = World::local();
-    world.put("in/a", b"");
-    world.run("sort in out").ok();
-    let manifest = as_of_the_version_before(&world);
-    world.delete("out/_manifest.json");
-    world.run("clean out").ok();
-    assert_eq!(world.get("out/_manifest.json"), manifest);
-}
-
-#[test]
 #[should_panic(expected = "known issue")]
 fn a_late_manifest_does_not_hold_up_the_next_job() {
     let (world, _) = job_under_a_late_manifest(100, "outcome");

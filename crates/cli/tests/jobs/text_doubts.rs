@@ -1,8 +1,5 @@
 //! Text that fits two readings is refused, with the option that settles it. Clear text is sorted.
 
-use skysort_core::formats::job::Job;
-use skysort_core::formats::sealed::{seal, unseal};
-
 use crate::world::World;
 
 /// A world that has these `files`, each a path and its text.
@@ -491,22 +488,4 @@ fn a_line_break_in_the_first_name_of_tsv_does_not_make_a_title() {
     for rows in ["k\tsize\"\n1\t2\n", "k\tsize\n1\t27\"\n"] {
         assert_eq!(sorted("a.tsv", &format!("\"Sales\n{rows}"), "--by k"), rows);
     }
-}
-
-#[test]
-fn a_result_is_the_same_sort_by_the_rules_of_its_own_release() {
-    let world = World::local();
-    world.put("in/a.csv", b"city,v,y\nname,kg,days\nOslo,110,3\n");
-    world.run("sort in out --by city --header").ok();
-    let line = "sort in out --by city";
-    world.run(line).fails(1, &["second line of the header"]);
-    // 0.8.0 took that line for a row unasked.
-    world.edit("out/_job/000001.job.json", |bytes| {
-        let mut job: Job = unseal(bytes).unwrap();
-        job.form.table_mut().unwrap().edition = Default::default();
-        *bytes = seal(&job);
-    });
-    assert!(world.run(line).ok().out.starts_with(b"Already sorted"));
-    world.put("in/b.csv", b"city,v,y\nBern,9,2\n");
-    world.run(line).fails(1, &["a different job", "b.csv"]);
 }

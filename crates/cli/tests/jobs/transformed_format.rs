@@ -7,27 +7,27 @@ const ROWS: &[u8] = br#"{"k":2,"u":{"id":1},"at":"2026-01-01T09:00:00Z"}
 "#;
 
 #[test]
-fn only_the_options_that_change_keys_or_rows_raise_the_format() {
-    for (options, format) in [
-        ("--by k", 2),
-        ("--by K --unique --to parquet", 2),
-        ("--by u.id --partition-by k", 4),
-        ("--by k --partition-by d=day(at)", 4),
-        ("--by k --partition-by at", 6),
-        ("--by u.id", 5),
-        ("--by k --null=-", 5),
-        ("--by k --where k>1", 7),
-        ("--by k --where k>1 --partition-by at", 7),
-        ("--by at --max-bad-rows 1", 5),
-        ("--by at --max-bad-rows 1 --to parquet", 7),
-        ("--by k --drop u", 5),
-        ("--by k --skip-lines 1", 5),
-        ("--by k,u.id --unique-by k", 5),
+fn every_table_has_format_9() {
+    for options in [
+        "--by k",
+        "--by K --unique --to parquet",
+        "--by u.id --partition-by k",
+        "--by k --partition-by d=day(at)",
+        "--by k --partition-by at",
+        "--by u.id",
+        "--by k --null=-",
+        "--by k --where k>1",
+        "--by k --where k>1 --partition-by at",
+        "--by at --max-bad-rows 1",
+        "--by at --max-bad-rows 1 --to parquet",
+        "--by k --drop u",
+        "--by k --skip-lines 1",
+        "--by k,u.id --unique-by k",
     ] {
         let world = World::local();
         world.put("in.jsonl", ROWS);
         world.run(&format!("sort in.jsonl out {options}")).ok();
-        assert_eq!(world.manifest("out").format, format, "{options}");
+        assert_eq!(world.manifest("out").format, 9, "{options}");
         world.run("verify out --input in.jsonl").ok();
     }
 }

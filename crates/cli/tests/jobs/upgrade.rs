@@ -2,7 +2,6 @@
 //! that version wrote them on its stand-in cloud. Those of 0.2.0 had a driver that was interrupted,
 //! and workers that outlived it. The tables were sorted by `id` from two folders, `dt=1` and `dt=2`.
 
-use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::Value;
@@ -58,7 +57,7 @@ fn every_command_takes_a_committed_result() {
         let (world, expected) = world_with(version, "committed");
         let before = world.snapshot();
         assert!(world.run("cat @out/").ok().out == expected);
-        world.run("verify @out/ --input @in/").ok();
+        world.run("verify @out/").ok();
 
         let status = world.run("status @out/ --json").ok().json();
         assert_eq!(status["state"], "committed");
@@ -66,26 +65,13 @@ fn every_command_takes_a_committed_result() {
         assert!(status["invocations"].as_u64() > Some(0) && status["dollars"].as_f64() > Some(0.0));
         world.run("report @out/").ok();
 
-        assert!(
-            world
-                .run("sort @in/ @out/")
-                .ok()
-                .out
-                .starts_with(b"Already sorted")
-        );
         world.run("cancel @out/").fails(1, &["too late"]);
         world.run("clean @out/").ok();
-        // A result that had no mark gets one, and its clean-up a session.
+        // A result that had no mark gets one, and `_SUCCESS`.
         let mut after = world.snapshot();
-        let added: &[&str] = match version {
-            "0.1.0" | "0.2.0" => &["sweep", "session"],
-            "0.3.0" => &["sweep"],
-            _ => &[],
-        };
-        for kind in added {
-            let prefix = format!("out/_job/000001.{kind}-");
-            let is_new = |name: &String| name.starts_with(&prefix) && !before.contains_key(name);
-            assert_eq!(after.extract_if(.., |name, _| is_new(name)).count(), 1);
+        if VERSIONS[..3].contains(&version) {
+            let is_mark = |name: &str| name.contains(".sweep-") || name == "out/_SUCCESS";
+            assert_eq!(after.extract_if(.., |name, _| is_mark(name)).count(), 2);
         }
         assert_eq!(after, before);
 
@@ -98,13 +84,75 @@ fn every_command_takes_a_committed_result() {
 #[test]
 fn a_result_that_is_finished_after_an_upgrade_gets_its_marker() {
     for version in &VERSIONS[6..] {
-        for line in ["clean @out/", "sort @in/ @out/"] {
-            let (world, expected) = world_with(version, "committed");
-            delete_all(&world, &[".sweep-", "_SUCCESS"]);
-            world.run(line).ok();
-            assert_eq!(world.names("_SUCCESS").len(), 1, "{version} {line}");
-            world.assert_result("out", &expected);
+        let (world, expected) = world_with(version, "committed");
+        delete_all(&world, &[".sweep-", "_SUCCESS"]);
+        world.run("clean @out/").ok();
+        assert_eq!(world.names("_SUCCESS").len(), 1, "{version}");
+        world.assert_result("out", &expected);
+    }
+}
+
+#[test]
+fn a_finished_result_is_compared_with_no_input_and_stays_as_it_is() {
+    for version in VERSIONS {
+        // This quota is enough for a cloud driver.
+        let world = World::cloud("--concurrency 16");
+        world.put_fixture("input", "in");
+        world.put_fixture(&format!("{version}/committed"), "out");
+        let before = world.snapshot();
+        for line in [
+            "sort @in/ @out/",
+            "sort @in/ @out/ --restart",
+            "sort @in/ @out/ --dry-run",
+            "sort @in/ @out/ --detach",
+            "sort @absent/ @out/",
+            "resume @out/",
+        ] {
+            let words = [&format!("finished result of skysort {version}")[..]];
+            world.run(line).fails(1, &words);
         }
+        let ran = world.run("verify @out/ --input @in/");
+        ran.fails(1, &[version, "leave out --input"]);
+        assert_eq!(world.snapshot(), before);
+    }
+}
+
+#[test]
+fn a_table_that_has_no_records_is_told_by_its_format() {
+    let world = World::local();
+    world.put_fixture("0.8.0/odd", "out");
+    world.put("in/a.csv", b"id\n1\n");
+    delete_all(&world, &["out/_job/"]);
+    world.run("verify out").ok();
+    let ran = world.run("verify out --input in");
+    ran.fails(1, &["0.9.1 or earlier", "leave out --input"]);
+
+    world.run("sort in new --by id").ok();
+    delete_all(&world, &["new/_job/"]);
+    world.run("verify new --input in").ok();
+}
+
+#[test]
+fn a_result_that_lacks_a_file_is_mended_only_by_its_own_version() {
+    for lost in ["_manifest.json", "-00000001.dat"] {
+        let (world, _) = world_with("0.9.0", "committed");
+        delete_all(&world, &[".sweep-", "_SUCCESS", lost]);
+        let before = world.snapshot();
+        for line in [
+            "sort @in/ @out/",
+            "resume @out/",
+            "clean @out/",
+            "cancel @out/",
+        ] {
+            world.run(line).fails(1, &["only with skysort 0.9.0"]);
+            assert_eq!(world.snapshot(), before, "{line}");
+        }
+        // Whoever has no such version can still be rid of the intermediates.
+        let parts = world.names("out/part-");
+        let ran = world.run("sort @in/ @out/ --restart");
+        ran.fails(1, &["only with skysort 0.9.0", "skysort clean"]);
+        world.run("clean @out/").ok();
+        assert_eq!(world.names("out/part-"), parts);
     }
 }
 
@@ -182,7 +230,11 @@ fn an_unfinished_job_is_resumed_only_by_its_own_version() {
     for version in VERSIONS {
         let (world, _) = world_with(version, "unfinished");
         lose_the_last_part(&world);
-        for line in ["sort @in/ @out/", "sort @in/ @out/ --dry-run"] {
+        for line in [
+            "sort @in/ @out/",
+            "sort @in/ @out/ --dry-run",
+            "resume @out/",
+        ] {
             world.run(line).fails(1, &[version, "--restart"]);
         }
         let advice = String::from_utf8(world.run("status @out/").ok().out).unwrap();
@@ -279,7 +331,7 @@ fn a_compressed_result_opens_and_merges() {
     for version in &VERSIONS[2..] {
         let (world, expected) = world_with(version, "zstd");
         assert!(world.run("cat @out/").ok().out == expected);
-        world.run("verify @out/ --input @in/").ok();
+        world.run("verify @out/").ok();
         world.run("sort @out/ @again/").ok();
         world.assert_result("again", &expected);
     }
@@ -333,45 +385,9 @@ fn a_table_opens_and_merges() {
     }
 }
 
-/// Gives the parts in `out/` the metadata that those of the fixture `result` had.
-fn restore_labels(world: &World, result: &str) {
-    let metadata = fs::read(fixture(&format!("{result}.metadata.json"))).unwrap();
-    let (s3, runtime) = world.s3();
-    for (part, metadata) in serde_json::from_slice::<BTreeMap<String, _>>(&metadata).unwrap() {
-        let put = s3
-            .put_object()
-            .bucket("bucket")
-            .body(world.get(&part).into());
-        (runtime.block_on(put.key(part).set_metadata(metadata).send())).unwrap();
-    }
-}
-
-/// It was sorted under `--unique` from one row with a key and 9,000 with none, which filled several cells.
-fn regains_its_manifest_without_its_dropped_nulls(version: &str) -> bool {
-    let (world, result) = (World::cloud(""), format!("{version}/unique"));
-    world.put_fixture(&result, "out");
-    restore_labels(&world, &result);
-    world.run("verify @out/").ok();
-    world.delete("out/_manifest.json");
-    world.run("clean @out/");
-    !world.names("out/_manifest.json").is_empty()
-}
-
-#[test]
-fn a_result_whose_empty_cells_dropped_nulls_regains_its_manifest() {
-    assert!(regains_its_manifest_without_its_dropped_nulls("0.9.0"));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn so_does_one_of_0_8_0() {
-    let is_regained = regains_its_manifest_without_its_dropped_nulls("0.8.0");
-    assert!(is_regained, "known issue");
-}
-
 /// They were sorted from `feed` with `--by u.id --where n>0 --null=- --max-bad-rows 1`.
 #[test]
-fn results_with_bad_rows_and_partitions_open_merge_and_regain_their_manifests() {
+fn results_with_bad_rows_and_partitions_open_and_merge() {
     for result in [
         "0.7.0-dev/transformed",
         "0.7.0-dev/partitioned",
@@ -381,9 +397,8 @@ fn results_with_bad_rows_and_partitions_open_merge_and_regain_their_manifests() 
         "0.9.0/partitioned",
     ] {
         let world = World::cloud("");
-        world.put_fixture("0.7.0-dev/feed", "feed");
         world.put_fixture(result, "out");
-        world.run("verify @out/ --input @feed/").ok();
+        world.run("verify @out/").ok();
         world.run("sort @out/ @again/ --by u.id").ok();
         let row = world.run("cat @again/ --key 2").ok().json();
         assert_eq!(
@@ -391,12 +406,6 @@ fn results_with_bad_rows_and_partitions_open_merge_and_regain_their_manifests() 
             serde_json::json!({"u": {"id": 2}, "area": "EU", "n": 1.5})
         );
         assert_eq!(world.manifest("again").records, 3);
-
-        restore_labels(&world, result);
-        let manifest = world.get("out/_manifest.json");
-        world.delete("out/_manifest.json");
-        world.run("clean @out/").ok();
-        assert!(world.get("out/_manifest.json") == manifest, "{result}");
     }
 }
 

@@ -13,6 +13,7 @@
 //! | 9 | 0.8 | the manifest's formats 5 and 6, and the values of nested keys in their own types |
 //! | 10 | 0.9 | other rules for storing parts and for typing columns |
 //! | 11 | 0.9.1 | other rules for cancelling and for typing folders |
+//! | 12 | 0.10 | the manifest's format 9, and that no job of an earlier protocol is resumed or mended |
 //!
 //! A field that an earlier protocol lacks has a default where it is declared.
 
@@ -23,6 +24,7 @@ use serde::Deserialize;
 
 use super::Protocol;
 use super::job::{Cause, Failure};
+use super::manifest::{Manifest, TABLE_FORMAT};
 
 impl Protocol {
     /// That of a job whose record names only the release that began it, its `engine`.
@@ -45,15 +47,12 @@ impl Protocol {
     pub fn names_empty_result(self) -> bool {
         self >= Self(6)
     }
+}
 
-    /// Whether such a result gets `_SUCCESS` too.
-    pub fn declares_success(self) -> bool {
-        self >= Self(8)
-    }
-
-    /// Whether its manifests have format 5 where that applies, and the bytes of a nested key in hexadecimal.
-    pub fn describes_transforms(self) -> bool {
-        self >= Self(9)
+impl Manifest {
+    /// Whether it is of a table that a release up to 0.9.1 sorted.
+    pub fn is_earlier_table(&self) -> bool {
+        self.form.table().is_some() && self.format < TABLE_FORMAT
     }
 }
 

@@ -15,26 +15,18 @@ use crate::facts::Rejected;
 use crate::form::Form;
 use crate::names::{JobId, edition_of};
 use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
-use crate::table::{Basis, Column, Format, Profile, Table};
+use crate::table::{Column, Profile, Table};
 
 /// The manifest's own version. Other programs read it, so it does not move with the other formats.
 /// This is that of a result whose files are the input's fixed-width records, end to end.
 const PLAIN_FORMAT: u64 = 1;
-/// The version of a table, or of a result of [`Ties`].
+/// The version of a result of [`Ties`].
 const ENCODED_FORMAT: u64 = 2;
 /// The version of compressed fixed-width records, which a reader of the others would take for
 /// plain ones.
 const COMPRESSED_FORMAT: u64 = 3;
-/// The version of a table whose files lie in folders, and may leave columns to them.
-const PARTITIONED_FORMAT: u64 = 4;
-/// The version of any other table that [is transformed](is_transformed).
-const TRANSFORMED_FORMAT: u64 = 5;
-/// The version of a table in folders whose names have times of day.
-const CLOCKED_FORMAT: u64 = 6;
-/// The version of any table, in folders or not, that [is revised](is_revised).
-const REVISED_FORMAT: u64 = 7;
-/// The version of any table that has [`Table::nulls_of_parts`], without which its input would be misread.
-const NULLED_FORMAT: u64 = 8;
+/// The version of a table. Releases up to 0.9.1 gave one 2, or 4 to 8.
+pub(super) const TABLE_FORMAT: u64 = 9;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;
 /// How much of a key a manifest has, which is all of any fixed-width key.
@@ -245,7 +237,7 @@ impl Manifest {
         bytes
     }
 
-    /// The bytes that versions before 0.4.0 stored, which have no checksum.
+    /// The same without their checksum.
     pub fn encode_unsealed(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("a manifest serializes")
     }
@@ -287,11 +279,11 @@ impl Manifest {
         )?;
         Damage::unless(
             match self.format {
-                PARTITIONED_FORMAT | CLOCKED_FORMAT => self.form.partitioned().is_some(),
-                REVISED_FORMAT | NULLED_FORMAT => self.form.table().is_some(),
-                _ => self.form.partitioned().is_none(),
+                PLAIN_FORMAT | COMPRESSED_FORMAT => self.form.table().is_none(),
+                ENCODED_FORMAT => self.form.partitioned().is_none(),
+                _ => self.form.table().is_some(),
             },
-            "its partitions do not fit its format",
+            "its table does not fit its format",
         )?;
         Damage::unless(
             !has_files || self.form.table().is_none_or(has_its_keys),
@@ -312,39 +304,12 @@ fn check_format(bytes: &[u8]) -> Result<(), Damage> {
     }
     match serde_json::from_slice(bytes).map_err(Damage::new)? {
         Version {
-            format: PLAIN_FORMAT..=NULLED_FORMAT,
+            format: PLAIN_FORMAT..=TABLE_FORMAT,
         } => Ok(()),
         Version { format } => Err(Damage::new(format!(
-            "it has format {format}, and this version of skysort reads format {NULLED_FORMAT}"
+            "it has format {format}, and this version of skysort reads format {TABLE_FORMAT}"
         ))),
     }
-}
-
-/// Whether a reader of [`ENCODED_FORMAT`] would take `table` to have other keys or other rows.
-fn is_transformed(table: &Table) -> bool {
-    !table.paths.is_empty()
-        || !table.edits.is_empty()
-        || table.unique_keys.is_some()
-        || table.skip_lines.is_some()
-}
-
-/// Whether 0.8.0 would take `table` to have other folders, or would read its input by other rules. It knows
-/// no plain marks, no [edition](Table::edition) and no binding of a key. That matters where it gives files of
-/// different kinds one type.
-fn is_revised(table: &Table) -> bool {
-    let edition_matters = table.edits.condition.is_some()
-        || table.edits.may_reject() && table.output == Format::Parquet;
-    table.partitions.iter().any(|it| it.has_plain_marks)
-        || edition_matters && !table.edition.is_first()
-        || table
-            .guesses
-            .bindings
-            .iter()
-            .any(|it| it.is_key && (it.basis == Basis::Files || table.has_parquet))
-}
-
-fn has_clock(table: &Table) -> bool {
-    table.partitions.iter().any(|it| it.clock.is_some())
 }
 
 /// Whether so many `bytes` can be so many `records` of this `form`.

@@ -32,7 +32,7 @@ pub struct Protocol(pub u32);
 
 impl Protocol {
     /// That of the jobs that this program begins.
-    pub const CURRENT: Self = Self(11);
+    pub const CURRENT: Self = Self(12);
 }
 
 /// Stored bytes that are not what was written.

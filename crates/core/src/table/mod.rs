@@ -140,9 +140,6 @@ pub struct Request {
     /// See [`Table::unique_keys`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unique_keys: Option<usize>,
-    /// The rules to read by, if they are those of a job that has committed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub edition: Option<Edition>,
 }
 
 /// A column to sort by, as the input has it.
@@ -527,7 +524,7 @@ impl Request {
 
     /// The rules to read by.
     pub fn edition(&self) -> Edition {
-        self.edition.unwrap_or(Edition::LATEST)
+        Edition::LATEST
     }
 
     /// The columns to sort by. Unless the user says otherwise, lines are sorted as text.
@@ -711,6 +708,7 @@ impl Table {
                 ..Edits::default()
             }),
             is_result: true,
+            edition: Edition::LATEST,
             ..self.clone()
         }
     }

@@ -139,8 +139,8 @@ fn a_later_format_is_refused_by_its_number() {
             4,
         ),
         (
-            Manifest::decode(later("manifest.json", 9).as_bytes()).unwrap_err(),
-            8,
+            Manifest::decode(later("manifest.json", 10).as_bytes()).unwrap_err(),
+            9,
         ),
         (parsers::index(&index).unwrap_err(), 2),
     ];

@@ -29,9 +29,10 @@ impl Parts {
         };
         let renamed = manifest.renamed();
         let index = ManifestIndex::of(&manifest).filter(|it| it.whole().crc32 == crc32);
-        let Some(bytes) = self.encode_as_committed(manifest, crc32) else {
+        let bytes = manifest.encode();
+        if crc32fast::hash(&bytes) != crc32 {
             return Ok(Finding::Disproved(NOT_AS_COMMITTED.to_owned()).into());
-        };
+        }
         self.fix_editions(renamed);
         let store = self.store.clone();
         let prefix = Series::Parts.prefix(self.expected.job);
@@ -54,27 +55,6 @@ impl Parts {
             published_at,
             ..tally
         })
-    }
-
-    /// The bytes of `manifest` that have `crc32`, as this version or an earlier one stores them.
-    fn encode_as_committed(&mut self, mut manifest: Manifest, crc32: u32) -> Option<Vec<u8>> {
-        let find = |manifest: &Manifest| {
-            let encodings = [Manifest::encode, Manifest::encode_unsealed].into_iter();
-            (encodings.map(|encode| encode(manifest))).find(|it| crc32fast::hash(it) == crc32)
-        };
-        let mut found = find(&manifest);
-        if found.is_none() && manifest.job.take().is_some() {
-            found = find(&manifest);
-        }
-        if found.is_some() || !self.expected.is_plain() {
-            return found;
-        }
-        // Versions before 0.5.0 listed no CRC-32 for a plain file.
-        manifest.files.iter_mut().for_each(|file| file.crc32 = None);
-        let bytes = find(&manifest)?;
-        let files = self.receipts.values_mut().flat_map(|it| &mut it.files);
-        files.for_each(|file| file.summary.encoded = None);
-        Some(bytes)
     }
 }
 

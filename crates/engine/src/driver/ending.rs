@@ -124,7 +124,15 @@ impl Errand<'_> {
         };
         Ok(match refusal {
             Refusal::Removed => self.output.removed(),
-            Refusal::Unsound => self.objection.take().expect("a check has failed"),
+            Refusal::Unsound => {
+                let objection = self.objection.take().expect("a check has failed");
+                match self.stored.earlier_release() {
+                    Some(release) => {
+                        (objection.kind()).error(self.output.left_to(release, &objection))
+                    }
+                    None => objection,
+                }
+            }
             Refusal::Newer => ErrorKind::Output.error(format!(
                 "the job at {url} was started by skysort {}, whose records this version could \
                  misread; use that version or a later one",
@@ -261,11 +269,16 @@ impl Output {
         if let Err(error) = &result
             && error.remedies().contains(&Remedy::Restart)
             && Box::pin(self.is_complete(stored)).await == Ok(true)
-            && let Ok(kept) = Box::pin(self.errand(stored, 0).refuse(Refusal::Complete)).await
+            && let Ok(kept) = self.too_late(stored).await
         {
             return Err(error.kind().error(format!("{error}; {kept}")));
         }
         result
+    }
+
+    /// The error of a command that would give up `stored`, which has all its parts.
+    pub async fn too_late(&self, stored: &StoredJob) -> Result<Error> {
+        Box::pin(self.errand(stored, 0).refuse(Refusal::Complete)).await
     }
 
     /// The error of a committed job that cannot make a lost part again, because of `cause`.

@@ -14,6 +14,7 @@ mod assumed;
 mod cat;
 mod clock;
 mod committing;
+mod earlier;
 mod ending;
 mod environment;
 mod files;

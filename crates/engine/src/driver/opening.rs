@@ -13,7 +13,6 @@ use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
 use skysort_core::records::Model;
 use skysort_core::relay;
-use skysort_core::table::Edition;
 use tokio::time::Instant;
 
 use super::clock::Clock;
@@ -27,7 +26,6 @@ use super::relay::Relay;
 use super::sweeping::Sweep;
 use super::{Client, Fleet, SortRequest, check_disk};
 use crate::error::{ErrorKind, Remedy, Result};
-use crate::worker::list::Inputs;
 
 /// A quota below this slows large jobs enough to mention.
 const AMPLE_QUOTA: u32 = 2000;
@@ -104,16 +102,16 @@ impl Client {
         };
         let (listing, latest, fleet) = tokio::join!(
             Listing::read(&access.stores, inputs, layout, request.spec.waivers()),
-            occupant(&output, request.options.restart),
+            any_occupant(&output, request.options.restart),
             fleet
         );
-        let stored = latest.as_ref().ok().and_then(Option::as_ref);
-        let listing = match stored.and_then(|it| as_first_read(request, it)) {
-            Some(inputs) => {
-                Listing::read(&access.stores, &inputs, layout, request.spec.waivers()).await?
-            }
-            None => listing?,
-        };
+        // This comes first, since this release may refuse an input that the job's own took.
+        if let Ok(Some(stored)) = &latest {
+            output
+                .refuse_earlier(stored, request.options.restart)
+                .await?;
+        }
+        let listing = listing?;
         let mut latest = latest?;
         let (mut fleet, queue) = fleet?;
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
@@ -538,17 +536,6 @@ impl Estimate {
     }
 }
 
-/// The inputs of `request`, if the `stored` job has committed under earlier rules for reading rows. Those decide
-/// whether it is the same sort, since later ones may refuse what it took.
-fn as_first_read(request: &SortRequest, stored: &StoredJob) -> Option<Inputs> {
-    let edition = stored.job().ok()?.form.table()?.edition;
-    (stored.is_committed() && !request.options.restart && edition != Edition::LATEST)
-        .then_some(())?;
-    let mut inputs = request.inputs.clone();
-    inputs.table.as_mut()?.edition = Some(edition);
-    Some(inputs)
-}
-
 /// The survey that began `job`, as far as its record tells.
 fn recalled_survey(job: &Job) -> Survey {
     Survey {
@@ -571,10 +558,19 @@ pub(super) fn with_retrieval(prices: Prices, job: &Job) -> Prices {
     prices.with_input(job.files.class_bytes())
 }
 
+/// What [`any_occupant`] gives, unless that is an earlier release's job which no `restart` is to replace.
+pub(super) async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
+    let latest = any_occupant(output, restart).await?;
+    if let Some(stored) = &latest {
+        output.refuse_earlier(stored, restart).await?;
+    }
+    Ok(latest)
+}
+
 /// The latest job in `output`. If there is none, it must be empty. If that job has not committed,
 /// it must hold no manifest, and for a `restart` or a job that has hardly begun, nothing else
 /// that is not its jobs' either.
-pub(super) async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
+async fn any_occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
     // In this order, the files of a job that another driver starts meanwhile are not taken for a
     // stranger's.
     let Some(file) = output.store.find(|file| !is_harmless(file)).await? else {

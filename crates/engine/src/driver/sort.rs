@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Expectation;
 use skysort_core::cost::Bill;
 use skysort_core::form::Form;
-use skysort_core::formats::Protocol;
 use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
 use skysort_core::formats::manifest::Overview;
 use skysort_core::formats::session::{Asked, Request};
@@ -25,6 +23,7 @@ use skysort_units as units;
 use tokio::time::timeout;
 
 use super::committing::Ending;
+use super::earlier::unresumable;
 use super::ledger::Ledger;
 use super::limit::{filters, tell_spent};
 use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
@@ -361,7 +360,7 @@ impl Client {
             tokio::join!(self.interruptible(manifest), self.interruptible(clean));
         if let Err(error) = cleaned {
             // Readers wait for that marker, so it is no mere part of the clean-up.
-            if etags.is_some() && stored.protocol().declares_success() {
+            if etags.is_some() {
                 let mark = async {
                     match output.file(SUCCESS).await? {
                         Some(_) => Ok(()),
@@ -511,22 +510,18 @@ impl Client {
 }
 
 fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
-    let error = if !job.is_runnable() {
-        let (Protocol(then), Protocol(now)) = (job.protocol, Protocol::CURRENT);
-        ErrorKind::Output.error(format!(
-            "the job was started by skysort {} (protocol {then}), and only that version can resume it; \
-             this is {ENGINE_VERSION} (protocol {now})",
-            job.engine
-        ))
-    } else if job.plan.most_memory_bytes() > platform.memory_bytes {
-        let memory = units::memory(job.plan.most_memory_bytes());
-        ErrorKind::Limit
-            .error(format!(
-                "the job was planned for workers with {memory} of memory"
-            ))
-            .with_remedy(Remedy::MemoryAtLeast(job.plan.most_memory_bytes()))
-    } else {
+    if !job.is_runnable() {
+        return Err(unresumable(&job.engine));
+    }
+    let planned = job.plan.most_memory_bytes();
+    if planned <= platform.memory_bytes {
         return Ok(());
-    };
-    Err(error.with_remedy(Remedy::Restart))
+    }
+    let memory = units::memory(planned);
+    Err(ErrorKind::Limit
+        .error(format!(
+            "the job was planned for workers with {memory} of memory"
+        ))
+        .with_remedy(Remedy::MemoryAtLeast(planned))
+        .with_remedy(Remedy::Restart))
 }

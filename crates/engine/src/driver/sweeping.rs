@@ -97,9 +97,7 @@ impl Output {
         checked: Option<Etags>,
     ) -> Result<()> {
         if let Some(etags) = checked {
-            if stored.protocol().declares_success() {
-                self.declare_success().await?;
-            }
+            self.declare_success().await?;
             let (name, payload) = (stored.generation.sweep(job), seal(&etags).into());
             self.store.put(&name, &payload, &Condition::Absent).await?;
         }

@@ -113,6 +113,7 @@ impl Client {
                     // obstacle.
                     let latest = output.latest().await?;
                     let job = latest.as_ref().and_then(|it| it.job().ok());
+                    output.refuse_earlier_input(&manifest, job)?;
                     let (input, pinned) = (
                         as_sorted(input, job, &output.store),
                         job.map(|it| &it.files),

@@ -4,14 +4,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CLOCKED_FORMAT, COMPRESSED_FORMAT, ENCODED_FORMAT, File, Hashed, Manifest, ManifestIndex,
-    NULLED_FORMAT, Overview, PARTITIONED_FORMAT, PLAIN_FORMAT, REVISED_FORMAT, Section,
-    TRANSFORMED_FORMAT, check_files, has_clock, is_revised, is_transformed,
+    COMPRESSED_FORMAT, ENCODED_FORMAT, File, Hashed, Manifest, ManifestIndex, Overview,
+    PLAIN_FORMAT, Section, TABLE_FORMAT, check_files,
 };
 use crate::facts::Sifted;
 use crate::form::Form;
+use crate::formats::Damage;
 use crate::formats::job::Job;
-use crate::formats::{Damage, Protocol};
 use crate::names::{JobId, Series};
 use crate::records::{Edges, Summary, Ties, Totals};
 use crate::safeguard::Safeguard;
@@ -22,8 +21,6 @@ use crate::table::{Column, Compression, Profile, key};
 pub struct Expected {
     /// The job.
     pub job: JobId,
-    /// Its protocol. A manifest that is made again must have the bytes that it had.
-    pub protocol: Protocol,
     /// How its records are read and written.
     pub form: Form,
     /// Its columns, if they are known.
@@ -105,7 +102,6 @@ impl Expected {
     pub fn new(job: &Job, parts: u32, read: Option<Totals>) -> Self {
         Self {
             job: job.id,
-            protocol: job.protocol,
             form: job.form.clone(),
             schema: Vec::new(),
             key_columns: Vec::new(),
@@ -216,21 +212,7 @@ impl Expected {
         )?;
         let head = Manifest {
             format: match self.form.compression() {
-                _ if self
-                    .form
-                    .table()
-                    .is_some_and(|it| !it.nulls_of_parts.is_empty()) =>
-                {
-                    NULLED_FORMAT
-                }
-                _ if self.form.table().is_some_and(is_revised) => REVISED_FORMAT,
-                _ if self.form.table().is_some_and(has_clock) => CLOCKED_FORMAT,
-                _ if self.form.partitioned().is_some() => PARTITIONED_FORMAT,
-                _ if self.protocol.describes_transforms()
-                    && self.form.table().is_some_and(is_transformed) =>
-                {
-                    TRANSFORMED_FORMAT
-                }
+                _ if self.form.table().is_some() => TABLE_FORMAT,
                 Compression::None if self.is_plain() => PLAIN_FORMAT,
                 Compression::None => ENCODED_FORMAT,
                 _ => COMPRESSED_FORMAT,
@@ -347,12 +329,8 @@ impl Expected {
     }
 
     fn values(&self, key: &[u8]) -> Vec<Option<String>> {
-        let columns = match self.protocol.describes_transforms() {
-            true => &self.key_columns,
-            false => &self.schema,
-        };
         match self.form.table() {
-            Some(table) => key::decode_in(columns, &table.keys, key),
+            Some(table) => key::decode_in(&self.key_columns, &table.keys, key),
             None => Vec::new(),
         }
     }

@@ -10,7 +10,7 @@ use skysort_core::commit::{Etags, Finding};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex, Overview};
 use skysort_core::input::InputFile;
-use skysort_core::names::{Generation, JobId, Series, split_partition};
+use skysort_core::names::{Generation, JobId, MANIFEST, Series, split_partition};
 use skysort_core::word;
 
 use super::{Output, StoredJob, load};
@@ -133,6 +133,12 @@ impl Output {
     /// Stores the manifest of a job whose driver committed but did not get that far.
     async fn publish(&self, stored: &StoredJob, crc32: u32) -> Result<Whole> {
         let job = stored.job()?;
+        // Only the job's own release gives its manifest the bytes that it has committed to.
+        if !job.is_runnable() {
+            return Err(
+                ErrorKind::Damaged.error(format!("{} is missing", self.store.url(MANIFEST)))
+            );
+        }
         let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
         parts.takes_unlabelled = true;
         parts.load_editions(stored.generation).await?;
@@ -165,11 +171,8 @@ impl Output {
         Err(match tally.finding {
             Finding::Unread(cells) => self.unread(stored, cells.len()),
             Finding::Damaged { error, .. } => {
-                let how = match job.is_runnable() {
-                    true => "and stores the manifest".to_owned(),
-                    false => format!("but only with skysort {}, which began the job", job.engine),
-                };
-                let cause = format!("{error}; the same sort makes it again, {how}");
+                let cause =
+                    format!("{error}; the same sort makes it again, and stores the manifest");
                 ErrorKind::Damaged.error(self.committed_but(cause))
             }
             finding => self.incomplete(&finding),
@@ -180,16 +183,7 @@ impl Output {
     async fn expected(&self, generation: Generation, job: &Job) -> Result<Expected> {
         let mut stages = Stages::new(&self.store, generation, job, 0);
         load(&mut stages, true).await?;
-        if stages.shape().is_planned() {
-            return Ok(stages.expected()?);
-        }
-        // Version 0.1 stored no stages.
-        let listed = self.store.list(&Series::Parts.prefix(job.id)).await?;
-        let cells = listed
-            .iter()
-            .filter_map(|it| Series::Parts.cell(job.id, &it.path));
-        let count = cells.max().map_or(0, |last| last + 1);
-        Ok(Expected::new(job, count, None))
+        Ok(stages.expected()?)
     }
 
     /// The stored manifest, which must be the one with `crc32` that `job` committed.

@@ -154,7 +154,6 @@ async fn retrieval_fees_count_against_the_allowance() {
 
 fn expected(task: &Task, parts: u32) -> Expected {
     Expected {
-        protocol: skysort_core::formats::Protocol::CURRENT,
         key_columns: Vec::new(),
         sifted: Default::default(),
         together_bytes: Default::default(),
