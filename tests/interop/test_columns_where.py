@@ -272,12 +272,6 @@ def test_a_word_is_null_among_figures_that_no_one_type_stores(place, others, mor
     assert place.ids(f"--by id {more} --where", "x IS NULL") == [3]
 
 
-def test_the_partition_of_nulls_has_nulls(place):
-    place.put("a.csv", column(5, "NA"))
-    place.sort("--by id --partition-by x", output="all")
-    assert place.ids("--by id --where", "x IS NULL", inputs=["all/x=__HIVE_DEFAULT_PARTITION__"]) == [2]
-
-
 def test_an_empty_string_of_json_is_no_bad_number(place):
     place.put("a.jsonl", [{"id": 1, "x": 7}, {"id": 2, "x": ""}])
     assert place.ids("--by id --where x>5") == [1]

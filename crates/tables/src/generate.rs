@@ -22,9 +22,9 @@ pub fn clicks_table(format: Format, compression: Compression) -> Table {
     Table {
         dialect: separator.map(|separator| Dialect {
             separator,
-            quote: None,
             header: Some(Generator::CLICK_COLUMNS.join(&separator.to_string())),
             names: Generator::CLICK_COLUMNS.map(str::to_owned).into(),
+            ..Dialect::default()
         }),
         output: format,
         compression,

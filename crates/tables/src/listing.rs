@@ -192,13 +192,6 @@ impl Listing {
         left
     }
 
-    /// The type of key by which each result that is partitioned by the column `name` has spelt its folders.
-    pub(crate) fn partition_types(&self, name: &str) -> impl Iterator<Item = KeyType> {
-        self.results
-            .iter()
-            .flat_map(move |it| it.partition_types(name))
-    }
-
     /// Notes how the folders in `path` are spelt, unless its `result` remembers how its own input spelt them.
     fn note_spellings(&mut self, path: &str, result: Option<&Table>) {
         let values = Values::in_path(path).unwrap_or_default();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Format;
 
 /// The fields of CSV or TSV.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dialect {
     /// What lies between two fields.
     pub separator: char,
@@ -19,6 +19,9 @@ pub struct Dialect {
     pub header: Option<String>,
     /// The name of each column. Without a header that is its number, from 1.
     pub names: Vec<String>,
+    /// The names in the `#Fields` line of the first sampled log that has one, if there is no header.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub directive: Vec<String>,
 }
 
 impl Dialect {

@@ -651,7 +651,7 @@ impl Table {
 
     /// Whether a header that looks like a row is refused, and so is a first row that looks like more of it.
     pub fn doubts_header(&self) -> bool {
-        !self.guesses.is_header_told && !self.edition.is_first()
+        !self.guesses.is_header_told
     }
 
     /// The keys that tell whether a row is a duplicate.

@@ -298,9 +298,8 @@ fn one_field(name: &str) -> Table {
     Table {
         dialect: Some(Dialect {
             separator: ',',
-            quote: None,
-            header: None,
             names: vec![name.to_owned()],
+            ..Dialect::default()
         }),
         output: Format::Parquet,
         ..Table::new(Format::Csv)

@@ -9,7 +9,7 @@ use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table, find_columns};
 
 use super::align::own_table_of;
-use super::csv::{Syntax, header, second_line, title};
+use super::csv::{Syntax, directive, header, second_line, title};
 use super::fault::{Stop, count_lines};
 use super::folders::top;
 use super::keys::RowMaker;
@@ -377,10 +377,12 @@ pub fn rows_start(table: &Table, text: &[u8], is_last: bool) -> Result<Option<us
         check_skipped(table, text)?;
     }
     let start = skipped + after_bom(&text[skipped..]);
-    match Syntax::of(table).zip(table.dialect.as_ref()) {
-        Some((syntax, dialect)) => header::skip(text, start, is_last, syntax, dialect),
-        None => Ok(Some(start)),
-    }
+    let Some((syntax, dialect)) = Syntax::of(table).zip(table.dialect.as_ref()) else {
+        return Ok(Some(start));
+    };
+    let rows_start = header::skip(text, start, is_last, syntax, dialect)?;
+    directive::check_top(dialect, &text[..rows_start.unwrap_or(0)])?;
+    Ok(rows_start)
 }
 
 /// Refuses to leave out all the `text` of a file, unless that can be the title of no rows.

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use skysort_core::table::{Domain, Format, KeyType, Profile, Quote, Table};
+use skysort_core::table::{Domain, Format, KeyType, Profile, Table};
 
 use super::csv::quoting;
 use super::fault::excerpt;
@@ -28,8 +28,6 @@ pub struct Duplicates {
     converter: Option<Converter>,
     /// The places of the keys whose types may have made different values equal.
     watched: Vec<usize>,
-    /// Those of the keys that folders give to fields, where an empty value is read as a null.
-    folders: Vec<usize>,
     /// The payload of the last row that was kept.
     kept: Vec<u8>,
     /// Its keys as they are written, once a duplicate has needed them.
@@ -60,26 +58,16 @@ impl Duplicates {
         let watched: Vec<usize> = (0..table.identifying_keys().len())
             .filter(is_watched)
             .collect();
-        let is_folder = |&index: &usize| {
-            table.quote() != Quote::None
-                && (table.folders.iter()).any(|it| it.name == table.keys[index].name)
-        };
-        let folders: Vec<usize> = (0..table.identifying_keys().len())
-            .filter(is_folder)
-            .collect();
         Ok(
-            (!watched.is_empty() || !folders.is_empty() || table.guesses.assume_quotes()).then(
-                || Self {
-                    table: table.clone(),
-                    scanner: Scanner::new(table),
-                    typer: (table.output == Format::Parquet).then(|| Typer::new(table)),
-                    converter,
-                    watched,
-                    folders,
-                    kept: Vec::new(),
-                    kept_keys: Vec::new(),
-                },
-            ),
+            (!watched.is_empty() || table.guesses.assume_quotes()).then(|| Self {
+                table: table.clone(),
+                scanner: Scanner::new(table),
+                typer: (table.output == Format::Parquet).then(|| Typer::new(table)),
+                converter,
+                watched,
+                kept: Vec::new(),
+                kept_keys: Vec::new(),
+            }),
         )
     }
 
@@ -149,13 +137,6 @@ impl Duplicates {
                 )
             {
                 clash.get_or_insert_with(|| refusal(&self.table, index, kept, written));
-            } else if written.is_empty() != kept.is_empty() && self.folders.contains(&index) {
-                let name = &self.table.keys[index].name;
-                clash.get_or_insert(Error::Input(format!(
-                    "`{name}` is empty in one row and null in another, and --unique would drop one, \
-                     since an empty field sorts as a null. Give the folder `{name}=` a value, or \
-                     leave it out"
-                )));
             } else if self.table.guesses.assume_quotes()
                 && index < self.table.identifying_keys().len()
                 && let Some(quoted) = only_quoted(written, kept)

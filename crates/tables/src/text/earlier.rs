@@ -128,7 +128,7 @@ pub fn add_parts(table: &mut Table, listing: &Listing, results: &[&Earlier]) {
 
 /// Has the conversion `table` take the words for null of each result of text in `listing` for those, in its parts.
 pub fn add_nulls(table: &mut Table, request: &Request, listing: &Listing) {
-    if table.format == Format::Lines || !request.edition().heeds_results() {
+    if table.format == Format::Lines {
         return;
     }
     for result in (listing.results.iter()).filter(|it| it.table.output != Format::Parquet) {

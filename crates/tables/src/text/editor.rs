@@ -80,8 +80,6 @@ pub struct Place {
     path: Vec<String>,
     /// Its number among their fields, unless they are JSON.
     index: usize,
-    /// Whether it is a key, which is null if it is an empty field.
-    is_key: bool,
 }
 
 impl Place {
@@ -98,20 +96,13 @@ impl Place {
             .iter()
             .position(|it| path == std::slice::from_ref(it))
             .unwrap_or(usize::MAX);
-        let is_key = table.keys.iter().any(|it| table.path(&it.name) == path);
-        Self {
-            path,
-            index,
-            is_key,
-        }
+        Self { path, index }
     }
 
     /// Calls `take` with its value, which is `written` so in a record of `table`.
     #[inline]
     pub fn read<T>(&self, table: &Table, written: &[u8], take: impl FnOnce(Written<'_>) -> T) -> T {
-        let is_empty = || written == b"\"\"" && !self.is_key && !table.edits.is_null(b"");
         match Value::new(written, table, KeyType::Text) {
-            Value::Null if table.dialect.is_some() && is_empty() => take(Written::Field(&[])),
             Value::Null => take(Written::Null),
             Value::Nested => take(Written::Nested),
             Value::String(text) => take(Written::String(&text)),
@@ -306,9 +297,7 @@ impl Editor {
             text.extend_from_slice(value);
         }
         if has_half_pair {
-            if !self.table.edition.is_first() {
-                json::check_half_pairs(&self.table, &text[..end])?;
-            }
+            json::check_half_pairs(&self.table, &text[..end])?;
             json::replace_half_pairs(&mut text);
         }
         self.text = text;
@@ -517,9 +506,7 @@ impl Editor {
 
     #[inline]
     fn is_replaced(&self, written: &[u8]) -> bool {
-        let is_empty = written == b"\"\"" && !self.table.edits.is_null(b"");
         self.replaces_nulls
-            && !is_empty
             && matches!(Value::new(written, &self.table, KeyType::Text), Value::Null)
     }
 

@@ -143,7 +143,12 @@ fn sample_keys<'a>(
             // A header that is repeated is reported as that, and must not make text of its columns.
             if table.edits.projects() || !repeats_header(table, record.bytes()) {
                 for (column, written) in columns.iter_mut().zip(record.values()) {
-                    column.add(&Value::new(written, table, KeyType::Number));
+                    // A quoted empty field is text or a null, as a word for a null is.
+                    let value = Value::new(written, table, KeyType::Number);
+                    column.has_null_word |= written == b"\"\""
+                        && !table.edits.is_null(b"")
+                        && matches!(value, Value::Null);
+                    column.add(&value);
                 }
             }
             Ok(())
@@ -197,7 +202,7 @@ pub fn judge_sample(
     let Some(doubt) = doubt_about(table, census, "") else {
         return Ok(());
     };
-    if is_whole(listing, heads) && !listing.request.edition().is_first() {
+    if is_whole(listing, heads) {
         return Err(Error::Input(doubt));
     }
     let note =

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use skysort_core::table::{Compression, Format, Request, Table};
 
-use super::csv::title;
+use super::csv::{directive, title};
 use super::decoder::{after_bom, rows_start};
 use super::fault::{Stop, count_lines};
 use super::folders::own_table;
@@ -26,7 +26,9 @@ pub struct Head<'a> {
     /// The file's [path](crate::File::path).
     pub path: &'a str,
     text: Bytes,
-    /// How many lines are left out before that.
+    /// The same, with the lines that are left out.
+    unskipped: Bytes,
+    /// How many lines are left out.
     lines_before: u64,
     /// Whether that is all of it.
     pub is_last: bool,
@@ -67,6 +69,7 @@ impl<'a> Head<'a> {
             path,
             lines_before: count_lines(&text[..skipped]),
             text: text.slice(skipped..),
+            unskipped: text,
             is_last,
             ratio,
         })
@@ -94,7 +97,12 @@ impl<'a> Head<'a> {
         &self.text
     }
 
-    /// The number of the line that has the byte `at` in that.
+    /// The names in its `#Fields` line, even if that is left out.
+    pub fn directive(&self) -> Option<Vec<String>> {
+        directive::first(&self.unskipped)
+    }
+
+    /// The number of the line that has the byte `at` in the [whole text](Self::whole_text).
     pub fn line(&self, at: usize) -> u64 {
         self.lines_before + count_lines(&self.text[..at]) + 1
     }

@@ -138,7 +138,6 @@ pub fn infer(
     }
     table.guesses.is_header_told = request.header == Some(true);
     let asked_table = Table {
-        edition: request.edition(),
         edits: request.edits.clone(),
         ..table.clone()
     };
@@ -252,6 +251,9 @@ fn delimited_table(
     if !request.names.is_empty() {
         name_fields(&mut dialect, &request.names)
             .map_err(|what| Error::Input(format!("{}: {what}", head.name())))?;
+    }
+    if dialect.header.is_none() {
+        dialect.directive = heads.iter().find_map(Head::directive).unwrap_or_default();
     }
     let format = match (syntax.separator, named) {
         (b'\t', Some(named)) => named,

@@ -170,6 +170,7 @@ pub fn project_dialect(table: &mut Table) {
             );
             String::from_utf8_lossy(&text).into_owned()
         });
+        dialect.directive.clear();
         table.input_dialect = Some(all);
     }
 }

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use skysort_core::table::{Format, Table};
+use skysort_core::table::{Dialect, Format, Table};
 
-use super::csv::first_line;
+use super::csv::{directive, first_line};
 use super::editor::Editor;
 use super::fault::{Stop, excerpt};
 use super::folders::Completer;
@@ -79,6 +79,8 @@ pub struct Scanner {
     format: Format,
     sets_aside: bool,
     syntax: Option<csv::Syntax>,
+    /// The dialect, if the text has no header.
+    by_position: Option<Box<Dialect>>,
     /// The records that the last scan has set aside.
     pub bad: Vec<Bad>,
 }
@@ -126,6 +128,11 @@ impl Scanner {
             doubts_start: None,
             format: table.format,
             syntax: csv::Syntax::of(table),
+            by_position: table
+                .dialect
+                .clone()
+                .filter(|it| it.header.is_none())
+                .map(Box::new),
             sets_aside: table.edits.sets_aside,
             bad: Vec::new(),
         }
@@ -197,6 +204,11 @@ impl Scanner {
                 _ => break Err(Stop::fault(at, what)),
             }
         };
+        // Where logs were joined, the rows after a line that is set aside may have other columns.
+        if let Some(dialect) = &self.by_position {
+            (self.bad.iter())
+                .try_for_each(|bad| directive::check(dialect, text, bad.range.start))?;
+        }
         if self.sets_aside || self.bad.is_empty() {
             return rest;
         }

@@ -18,7 +18,6 @@ struct Column {
     binding: Binding,
     given: Option<ColumnType>,
     cell: usize,
-    is_of_first_edition: bool,
     /// Whether a row can be kept because it is null.
     is_asked_for_null: bool,
     /// Whether it is compared with anything that has no type of its own.
@@ -56,7 +55,6 @@ impl Filter {
                         )
                     }),
                 is_asked_for_null: condition.asks_for_null(cell),
-                is_of_first_edition: table.edition.is_first(),
                 cell,
                 meets_long_literal: partners.iter().any(|it| !value::is_short(&it.0.text)),
                 meets_text: partners
@@ -90,8 +88,7 @@ impl Filter {
         let column = &mut self.columns[index];
         let cell = &mut self.condition.values.cells[column.cell];
         cell.set_field(column.read(written), written.text());
-        cell.is_word =
-            cell.kind == Kind::Null && written.is_vacant() && !column.is_of_first_edition;
+        cell.is_word = cell.kind == Kind::Null && written.is_vacant();
         if let Some(given) = column.given {
             cell.store_as(given);
         }
@@ -210,8 +207,7 @@ impl Column {
             if domain.is_text()
                 || written.text().is_empty()
                 || basis > Basis::Sample
-                || basis == Basis::Sample
-                    && (bound.is_number() || bound == Kind::Instant && !self.is_of_first_edition)
+                || basis == Basis::Sample && (bound.is_number() || bound == Kind::Instant)
             {
                 return as_text;
             }

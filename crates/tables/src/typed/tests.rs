@@ -82,9 +82,7 @@ pub fn csv_typer() -> Typer {
     Typer::new(&Table {
         dialect: Some(Dialect {
             separator: ',',
-            quote: None,
-            header: None,
-            names: Vec::new(),
+            ..Dialect::default()
         }),
         ..Table::new(Format::Csv)
     })

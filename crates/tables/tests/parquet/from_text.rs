@@ -88,7 +88,7 @@ fn csv_values_arrive_whole() {
 fn keys_read_back_as_they_were_read() {
     assert_eq!(
         converted("id:text", "id,n\n10,1\n9,2\n\"\",3\n"),
-        "{\"id\":\"10\",\"n\":1}\n{\"id\":\"9\",\"n\":2}\n{\"n\":3}\n"
+        "{\"id\":\"\",\"n\":3}\n{\"id\":\"10\",\"n\":1}\n{\"id\":\"9\",\"n\":2}\n"
     );
     assert_eq!(
         converted("id", "id,n\n010,1\n9,2\n"),

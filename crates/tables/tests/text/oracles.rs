@@ -61,9 +61,13 @@ pub fn csv(body: &[u8]) {
         let records: Vec<_> = builder.from_reader(&text[..]).into_byte_records().collect();
         assert_eq!(records.len(), 2);
         let (record, mut expected) = (records[1].as_ref().unwrap(), Vec::new());
-        for (value, descending) in [(&record[2], false), (&record[0], true)] {
+        let keys = [
+            (&record[2], payload.ends_with(b"\""), false),
+            (&record[0], payload.starts_with(b"\""), true),
+        ];
+        for (value, is_quoted, descending) in keys {
             match value {
-                [] => key::null(&mut expected),
+                [] if !is_quoted => key::null(&mut expected),
                 _ => key::text(value, descending, &mut expected),
             }
         }

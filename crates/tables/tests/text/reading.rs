@@ -39,9 +39,9 @@ pub fn table(format: Format, by: &str) -> Table {
     Table {
         dialect: separator.map(|separator| Dialect {
             separator,
-            quote: None,
             header: Some(names.join(&separator.to_string())),
             names: names.to_vec(),
+            ..Dialect::default()
         }),
         keys: keys.collect(),
         ..Table::new(format)

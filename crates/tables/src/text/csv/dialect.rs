@@ -302,9 +302,9 @@ fn dialect(syntax: Syntax, header: Option<String>, names: Vec<String>) -> (Synta
         syntax,
         Dialect {
             separator,
-            quote: None,
             header,
             names,
+            ..Dialect::default()
         },
     )
 }

@@ -2,6 +2,7 @@
 
 pub(super) mod boundary;
 pub(super) mod dialect;
+pub(super) mod directive;
 pub(super) mod escapes;
 pub(super) mod first_line;
 pub(super) mod header;
