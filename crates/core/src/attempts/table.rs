@@ -20,7 +20,7 @@ use crate::allowance::Allowance;
 use crate::cost::{InputReads, Prices, Usage};
 use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::report::Report;
-use crate::scheduler::{Reply, TICK};
+use crate::scheduler::{Reply, Shortages, TICK};
 use crate::step::Kind;
 use crate::tuning::VANISHED;
 
@@ -107,8 +107,8 @@ pub struct AttemptTable {
     pub(super) missing_replies: u32,
     /// The largest allowance that a worker has used up.
     pub(super) exhausted_dollars: f64,
-    /// This command's workers that have run out of memory.
-    pub(crate) out_of_memory: Vec<Launch>,
+    /// Which of this command's workers may have had too little memory.
+    pub(crate) shortages: Shortages,
     pub(super) peers: Peers,
 }
 
@@ -142,7 +142,7 @@ impl AttemptTable {
             replies: 0,
             missing_replies: 0,
             exhausted_dollars: 0.0,
-            out_of_memory: Vec::new(),
+            shortages: Shortages::default(),
             peers: Peers::default(),
         }
     }

@@ -6,7 +6,7 @@ use tracing::debug;
 
 use super::board::Claim;
 use super::sizing::Inputs;
-use super::{Action, Assignment, Scheduler, headroom};
+use super::{Action, Assignment, Scheduler};
 use crate::attempts::{Attempt, Demand, Role};
 use crate::formats::session::{Launch, Reason};
 use crate::names::Series;
@@ -100,7 +100,7 @@ impl Scheduler<'_> {
             has_short_patience: false,
         };
         Launch {
-            memory_bytes: headroom::size(&planned, &self.table.out_of_memory, &self.platform),
+            memory_bytes: (self.table.shortages).size(&planned, &self.platform, &self.tuning),
             ..planned
         }
     }

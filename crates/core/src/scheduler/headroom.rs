@@ -7,9 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::{Reason, Ticket, Tuning};
+use crate::attempts::is_timeout;
 use crate::formats::session::Launch;
 use crate::platform::Platform;
 use crate::step::Kind;
+use crate::tuning::VANISHED;
 
 #[derive(Debug, Default)]
 pub(super) struct Headroom {
@@ -36,17 +39,62 @@ impl Headroom {
     }
 }
 
-/// The size of the worker for `launch`. It is larger than any that has `died` at those cells for want of
-/// memory, if the platform has such a size.
-pub(super) fn size(launch: &Launch, died: &[Launch], platform: &Platform) -> u64 {
-    let overlaps = |other: &&Launch| {
-        (other.kind, other.pass, other.series) == (launch.kind, launch.pass, launch.series)
-            && other.first_cell < launch.first_cell + launch.cells
-            && launch.first_cell < other.first_cell + other.cells
-    };
-    let too_small = died.iter().filter(overlaps);
-    let needed = too_small.fold(launch.memory_bytes, |needed, it| {
-        needed.max(it.memory_bytes + 1)
-    });
-    platform.billed_bytes(needed)
+/// The signs that workers of one command have had too little memory.
+///
+/// Lambda may kill such a worker and say why. But it may also let it hang, and then only its silence
+/// shows, until the kernel or the function's timeout ends it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Shortages {
+    killed: Vec<Launch>,
+    /// The workers that were replaced for their silence, and when.
+    silent: BTreeMap<Ticket, (Launch, Duration)>,
+    /// How many workers of each kind, pass and size have hung.
+    hangs: BTreeMap<(Kind, u8, u64), u32>,
+}
+
+impl Shortages {
+    /// Takes in that the worker of `launch` was killed for the memory that it took.
+    pub fn on_kill(&mut self, launch: Launch) {
+        self.killed.push(launch);
+    }
+
+    /// Takes in that the worker of `ticket` is replaced `now` for its silence.
+    pub fn on_silence(&mut self, now: Duration, ticket: Ticket, launch: Launch) {
+        self.silent.insert(ticket, (launch, now));
+    }
+
+    /// Takes in that the worker of `ticket` has died of `error`. If it had fallen silent, and then lived
+    /// until its timeout or for longer than one that cannot store its record, it hung.
+    pub fn on_death(&mut self, now: Duration, ticket: Ticket, error: &str) {
+        if let Some(&(launch, since)) = self.silent.get(&ticket)
+            && (is_timeout(error) || now >= since + VANISHED)
+        {
+            self.killed.push(launch);
+            let alike = (launch.kind, launch.pass, launch.memory_bytes);
+            *self.hangs.entry(alike).or_default() += 1;
+        }
+    }
+
+    /// The smallest size of worker for `launch` that has not proved too small, or else the largest.
+    pub fn size(&self, launch: &Launch, platform: &Platform, tuning: &Tuning) -> u64 {
+        let overlaps = |other: &&Launch| {
+            (other.kind, other.pass, other.series) == (launch.kind, launch.pass, launch.series)
+                && other.first_cell < launch.first_cell + launch.cells
+                && launch.first_cell < other.first_cell + other.cells
+        };
+        let is_too_small = |size: u64| {
+            let has_size = |other: &&Launch| other.memory_bytes >= size;
+            let silent = self.silent.values().map(|(launch, _)| launch);
+            let hangs = self.hangs.get(&(launch.kind, launch.pass, size));
+            hangs.is_some_and(|&count| count >= tuning.most_hangs)
+                || self.killed.iter().filter(has_size).any(|it| overlaps(&it))
+                || launch.reason != Reason::First
+                    && silent.filter(has_size).filter(overlaps).count() >= tuning.most_silences
+        };
+        let mut size = platform.billed_bytes(launch.memory_bytes);
+        while platform.billed_bytes(size + 1) > size && is_too_small(size) {
+            size = platform.billed_bytes(size + 1);
+        }
+        size
+    }
 }

@@ -83,6 +83,7 @@ use checks::Checks;
 use concurrency::Concurrency;
 use flags::Flags;
 use headroom::Headroom;
+pub(crate) use headroom::Shortages;
 use patience::Patience;
 pub use protocol::{Action, Assignment, Reply};
 use recovery::Leftover;

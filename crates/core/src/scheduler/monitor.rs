@@ -28,6 +28,9 @@ impl Scheduler<'_> {
             Reply::Refused => self.patience.on_answer(),
             Reply::NotStarted(_) | Reply::Lost(_) => {}
         }
+        if let Reply::Died(error) = &reply {
+            self.table.shortages.on_death(self.now, ticket, error);
+        }
         if !self.table.is_open(ticket) {
             return self.table.correct_for_reply(ticket, &reply);
         }
@@ -73,7 +76,7 @@ impl Scheduler<'_> {
         if let Some(attempt) = self.table.open.get(&ticket) {
             let span = attempt.span.clone();
             self.patience.on_out_of_memory(span.step, span.cells.start);
-            self.table.out_of_memory.push(attempt.launch);
+            self.table.shortages.on_kill(attempt.launch);
         }
     }
 
@@ -326,6 +329,9 @@ impl Scheduler<'_> {
             // What became of another driver's workers says nothing of the services now.
             if self.config.has_records && ticket.session == self.table.session() {
                 self.patience.on_outage(attempt.lost.clone());
+            }
+            if attempt.launch.keeps_record && !attempt.is_doubtful() {
+                (self.table.shortages).on_silence(self.now, ticket, attempt.launch);
             }
             self.has_faults = true;
             self.revoke(ticket, Reason::Retry);

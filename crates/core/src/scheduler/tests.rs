@@ -1,6 +1,7 @@
 //! The scheduler as a whole, against scripted workers. The simulator tests it against a cloud.
 
 mod cost;
+mod hanging;
 mod known_issues;
 mod resuming;
 mod waiting;

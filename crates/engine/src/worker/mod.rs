@@ -29,6 +29,8 @@ mod spills;
 mod split;
 mod stop;
 mod table;
+#[cfg(target_os = "linux")]
+mod watchdog;
 
 pub(crate) use fetch::cuts;
 pub use fetch::{Intermediate, packer};

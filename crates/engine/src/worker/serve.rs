@@ -12,6 +12,8 @@ use skysort_core::budget::Budget;
 use skysort_core::records::Layout;
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
+#[cfg(target_os = "linux")]
+use skysort_core::tuning::LONGEST_STANDSTILL;
 use skysort_units as units;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -151,7 +153,14 @@ impl Worker {
                 limits.time_left,
                 limits.memory_bytes,
             )?),
-            None => Answer::Report(self.handle(payload, limits).await.into()),
+            None => {
+                let work = self.handle(payload, limits);
+                #[cfg(target_os = "linux")]
+                let report = super::watchdog::watched(LONGEST_STANDSTILL, work).await?;
+                #[cfg(not(target_os = "linux"))]
+                let report = work.await;
+                Answer::Report(report.into())
+            }
         })
     }
 
