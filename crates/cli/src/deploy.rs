@@ -63,6 +63,9 @@ pub struct Deploy {
     /// Functions that run workers; each starts 1,000 at once [default: one for each 500 of the quota]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MOST_WORKER_FUNCTIONS)))]
     functions: Option<u32>,
+    /// The function is in a VPC that has a gateway endpoint for S3, so jobs may run on it
+    #[arg(long)]
+    vpc_has_s3_endpoint: bool,
     /// The workers' processor, x86_64 or arm64 [default: unchanged, at first this machine's on
     /// Linux, else x86_64]
     #[arg(long)]
@@ -111,6 +114,7 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         driver_role_arn: arguments.driver_role,
         functions: arguments.functions,
         is_alone: false,
+        vpc_has_s3_endpoint: arguments.vpc_has_s3_endpoint,
         permissions_boundary: arguments.permissions_boundary,
         tags: arguments.tags.into_iter().collect(),
         memory_mib: arguments.memory,

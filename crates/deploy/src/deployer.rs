@@ -9,7 +9,7 @@ use skysort_core::names::Scratch;
 use skysort_core::planner::SUGGESTED_SCRATCH_BUCKETS;
 use skysort_core::platform::MemorySizes;
 use skysort_engine::aws::{WholeXml, config_for};
-use skysort_engine::invoker::offer::{DEFAULT_MEMORY_MIB, Offer};
+use skysort_engine::invoker::offer::{DEFAULT_MEMORY_MIB, Offer, VPC_WITH_S3_ENDPOINT};
 
 use crate::access::Grant;
 use crate::buckets::{self, Buckets};
@@ -113,11 +113,17 @@ impl Deployer {
         let forgetting = plan.steps.pop_if(is_late);
 
         // Companions would lack the VPC that someone has put the function in.
-        let is_in_vpc = deployed.as_ref().is_some_and(|it| it.is_in_vpc);
-        if is_in_vpc {
+        let vpc = deployed.as_ref().and_then(|it| it.vpc.as_ref());
+        if vpc.is_some() {
             plan.notes.push(Note::InVpc);
         }
-        let is_alone = request.is_alone || is_in_vpc;
+        let variables = deployed.as_ref().map(|it| &it.settings.other_variables);
+        let is_vpc_in_doubt =
+            vpc.is_some() && vpc != variables.and_then(|it| it.get(VPC_WITH_S3_ENDPOINT));
+        if is_vpc_in_doubt && !request.vpc_has_s3_endpoint {
+            plan.notes.push(Note::MayUseNat);
+        }
+        let is_alone = request.is_alone || vpc.is_some();
         let had_company = deployed
             .as_ref()
             .map(|it| Company::offered(&it.settings.offer))
@@ -128,6 +134,7 @@ impl Deployer {
                 && plan.role_arn.as_ref() == Some(&function.role_arn)
                 && only_adds_access(request, function)
                 && !loses_company
+                && !(is_vpc_in_doubt && request.vpc_has_s3_endpoint)
         });
         if kept.is_some() {
             let is_whole = self.has_as_asked(&plan, request, had_company).await;
@@ -522,13 +529,17 @@ impl Deployer {
             Some(_) => MemorySizes::below((memory_mib as u64) << 20),
             None => MemorySizes::default(),
         };
-        let settings = Settings {
+        let mut settings = Settings {
             memory_mib,
             offer: Offer { sizes, ..offer },
             other_variables: earlier
                 .map(|it| it.other_variables.clone())
                 .unwrap_or_default(),
         };
+        let vpc = deployed.and_then(|function| function.vpc.clone());
+        if let Some(vpc) = vpc.filter(|_| request.vpc_has_s3_endpoint) {
+            (settings.other_variables).insert(VPC_WITH_S3_ENDPOINT.to_owned(), vpc);
+        }
 
         let memo = plan.remembered.as_ref();
         let wanted = Wanted {

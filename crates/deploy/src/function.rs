@@ -16,7 +16,7 @@ use aws_sdk_lambda::types::{
 };
 use skysort_core::names::Scratch;
 use skysort_engine::aws::config_for;
-use skysort_engine::invoker::offer::Offer;
+use skysort_engine::invoker::offer::{Offer, vpc_id};
 pub(crate) use skysort_engine::invoker::offer::TIMEOUT_SECONDS;
 use tokio::time::{Instant, sleep};
 
@@ -95,7 +95,8 @@ pub(crate) struct Existing {
     pub code_sha256: String,
     pub memo: Memo,
     pub tags: Tags,
-    pub is_in_vpc: bool,
+    /// The id of the VPC that someone has put it in.
+    pub vpc: Option<String>,
     companion_of: Option<String>,
     arn: String,
     /// Lambda changes it with every update, and again as that finishes.
@@ -157,9 +158,7 @@ impl Existing {
                 other_variables: variables,
             },
             companion_of,
-            is_in_vpc: function
-                .vpc_config()
-                .is_some_and(|it| !it.subnet_ids().is_empty()),
+            vpc: vpc_id(function.vpc_config()).map(str::to_owned),
             is_current: meant_mib.is_none() && function.description() == Some(DESCRIPTION),
             has_runtime_and_timeout: function.runtime == Some(RUNTIME)
                 && function.timeout == Some(TIMEOUT_SECONDS),

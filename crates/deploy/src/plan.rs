@@ -34,6 +34,9 @@ pub struct Request {
     pub functions: Option<u32>,
     /// Offer no companions, and leave any alone.
     pub is_alone: bool,
+    /// Whether the VPC that the function is in reaches S3 by a gateway endpoint. Jobs are refused until
+    /// a deploy has said so.
+    pub vpc_has_s3_endpoint: bool,
     /// The workers' processor.
     pub architecture: Option<Architecture>,
     /// The worker to upload, instead of finding or building one.
@@ -136,6 +139,10 @@ pub enum Note {
         "The function is in a VPC, which others would lack, so it gets no extra functions and no function for drivers."
     )]
     InVpc,
+    #[error(
+        "It runs no job for now, since a NAT gateway would add $140 or more for each TB that is sorted. Give its subnets a gateway endpoint for S3, which is free, and deploy with --vpc-has-s3-endpoint."
+    )]
+    MayUseNat,
     #[error(
         "Some of the deployment's other functions, if they still exist, are left alone: these credentials may not look at them."
     )]

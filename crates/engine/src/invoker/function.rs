@@ -11,7 +11,7 @@ use skysort_core::measured::Measured;
 use skysort_core::platform::{MemorySizes, Platform};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::offer::Offer;
+use super::offer::{Offer, VPC_WITH_S3_ENDPOINT, vpc_id};
 use crate::error::{Error, ErrorKind, Remedy, Result, describe};
 
 /// The variable that holds a function's speeds. `deploy` keeps it, as it does any other's.
@@ -79,6 +79,18 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Offe
     };
     let memory_bytes = (memory_mib as u64) << 20;
     let variables = variables(settings.environment(), function)?;
+    // Only EC2's rights would show the VPC's routes, so the user is asked.
+    if let Some(vpc) = vpc_id(settings.vpc_config())
+        && variables.get(VPC_WITH_S3_ENDPOINT).map(String::as_str) != Some(vpc)
+    {
+        return Err(ErrorKind::Setup.error(format!(
+            "the function {function} is in the VPC {vpc}, and may reach S3 through a NAT gateway, which \
+             would add $140 or more for each TB that is sorted; take the function out of the VPC, or give \
+             its subnets a gateway endpoint for S3, which is free, and then run \
+             `skysort deploy --function {} --vpc-has-s3-endpoint`",
+            &unqualified(function)[name_start(function)..]
+        )));
+    }
     let mut offer = Offer::from_variables(&variables);
     // The sizes and the other functions hold the latest code, which a named version need not.
     if unqualified(function) != function {

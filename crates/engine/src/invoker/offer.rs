@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 
+use aws_sdk_lambda::types::VpcConfigResponse;
 use skysort_core::functions::MOST_WORKER_FUNCTIONS;
 use skysort_core::names::Scratch;
 use skysort_core::platform::MemorySizes;
@@ -11,6 +12,9 @@ use skysort_core::platform::MemorySizes;
 pub const DEFAULT_MEMORY_MIB: i32 = 2048;
 /// The time limit that `deploy` gives every function.
 pub const TIMEOUT_SECONDS: i32 = 900;
+
+/// The variable that names a VPC which the user has said to reach S3 by a gateway endpoint.
+pub const VPC_WITH_S3_ENDPOINT: &str = "SKYSORT_VPC_WITH_S3_ENDPOINT";
 
 const SIZES: &str = "SKYSORT_SIZES";
 const SCRATCH: &str = "SKYSORT_SCRATCH";
@@ -29,6 +33,12 @@ pub struct Offer {
     pub extra_functions: u32,
     /// The name of the function that runs drivers.
     pub driver: Option<String>,
+}
+
+/// The id of the VPC that a function with this `config` is in. One that has left its VPC has no subnets.
+pub fn vpc_id(config: Option<&VpcConfigResponse>) -> Option<&str> {
+    let vpc = config?;
+    (!vpc.subnet_ids().is_empty()).then(|| vpc.vpc_id().unwrap_or_default())
 }
 
 /// The alias of the version that has `memory_bytes`.

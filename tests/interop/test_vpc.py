@@ -1,0 +1,62 @@
+"""A function that someone has put in a VPC, against moto."""
+
+import json
+import urllib.request
+
+import pytest
+import test_deploy
+from support import client, serving
+from test_deploy import LOCATIONS
+
+deploy = test_deploy.deploy
+
+SORT = ["sort", "s3://data/raw/", "s3://data/sorted/", "--record-size", 100, "--dry-run"]
+
+
+@pytest.fixture
+def network(moto):
+    """moto with a quota, and a function whose VPC the test chooses."""
+    vpc = {}
+
+    def answer(exchange):
+        resource = exchange.path.rstrip("/").split("/")[-1]
+        if resource == "account-settings":
+            return exchange.reply(200, {"AccountLimit": {"UnreservedConcurrentExecutions": 100}})
+        if exchange.command != "GET" or resource not in ("skysort", "configuration") or not vpc:
+            return exchange.forward(moto["AWS_ENDPOINT_URL"])
+        request = urllib.request.Request(moto["AWS_ENDPOINT_URL"] + exchange.path, headers=dict(exchange.headers))
+        with urllib.request.urlopen(request) as reply:
+            function = json.load(reply)
+        function.get("Configuration", function)["VpcConfig"] = vpc
+        return exchange.reply(200, function)
+
+    with serving(answer) as url:
+        yield moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, vpc
+
+
+def test_no_job_starts_in_a_vpc_until_a_deploy_says_that_it_has_an_endpoint(deploy, skysort, moto, network):
+    env, vpc = network
+    deploy(*LOCATIONS, "--memory", "512MiB", "--scratch-buckets", 1)
+    s3 = client("s3", moto)
+    s3.put_object(Bucket="data", Key="raw/a.dat", Body=bytes(range(100)) * 50)
+
+    def is_refused():
+        return "NAT gateway" in skysort(env, *SORT).stderr
+
+    assert not is_refused()
+    vpc.update(VpcId="vpc-1", SubnetIds=["subnet-1"])
+    refusal = skysort(env, *SORT[:-1], status=1).stderr
+    assert "vpc-1" in refusal and "skysort deploy --function skysort --vpc-has-s3-endpoint" in refusal
+    assert [it["Key"] for it in s3.list_objects_v2(Bucket="data")["Contents"]] == ["raw/a.dat"]
+
+    assert "--vpc-has-s3-endpoint" in deploy(env=env).stderr
+    assert is_refused()
+    deploy(*LOCATIONS, "--vpc-has-s3-endpoint", env=env)
+    assert not is_refused()
+    assert "NAT" not in deploy("--memory", "640MiB", env=env).stderr
+    assert not is_refused()
+
+    vpc.update(VpcId="vpc-2")
+    assert is_refused()
+    vpc.update(VpcId="", SubnetIds=[])
+    assert not is_refused()
