@@ -1,11 +1,9 @@
 //! How much an unfinished job keeps in the store.
 
+use skysort_engine::cost::STORED_GB_MONTH;
 use skysort_engine::plan::PassProgress;
 
 use crate::human;
-
-/// S3 Standard's list price in us-east-1.
-const DOLLARS_PER_GB_MONTH: f64 = 0.023;
 
 /// The size of a job's intermediates and parts.
 pub struct Holding {
@@ -31,7 +29,7 @@ impl Holding {
     pub fn words(&self) -> String {
         let bound = if self.is_counted { "" } else { "up to about " };
         let size = format!("{bound}{}", human::bytes(self.bytes));
-        let dollars = self.bytes as f64 / 1e9 * DOLLARS_PER_GB_MONTH;
+        let dollars = self.bytes as f64 / 1e9 * STORED_GB_MONTH;
         match self.on_s3 {
             true => format!("{size} of storage, at {} a month", human::dollars(dollars)),
             false => format!("{size} of disk"),

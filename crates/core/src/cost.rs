@@ -14,6 +14,9 @@ const ARM64_GB_SECOND: f64 = 0.000_013_333_4;
 const INVOCATION: f64 = 0.20 / 1e6;
 const GET: f64 = 0.0004 / 1e3;
 const PUT: f64 = 0.005 / 1e3;
+/// A GB in S3 Standard for a month.
+pub const STORED_GB_MONTH: f64 = 0.023;
+const MONTH_S: f64 = 30.0 * 86_400.0;
 const DOWNLOAD_GIB: f64 = 0.09;
 
 /// The processor of a function, which sets the price of its time.
@@ -51,6 +54,9 @@ pub struct Usage {
     pub invocations: u64,
     /// Their memory in GiB, times their seconds.
     pub gb_seconds: f64,
+    /// The GiB of intermediates in the store, times their seconds there.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stored_gb_seconds: f64,
 }
 
 /// Reads of the input, for which some storage classes charge a retrieval fee.
@@ -72,6 +78,8 @@ pub struct Prices {
     input_gib: f64,
     /// On top of `get`.
     input_get: f64,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    stored_gb_second: f64,
 }
 
 /// What some work used, and what that costs.
@@ -91,6 +99,9 @@ pub struct Bill {
     pub write_dollars: f64,
     /// What the input's storage classes add.
     pub retrieval_dollars: f64,
+    /// The price of keeping the intermediates.
+    #[serde(default)]
+    pub storage_dollars: f64,
     /// Whether some of its figures were counted by nobody, so that the truth may be far from them.
     pub is_estimate: bool,
     /// How much less the truth may be.
@@ -132,12 +143,18 @@ impl Usage {
             throttled: self.throttled.saturating_sub(part.throttled),
             invocations: self.invocations.saturating_sub(part.invocations),
             gb_seconds: self.gb_seconds - part.gb_seconds,
+            stored_gb_seconds: self.stored_gb_seconds - part.stored_gb_seconds,
         }
     }
 
     /// Adds `seconds` of a function with `memory_bytes`.
     pub fn add_time(&mut self, memory_bytes: u64, seconds: f64) {
         self.gb_seconds += gib(memory_bytes) * seconds;
+    }
+
+    /// Adds `seconds` for which intermediates of so many `bytes` are kept.
+    pub fn add_storage(&mut self, bytes: u64, seconds: f64) {
+        self.stored_gb_seconds += gib(bytes) * seconds;
     }
 }
 
@@ -147,6 +164,7 @@ impl Prices {
         Self {
             get: GET,
             put: PUT,
+            stored_gb_second: STORED_GB_MONTH / MONTH_S,
             ..Self::default()
         }
     }
@@ -197,6 +215,7 @@ impl Prices {
             write_dollars: (usage.requests.put + usage.requests.list) as f64 * self.put,
             retrieval_dollars: gib(input.bytes) * self.input_gib
                 + input.requests as f64 * self.input_get,
+            storage_dollars: usage.stored_gb_seconds * self.stored_gb_second,
             ..Bill::default()
         }
     }
@@ -215,6 +234,7 @@ impl Bill {
             + self.read_dollars
             + self.write_dollars
             + self.retrieval_dollars
+            + self.storage_dollars
     }
 
     /// The same bill, for work that is only known to lie between the `least` and the `most`.
@@ -259,6 +279,7 @@ impl AddAssign for Usage {
         self.requests += other.requests;
         self.throttled += other.throttled;
         self.invocations += other.invocations;
+        self.stored_gb_seconds += other.stored_gb_seconds;
         self.gb_seconds += other.gb_seconds;
     }
 }
@@ -279,6 +300,7 @@ impl AddAssign for Bill {
         self.read_dollars += other.read_dollars;
         self.write_dollars += other.write_dollars;
         self.retrieval_dollars += other.retrieval_dollars;
+        self.storage_dollars += other.storage_dollars;
         self.is_estimate |= other.is_estimate;
         self.below += other.below;
         self.above += other.above;
@@ -296,6 +318,10 @@ impl Sum for Bill {
 /// The price of downloading `bytes` from S3 to the internet.
 pub fn download_dollars(bytes: u64) -> f64 {
     gib(bytes) * DOWNLOAD_GIB
+}
+
+fn is_zero(value: &f64) -> bool {
+    *value == 0.0
 }
 
 /// AWS bills by the binary gigabyte.

@@ -16,8 +16,8 @@ use aws_sdk_lambda::types::{
 };
 use skysort_core::names::Scratch;
 use skysort_engine::aws::config_for;
-use skysort_engine::invoker::offer::{Offer, vpc_id};
 pub(crate) use skysort_engine::invoker::offer::TIMEOUT_SECONDS;
+use skysort_engine::invoker::offer::{Offer, vpc_id};
 use tokio::time::{Instant, sleep};
 
 use crate::error::if_exists;

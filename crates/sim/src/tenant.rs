@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use skysort_core::cost::Usage;
-use skysort_core::names::{MANIFEST, PART, Series};
+use skysort_core::names::{MANIFEST, PART, Series, WORK};
 use skysort_core::plan::Blocks;
 use skysort_core::queue::QUEUE;
 use tokio_util::task::TaskTracker;
@@ -196,6 +196,14 @@ impl Tenant {
         let mut bill = self.bill.lock();
         bill.invocations += 1;
         bill.add_time(memory_bytes, length.as_secs_f64());
+    }
+
+    /// Bills the time for which `object` has been kept, if it is an intermediate.
+    pub fn bill_storage(&self, key: &str, object: &Object) {
+        if key.contains(WORK) {
+            let time = self.world.elapsed() - object.written_at;
+            (self.bill.lock()).add_storage(object.bytes, time.as_secs_f64());
+        }
     }
 
     /// Notes a freeze of some `length` that begins now, in a function that has so much `time_left`.

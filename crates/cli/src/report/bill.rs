@@ -32,6 +32,11 @@ pub fn section(bill: &Bill) -> Markup {
             human::bytes(bill.input.bytes),
             bill.retrieval_dollars,
         ),
+        (
+            "S3 GB-seconds of intermediates",
+            count(usage.stored_gb_seconds.ceil() as u64),
+            bill.storage_dollars,
+        ),
     ];
     html! {
         h2 { "Bill" }
@@ -48,7 +53,7 @@ pub fn section(bill: &Bill) -> Markup {
             }
         }
         p.note {
-            "At the list prices of us-east-1, without storage or the free tier. "
+            "At the list prices of us-east-1, without the result's storage or the free tier. "
             (human::count(requests.delete, "delete")) " and "
             (human::count(usage.throttled, "refused request")) " were free."
         }

@@ -6,6 +6,7 @@
 //! Under a cost limit each worker is given an allowance, which it keeps to by itself. The closed
 //! rows and the allowances of the open ones never add up to more than the limit.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::attempt::{Attempt, State, Ticket};
@@ -44,13 +45,14 @@ const UNSAVED: Usage = Usage {
     throttled: 0,
     invocations: 0,
     gb_seconds: 0.0,
+    stored_gb_seconds: 0.0,
 };
 
 /// What one session has used.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Account {
     pub prices: Prices,
-    /// What is in no row: its driver's own requests, and workers that were too many to list.
+    /// What is in no row: its driver's own requests, storage while that led, and workers that were too many to list.
     pub unlisted: (Usage, InputReads),
     /// The sum over its closed rows.
     closed: (Usage, InputReads),
@@ -195,7 +197,19 @@ impl AttemptTable {
 
     /// Takes in all the requests that this driver has made itself.
     pub fn set_driver_usage(&mut self, usage: Usage) {
-        self.account(self.session).unlisted.0 = usage;
+        let own = &mut self.account(self.session).unlisted.0;
+        *own = Usage {
+            stored_gb_seconds: own.stored_gb_seconds,
+            ..usage
+        };
+    }
+
+    /// Books the keeping, for so much `time`, of all that the job's workers have stored in `passes`.
+    pub(crate) fn book_storage(&mut self, passes: &BTreeSet<u8>, time: Duration) {
+        let entries = (self.closed.values()).chain(self.open.values().map(|it| &it.entry));
+        let kept = entries.filter(|it| passes.contains(&it.pass));
+        let bytes = kept.map(|it| it.written_bytes).sum();
+        (self.account(self.session).unlisted.0).add_storage(bytes, time.as_secs_f64());
     }
 
     /// Takes in what this driver, which runs in a function, knows of its `relay`.

@@ -539,7 +539,7 @@ impl AttemptEntry {
             requests: self.requests,
             throttled: self.throttled.into(),
             invocations: 1,
-            gb_seconds: 0.0,
+            ..Usage::default()
         };
         usage.add_time(self.memory_bytes, self.billed_s.into());
         usage

@@ -108,8 +108,15 @@ impl Forecast {
             ending: Ending::default(),
             usage: Usage::default(),
         };
+        let mut stored_bytes = 0.0;
         for (number, pass) in passes.iter().enumerate() {
-            model.add(pass, &passes[number + 1..]);
+            let (later, began_s) = (&passes[number + 1..], model.ending.last_s);
+            model.add(pass, later);
+            // Intermediates pile up at an even pace, and are kept until the job ends.
+            let added_bytes = f64::from(!later.is_empty()) * pass.stored_bytes;
+            let mean_bytes = stored_bytes + added_bytes / 2.0;
+            (model.usage).add_storage(mean_bytes as u64, model.ending.last_s - began_s);
+            stored_bytes += added_bytes;
         }
         let files = problem.files as f64;
         let parts = passes[passes.len() - 1].objects;

@@ -96,6 +96,7 @@ pub use tuning::{Tuning, TuningError};
 pub use crate::attempts::Ticket;
 use crate::attempts::{Attempt, AttemptTable, LONGEST_GAP, Role};
 pub use crate::formats::session::{Limit, Reason};
+use crate::names::Series;
 use crate::platform::Platform;
 use crate::step::{PassOutlook, Step, StepId};
 use crate::task::Stop;
@@ -330,7 +331,19 @@ impl<'t> Scheduler<'t> {
         } else {
             self.patience.on_wake();
         }
+        if self.leads && self.table.now().as_secs() > self.now.as_secs() {
+            let seconds = self.table.now().as_secs() - self.now.as_secs();
+            self.book_storage(Duration::from_secs(seconds));
+        }
         self.now = self.table.now();
+    }
+
+    /// Bills the intermediates that are stored now for so much `time`. They are kept until the job ends.
+    fn book_storage(&mut self, time: Duration) {
+        let is_kept = |it: &&Step| matches!(it.series, Some(Series::Runs(_) | Series::Merged(_)));
+        let steps = self.board.steps().iter().filter(is_kept);
+        let passes = steps.map(|step| step.pass).collect();
+        self.table.book_storage(&passes, time);
     }
 
     /// Whether slots are held, but only in case their workers are frozen: those have stored their last

@@ -74,7 +74,12 @@ mod tests {
             Ok("working") => return watched(LIMIT, tokio::time::sleep(2 * LIMIT)).await.unwrap(),
             Ok("hanging") => return watched(LIMIT, async { stand_still() }).await.unwrap(),
             // Lambda freezes a process between its invocations.
-            Ok(_) => return watched(LIMIT, async {}).await.map(|()| stand_still()).unwrap(),
+            Ok(_) => {
+                return watched(LIMIT, async {})
+                    .await
+                    .map(|()| stand_still())
+                    .unwrap();
+            }
             Err(_) => {}
         }
         let children = ["working", "hanging", "idle"].map(|state| {

@@ -53,7 +53,7 @@ fn divide(session: &mut Map<String, Value>, total: Usage) -> Result<()> {
             requests,
             throttled: old.throttled.into(),
             invocations: 1,
-            gb_seconds: 0.0,
+            ..Usage::default()
         });
         let reason = if old.repeat {
             Reason::Retry
