@@ -1,7 +1,6 @@
 """However late a worker's request arrives, it puts no file beside a result."""
 
 import json
-import os
 import re
 import threading
 import uuid
@@ -9,7 +8,7 @@ from urllib.parse import unquote_to_bytes
 
 import pytest
 from killing import deliver, kill_at
-from support import START_SECONDS, assert_result, client, expect, known_issue, running, serving, upload_records
+from support import assert_result, client, expect, known_issue, serving, upload_records
 
 
 def landing(name):
@@ -229,80 +228,54 @@ def refusing(pattern, status, code, env):
     return serving(answer)
 
 
-@pytest.mark.parametrize(("status", "code"), [(403, "AccessDenied"), (404, "NoSuchUpload"), (500, "InternalError")])
-def test_nor_does_a_part_where_uploads_cannot_be_listed(skysort, stand_in, status, code):
-    job = Job(stand_in)
-    expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
-    with refusing(r"GET .*\?uploads", status, code, stand_in) as url:
-        env = stand_in | {"AWS_ENDPOINT_URL": url}
-        late = kill_at(landing("/part-"), env, *job.sort)
-        skysort(env, "cancel", job.output)
-        assert deliver(late, stand_in) == 404
-        skysort(env, *job.sort, "--restart")
-    assert_result(job.s3, job.bucket, "out/", expected)
-    assert not job.names("/_work/")
+UNREVOCABLE = [
+    (r"DELETE .*uploadId", 403, "AccessDenied", "s3:AbortMultipartUpload"),
+    (r"DELETE .*uploadId", 501, "NotImplemented", "NotImplemented"),
+    (r"GET .*\?uploads", 403, "AccessDenied", "s3:ListBucketMultipartUploads"),
+    (r"GET .*\?uploads", 404, "NoSuchUpload", "404"),
+]
 
 
-def test_a_cancel_that_may_not_abort_an_upload_says_so(skysort, stand_in):
-    job = Job(stand_in)
+@pytest.mark.parametrize(("refused", "status", "code", "cause"), UNREVOCABLE)
+def test_no_job_begins_whose_uploads_could_not_be_revoked(skysort, job, refused, status, code, cause):
     upload_records(job.s3, job.bucket, ["in/a"], 1000)
-    kill_at(landing("/part-"), stand_in, *job.sort)
-    with refusing(r"DELETE .*uploadId", 403, "AccessDenied", stand_in) as url:
-        told = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output, "--patience=10s").stderr
-    assert "can still become a file" in told and "s3:AbortMultipartUpload" in told
+    with refusing(refused, status, code, job.env) as url:
+        told = skysort(job.env | {"AWS_ENDPOINT_URL": url}, *job.sort, "--patience=3s", status=1).stderr
+    assert cause in told and "list and abort them" in told
+    assert not job.names() and not job.uploads()
 
 
-NO_ABORTS = r"DELETE .*uploadId"
-NOR_LISTINGS = NO_ABORTS + r"|GET .*\?uploads"
-
-
-@pytest.mark.parametrize("denied", [NO_ABORTS, NOR_LISTINGS])
-def test_a_late_part_does_not_land_where_it_cannot_be_aborted(skysort, job, denied):
+@pytest.mark.parametrize(("refused", "status", "code", "cause"), UNREVOCABLE)
+@pytest.mark.parametrize("is_cancelled", [True, False])
+def test_nor_is_one_ended_or_resumed(skysort, stand_in, is_cancelled, refused, status, code, cause):
+    job = Job(stand_in)
     expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
-    with refusing(denied, 403, "AccessDenied", job.env) as url:
-        env = job.env | {"AWS_ENDPOINT_URL": url}
-        late = kill_at(landing("/part-"), env, *job.sort)
-        skysort(env, "cancel", job.output, "--patience=10s")
-    deliver(late, job.env)
+    late = kill_at(landing("/part-"), stand_in, *job.sort)
+    command = ["cancel", job.output] if is_cancelled else job.sort
+    with refusing(refused, status, code, stand_in) as url:
+        assert cause in skysort(stand_in | {"AWS_ENDPOINT_URL": url}, *command, "--patience=3s", status=1).stderr
     assert not job.names("/part-")
-    skysort(job.env, *job.sort, "--restart")
+    skysort(stand_in, *command)
+    assert deliver(late, stand_in) == 404
+    if is_cancelled:
+        assert not job.names("/part-")
+        skysort(stand_in, *job.sort, "--restart")
     assert_result(job.s3, job.bucket, "out/", expected)
 
 
-def test_nor_does_one_whose_piece_was_slow_if_uploads_cannot_be_listed_either(skysort, stand_in):
-    job, completions = Job(stand_in), []
-    has_note, has_asked, is_cancelled, has_piece = (threading.Event() for _ in range(4))
-    upload_records(job.s3, job.bucket, ["in/a"], 1000)
-
-    def answer(exchange):
-        request = f"{exchange.command} {exchange.path}"
-        is_piece = re.match(r"PUT .*/part-.*uploadId", request)
-        if is_piece or has_asked.is_set():
-            (is_cancelled if is_piece else has_piece).wait(START_SECONDS)
-        if re.match(landing("/part-"), request):
-            completions.append(exchange)
-            return exchange.reply(400)
-        if re.match(r"PUT .*/uploads/", request):
-            has_note.set()
-        # The last of a worker's reads, before it takes its part to be wanted.
-        is_asking = has_note.is_set() and re.match(r"HEAD .*\.job\.json", request)
-        exchange.forward(url)
-        if is_asking:
-            has_asked.set()
-        if is_piece:
-            has_piece.set()
-        return None
-
-    with refusing(NOR_LISTINGS, 403, "AccessDenied", stand_in) as url, serving(answer) as slow:
-        command = [os.environ["SKYSORT"], *job.sort, "--patience=5m"]
-        with running(command, stand_in | {"AWS_ENDPOINT_URL": slow}) as sort:
-            assert has_asked.wait(START_SECONDS)
-            skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output, "--patience=10s")
-            is_cancelled.set()
-            sort.wait(START_SECONDS)
-    for late in completions:
-        deliver(late, stand_in)
-    assert not job.names("/part-")
+@pytest.mark.parametrize(
+    ("refused", "status", "code"),
+    [(r"POST .*/part-.*uploadId", 501, "NotImplemented"), (r"POST .*/part-.*\?uploads", 400, "InvalidRequest")],
+)
+def test_a_store_that_refuses_a_parts_upload_gets_no_plain_write_of_it(skysort, stand_in, refused, status, code):
+    job = Job(stand_in)
+    expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
+    with refusing(refused, status, code, stand_in) as url:
+        told = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, *job.sort, status=1).stderr
+    assert code in told and "multipart uploads" in told
+    assert not job.names("/part-") and not job.uploads()
+    skysort(stand_in, *job.sort)
+    assert_result(job.s3, job.bucket, "out/", expected)
 
 
 def test_an_upload_that_cannot_be_aborted_does_not_keep_the_others_open(skysort, stand_in):
@@ -312,22 +285,10 @@ def test_an_upload_that_cannot_be_aborted_does_not_keep_the_others_open(skysort,
     stem = re.search(r"out/part-\w+-", late.path)[0]
     for cell in range(1, 1100):
         job.s3.create_multipart_upload(Bucket=job.bucket, Key=f"{stem}{cell:08}.dat")
-    with refusing(r"(DELETE|PUT) .*/part-\w+-00000001", 400, "KeyTooLongError", stand_in) as url:
-        told = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output).stderr
-    assert "cannot be aborted" in told
+    with refusing(r"DELETE .*/part-\w+-00000001", 400, "InvalidRequest", stand_in) as url:
+        told = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output, status=1).stderr
+    assert f"{stem}00000001.dat" in told
     assert job.uploads() == [f"{stem}00000001.dat"]
-
-
-@known_issue
-def test_a_late_part_does_not_land_on_a_store_that_has_no_uploads(skysort, stand_in):
-    job = Job(stand_in)
-    upload_records(job.s3, job.bucket, ["in/a"], 1000)
-    with refusing(r"POST .*/part-.*\?uploads", 501, "NotImplemented", stand_in) as url:
-        env = stand_in | {"AWS_ENDPOINT_URL": url}
-        late = kill_at(landing("/part-"), env, *job.sort)
-        skysort(env, "cancel", job.output, "--patience=10s")
-    deliver(late, stand_in)
-    expect(not job.names("/part-"))
 
 
 def put_again(s3, where, sound):
@@ -370,26 +331,6 @@ def test_a_part_that_is_put_again_just_after_its_check_is_checked_again(skysort,
     assert harmed
     expect(job.s3.get_object(**harmed[0])["Body"].read() == expected)
     assert_result(job.s3, job.bucket, "out/", expected)
-
-
-@pytest.mark.parametrize(
-    ("refused", "status", "code"),
-    [
-        (r"POST .*/part-.*uploadId", 501, "NotImplemented"),
-        (r"POST .*/part-.*\?uploads", 400, "InvalidRequest"),
-        (r"GET .*\?uploads|DELETE .*uploadId", 403, "AccessDenied"),
-    ],
-)
-def test_a_store_that_cannot_revoke_uploads_still_takes_a_result(skysort, stand_in, refused, status, code):
-    job = Job(stand_in)
-    expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
-    with refusing(refused, status, code, stand_in) as url:
-        done = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, *job.sort, "--json")
-    assert json.loads(done.stdout)["records"] == 1000
-    assert "cannot be aborted" in done.stderr
-    assert done.stderr.count("refuses multipart uploads") == (status != 403)
-    assert_result(job.s3, job.bucket, "out/", expected)
-    assert not job.uploads()
 
 
 def test_a_sort_that_was_killed_as_it_claimed_its_output_does_not_commit_beside_strangers(skysort, stand_in):

@@ -18,7 +18,8 @@ STORING = ("put", "complete-multipart")
 #: The requests of a multipart upload that change no object.
 UPLOADING = ("create-multipart", "copy-part", "put-part", "abort-multipart")
 #: The store copies parts into such uploads, and files of the result are mended through them.
-UPLOADS = re.compile(rf"_work/[^/]+/copies$|/_rejected/|{PART.pattern}")
+#: A driver aborts one that does not exist, to see that it may.
+UPLOADS = re.compile(rf"_work/[^/]+/copies$|_job/\.probe$|/_rejected/|{PART.pattern}")
 #: The intermediates that only some jobs have.
 OCCASIONAL = {
     "spill": r"/runs-\d+/\d+-\d+$",

@@ -38,7 +38,8 @@ pub struct CheckedFile {
 
 impl CheckedFile {
     /// Whether the object that has `etag`, and was written at `written_s`, is the one that was read. An ETag
-    /// says only what the store has received, and so fits any later write of the same bytes.
+    /// says only what the store has received, and so fits any later write of the same bytes. S3 dates a multipart
+    /// upload by its opening, so this does not notice one that was open when the file was read.
     pub fn is_of(&self, etag: &str, written_s: Option<u64>) -> bool {
         // S3 rounds an object's time up to a second, and that of an answer down.
         let is_later = (written_s.zip(self.at_s)).is_some_and(|(written, at)| written > at + 1);

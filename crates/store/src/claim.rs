@@ -8,7 +8,7 @@
 use futures::FutureExt;
 
 use super::uploads::Pending;
-use super::{Condition, OpenUpload, Payload, Result, Store, StoreError, Written};
+use super::{Condition, OpenUpload, Payload, Result, Store, Written};
 
 /// The sole right to replace an object, until someone else claims or [fences](Store::fence) it.
 /// Whoever has one must [`replace`](Self::replace) the object or [`release`](Self::release) it.
@@ -27,16 +27,12 @@ impl Store {
     }
 
     /// Ends every [`Claim`] of the object `name`, so that if it is then read and found sound, it stays so.
-    /// Where uploads may not be listed and aborted, nothing can be claimed either.
     pub async fn fence(&self, name: &str) -> Result<()> {
         if self.is_local() {
             return Ok(());
         }
         let all = self.abort_uploads(&self.stripes.own, name, &|_| true);
-        match all.boxed().await {
-            Err(StoreError::Refused(..)) => Ok(()),
-            aborted => aborted,
-        }
+        all.boxed().await
     }
 }
 

@@ -5,43 +5,36 @@
 //! answer a no, and then [revokes](Store::revoke), knows that no such object will land from then on.
 //!
 //! Where a listing [would not show](Store::hides_uploads) the upload, the writer stores a note of it before it asks.
-//! Where it may not be aborted, its piece is emptied, which fails a completion that is on its way.
+//! No other write can be revoked, so a store or a user that cannot list and abort uploads is [refused](Store::check_uploads).
 
-mod listing;
 mod notes;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use skysort_core::names::PART;
 use skysort_core::safeguard::Safeguard;
 use tokio::time::timeout;
 
 use super::policy::{Backoff, Op};
 use super::stripes::Stripe;
-use super::{Condition, DENIED, Fault, OpenUpload, Payload, Result, Store, StoreError, Written};
+use super::{
+    Condition, DENIED, Fault, NO_BUCKET, OpenUpload, Payload, Result, Store, StoreError, Written,
+};
 
 const ABORTS_AT_ONCE: usize = 32;
 /// How long a writer that has work to do waits for an abort.
 const ABORT_PATIENCE: Duration = Duration::from_secs(1);
+/// The id of no upload. Aborting it shows whether aborting is allowed.
+pub(super) const NO_UPLOAD: &str = "none";
 
 /// What a client knows of the uploads in one folder.
 #[derive(Default)]
 pub(super) struct Uploads {
     /// How many of each name it may have left open. Each try to open one counts.
     unclosed: Mutex<BTreeMap<String, u32>>,
-    /// Whether the store has failed to list them, though it serves other requests.
-    are_unlisted: AtomicBool,
-    /// Whether the user has been told that some cannot be aborted.
-    stay: AtomicBool,
-    /// Whether the store has denied an abort to the end of its patience, so that no other denial is waited out.
-    aborts_are_denied: AtomicBool,
-    /// Whether the store has refused one as a request that it does not know.
-    are_unsupported: AtomicBool,
 }
 
 /// An open upload, which is to become one object.
@@ -70,12 +63,8 @@ impl Store {
                     return Ok(Some(Written::Conflict));
                 }
                 Ok(Some(Written::Missing)) => {}
-                Err(StoreError::Refused(_, cause)) if is_unsupported(&cause) => {
-                    self.uploads().are_unsupported.store(true, Relaxed);
-                    return match is_wanted().await? {
-                        true => (self.write(name, payload, &Condition::Absent).await).map(Some),
-                        false => Ok(None),
-                    };
+                Err(StoreError::Refused(url, cause)) if is_unsupported(&cause) => {
+                    return Err(unrevocable(StoreError::Refused(url, cause)));
                 }
                 ended => return ended,
             }
@@ -108,11 +97,7 @@ impl Store {
                 payload.abandon.cancel();
             }
         });
-        let (part, mut is_wanted) = futures::join!(Box::pin(upload.send()), Box::pin(is_wanted));
-        // Who may not list uploads seldom may abort them, and may have emptied the piece before it landed.
-        if note.is_some() && matches!((&part, &is_wanted), (Ok(Some(_)), Ok(true))) {
-            is_wanted = Box::pin(ask()).await;
-        }
+        let (part, is_wanted) = futures::join!(Box::pin(upload.send()), Box::pin(is_wanted));
         let written = match (part, is_wanted) {
             (_, Ok(false)) => Ok(None),
             (_, Err(error)) | (Err(error), _) => Err(error),
@@ -136,15 +121,25 @@ impl Store {
         written
     }
 
-    /// What the user should know, if this client has had to create an object by a write that cannot be revoked.
-    pub fn plain_writes(&self) -> Option<String> {
-        self.uploads().are_unsupported.load(Relaxed).then(|| {
-            format!(
-                "the store of {} refuses multipart uploads, so files are stored by writes that cannot be \
-                 aborted, and a slow one can land after the job has ended",
-                self.url("")
-            )
-        })
+    /// Fails unless this client may list and abort the uploads of this folder. It tries those called
+    /// `name`, and opens none.
+    pub async fn check_uploads(&self, name: &str) -> Result<()> {
+        if self.is_local() {
+            return Ok(());
+        }
+        let own = &self.stripes.own;
+        let abort = (self.abort_upload(own, name, NO_UPLOAD)).map(|aborted| match aborted {
+            // A store may object to the form of the id.
+            Err(StoreError::Refused(_, cause)) if cause.starts_with("400 ") => Ok(()),
+            aborted => aborted,
+        });
+        let checks = futures::future::try_join(abort, self.list_uploads(own, name, None));
+        checks.boxed().await.map(drop).map_err(unrevocable)
+    }
+
+    /// Whether a listing can miss an open upload. MinIO lists them from memory, and so forgets them at a restart.
+    pub fn hides_uploads(&self) -> bool {
+        self.hides_below_objects()
     }
 
     fn uploads(&self) -> &Uploads {
@@ -192,99 +187,66 @@ impl Store {
         Ok(())
     }
 
-    /// Aborts the uploads in this folder whose name `is_chosen`. If that is refused, the user is told.
+    /// Aborts the uploads in this folder whose name `is_chosen`.
     pub async fn revoke(&self, is_chosen: impl Fn(&str) -> bool + Sync) -> Result<()> {
-        // The condition alone guards a result where uploads may not be aborted, so it is tested there.
+        // The condition alone guards a result until its job ends, so it is tested without the aborts.
         if Safeguard::CreateIfAbsent(PART).is_removed() {
             return Ok(());
         }
         let is_chosen = |it: &OpenUpload| is_chosen(&it.name);
-        let revoke = |upload| self.revoke_upload(upload).boxed();
-        let aborts = self.end_uploads(&self.stripes.own, "", &is_chosen, &revoke);
-        self.unless_they_stay(aborts.boxed().await)
-    }
-
-    /// Aborts an upload, or else empties its piece and tells the user. It is refused only if both are
-    /// denied, as they would be for every other.
-    async fn revoke_upload(&self, OpenUpload { name, id }: OpenUpload) -> Result<()> {
-        let aborted = self.abort_upload(&self.stripes.own, &name, &id).await;
-        (self.uploads().aborts_are_denied).fetch_or(is_denied(&aborted), Relaxed);
-        // A local completion does not name its piece, and would make a file of an empty one.
-        if aborted.is_ok() || self.is_local() {
-            return self.unless_they_stay(aborted);
-        }
-        self.unless_they_stay(aborted)?;
-        let (empty, condition) = (Vec::new().into(), Condition::InUpload(id));
-        match self.write(&name, &empty, &condition).await.map(drop) {
-            emptied if is_denied(&emptied) => emptied,
-            Err(StoreError::Missing(_) | StoreError::Refused(..)) => Ok(()),
-            emptied => emptied,
-        }
-    }
-
-    /// What has come of some aborts. If they were refused, the user is told.
-    fn unless_they_stay(&self, aborted: Result<()>) -> Result<()> {
-        let Err(StoreError::Refused(url, cause)) = aborted else {
-            return aborted;
-        };
-        if !self.uploads().stay.swap(true, Relaxed) {
-            self.notify(format!(
-                "the uploads that workers may have left open at {url} cannot be aborted, so \
-                 they are billed, and a slow one can still become a file: {cause}"
-            ));
-        }
-        Ok(())
+        let aborts = self.abort_uploads(&self.stripes.own, "", &is_chosen);
+        aborts.boxed().await.map_err(unrevocable)
     }
 
     pub(super) async fn abort_upload(&self, stripe: &Stripe, name: &str, id: &str) -> Result<()> {
-        let at_once = |fault| match fault {
-            Fault::Denied(cause) if stripe.uploads.aborts_are_denied.load(Relaxed) => {
-                Fault::Refused(cause)
-            }
-            fault => fault,
-        };
-        let abort = || {
-            let abort = stripe.backend.abort_upload(name, id);
-            stripe.unless_deleted(abort.map_err(at_once).boxed())
-        };
+        let abort = || stripe.unless_deleted(stripe.backend.abort_upload(name, id));
         let (backoff, op) = (self.deletion_backoff(name), Op::Delete { keys: 1 });
         (self.policy())
             .run_with(backoff, op, || stripe.url(name), abort)
             .await
     }
 
+    /// The next page of the uploads that are called `name`, or with no name of all, and whether more follow.
+    async fn list_uploads(
+        &self,
+        stripe: &Stripe,
+        name: &str,
+        passed: Option<&OpenUpload>,
+    ) -> Result<(Vec<OpenUpload>, bool)> {
+        let list = || stripe.unless_deleted(stripe.backend.uploads(name, passed));
+        let (backoff, url) = (self.deletion_backoff(name), || stripe.url(name));
+        (self.policy()).run_with(backoff, Op::List, url, list).await
+    }
+
     /// Aborts each upload that `is_chosen`, among those that are called `name`, or with no name among all.
+    /// If the store refuses to abort one, the others are still aborted before this fails.
     pub(super) async fn abort_uploads(
         &self,
         stripe: &Stripe,
         name: &str,
         is_chosen: &(dyn Fn(&OpenUpload) -> bool + Sync),
     ) -> Result<()> {
-        let abort = |it: OpenUpload| {
-            async move { self.abort_upload(stripe, &it.name, &it.id).await }.boxed()
-        };
-        self.end_uploads(stripe, name, is_chosen, &abort).await
-    }
-
-    /// Has `end` see to each of those once. One that it leaves open does not hide the rest.
-    async fn end_uploads<'a>(
-        &self,
-        stripe: &Stripe,
-        name: &str,
-        is_chosen: &(dyn Fn(&OpenUpload) -> bool + Sync),
-        end: &(dyn Fn(OpenUpload) -> BoxFuture<'a, Result<()>> + Sync),
-    ) -> Result<()> {
-        let (mut passed, mut seen) = (None, BTreeSet::new());
+        let (mut passed, mut seen, mut refusal) = (None, BTreeSet::new(), Ok(()));
         loop {
             let (page, has_more) = self.list_uploads(stripe, name, passed.as_ref()).await?;
             let (chosen, mut others): (Vec<_>, Vec<_>) = page.into_iter().partition(|it| {
                 (name.is_empty() || it.name == name) && is_chosen(it) && seen.insert(it.clone())
             });
-            let aborts = Vec::from_iter(chosen.iter().cloned().map(end));
-            let aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
-            aborts.try_collect::<()>().await?;
+            let aborts = chosen.iter();
+            let aborts =
+                Vec::from_iter(aborts.map(|it| self.abort_upload(stripe, &it.name, &it.id)));
+            let mut aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
+            while let Some(aborted) = aborts.next().await {
+                match &aborted {
+                    // A denial would be the same for every other upload.
+                    Err(StoreError::Refused(_, cause)) if !cause.starts_with(DENIED) => {
+                        refusal = aborted;
+                    }
+                    _ => aborted?,
+                }
+            }
             if !has_more {
-                return Ok(());
+                return refusal;
             }
             // S3 lists the uploads of one name by their age, but goes on from an id by the ids' order.
             if chosen.is_empty() {
@@ -348,8 +310,18 @@ impl Pending<'_> {
 /// Why a write fails once its payload has been abandoned.
 pub(super) const ABANDONED: &str = "the upload was abandoned";
 
-fn is_denied(answer: &Result<()>) -> bool {
-    matches!(answer, Err(StoreError::Refused(_, cause)) if cause.starts_with(DENIED))
+/// Adds to the refusal of a request about uploads why nothing can go on without it.
+fn unrevocable(error: StoreError) -> StoreError {
+    match error {
+        StoreError::Refused(url, cause) if cause != NO_BUCKET => StoreError::Refused(
+            url,
+            format!(
+                "{cause}. Files of a result are stored by multipart uploads, since only those can be \
+                 stopped once a job has ended; use a store that has them, and a user who may list and abort them"
+            ),
+        ),
+        error => error,
+    }
 }
 
 /// Whether the `cause` of a refusal is that the store has no such request, or not with these headers.
@@ -361,7 +333,7 @@ fn is_unsupported(cause: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     use super::*;
     use crate::Stores;

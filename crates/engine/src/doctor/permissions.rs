@@ -1,6 +1,7 @@
 //! Making each kind of request that a sort makes, in each place where it would.
 
 use std::fmt::Display;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use aws_sdk_s3::error::ProvideErrorMetadata;
 use aws_sdk_s3::types::RequestPayer;
@@ -17,6 +18,8 @@ const GET: &str = "s3:GetObject";
 const PUT: &str = "s3:PutObject";
 const DELETE: &str = "s3:DeleteObject";
 const ATTRIBUTES: &str = "s3:GetObjectAttributes";
+const UPLOAD: &str = "multipart upload";
+const REVOKE: &str = "list and abort uploads";
 const DELETE_FOR_GOOD: &str = "delete for good";
 pub(super) const ABORT: &str = "s3:AbortMultipartUpload";
 /// What must have passed in a place before large objects are stored there.
@@ -224,7 +227,9 @@ impl Trial<'_> {
 
     async fn output(&mut self, stores: &Stores, s3: &aws_sdk_s3::Client, name: &str) -> Result<()> {
         let store = self.place.open(stores)?;
-        self.write(&store, name).await;
+        if self.write(&store, name).await {
+            self.upload(&store, &format!("{name}-upload")).await;
+        }
         let location = self.place.location()?;
         let bucket = location.bucket_name().unwrap_or_default();
         let versions = s3.list_object_versions().bucket(bucket).max_keys(1);
@@ -237,6 +242,34 @@ impl Trial<'_> {
         self.want("s3:GetEncryptionConfiguration", allowed(encryption));
         self.want("s3:GetBucketPolicy", allowed(policy));
         Ok(())
+    }
+
+    /// Stores an object as a file of a result is stored. Its first upload is revoked, so only a second may land.
+    async fn upload(&mut self, store: &Store, name: &str) {
+        // Otherwise an upload would stay open.
+        if self.need(REVOKE, store.check_uploads(name).await).is_none() {
+            return;
+        }
+        let (payload, uploads) = (vec![0].into(), AtomicU32::new(0));
+        let is_wanted = || async {
+            if uploads.fetch_add(1, Relaxed) == 0 {
+                store.fence(name).await?;
+            }
+            Ok(true)
+        };
+        let written = (store.create_revocably(name, &payload, None, is_wanted)).await;
+        let stored =
+            written
+                .map_err(|it| it.to_string())
+                .and_then(|_| match uploads.load(Relaxed) {
+                    1 => Err(
+                        "an upload became an object after all of its name were aborted".to_owned(),
+                    ),
+                    _ => Ok(()),
+                });
+        self.need(UPLOAD, stored);
+        // The trial of a plain object has shown whether this is allowed.
+        let _ = store.delete(&[name.to_owned()]).await;
     }
 
     /// Takes an empty object through its life. Returns whether it could be stored.

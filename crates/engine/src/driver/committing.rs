@@ -19,6 +19,7 @@ mod tallying;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::TryFutureExt;
 use skysort_core::commit::{Destination, Destinations, Etags, Finding};
 use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Overview};
@@ -192,7 +193,8 @@ impl<'a> Committer<'a> {
             None if self.is_new => Phase::Work(Start::Empty),
             None => {
                 // Its first driver may have died before it did.
-                fate::revoke_others(&self.output.store, self.job.id).await?;
+                let revoke = fate::revoke_others(&self.output.store, self.job.id).err_into();
+                tokio::try_join!(revoke, self.output.check_uploads())?;
                 Phase::Work(Start::Stored(Lost::new()))
             }
         };

@@ -45,11 +45,13 @@ pub(crate) fn check(is_success: bool, body: &[u8]) -> Result<(), String> {
         .map_err(|error| format!("the XML of the answer is cut short or broken ({error})"))
 }
 
-/// The text of the element `name` at the top of a whole answer, which may repeat any key.
+/// The text of the element `name` at the top of a whole answer, which may repeat any key. An error has
+/// none: it can come inside a 200, and `InvalidPart` names the ETag that it objects to.
 pub(crate) fn field(body: &[u8], name: &str) -> Option<String> {
     let text = without_odd_characters(body.trim_ascii());
     let document = roxmltree::Document::parse(&text).ok()?;
-    let mut fields = document.root_element().children();
+    let root = Some(document.root_element()).filter(|it| !it.has_tag_name("Error"))?;
+    let mut fields = root.children();
     Some(fields.find(|it| it.has_tag_name(name))?.text()?.to_owned())
 }
 

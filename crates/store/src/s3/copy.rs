@@ -164,7 +164,12 @@ impl S3 {
             .set_expected_bucket_owner(self.owner())
             .send()
             .await
-            .map_err(fault("s3:ListBucketMultipartUploads"))?;
+            .map_err(
+                |error| match fault("s3:ListBucketMultipartUploads")(error) {
+                    Fault::Missing => Fault::Refused("404 for the listing of uploads".to_owned()),
+                    fault => fault,
+                },
+            )?;
         // SeaweedFS says that it has encoded the keys, and has not. To abort another spelling does no harm.
         let mut page = Vec::new();
         for upload in reply.uploads() {
@@ -193,6 +198,8 @@ impl S3 {
         match reply.map_err(fault("s3:AbortMultipartUpload")) {
             // An earlier try may have aborted it.
             Ok(_) | Err(Fault::Missing) => Ok(()),
+            // No upload has such a name. It is the other spelling of a listed one.
+            Err(Fault::Refused(cause)) if cause.starts_with("400 KeyTooLong") => Ok(()),
             Err(fault) => Err(fault),
         }
     }

@@ -74,7 +74,10 @@ impl Refusal {
             (416, ..) => Fault::Range,
             // Only `SlowDown` asks for fewer requests. This says that part of the store is broken.
             (503, "ServiceUnavailable", _) => Fault::Transient(text),
-            (429 | 503, ..) => Fault::Throttled,
+            // KMS, which S3 asks for the key of an object, has its own way to say so.
+            (429 | 503, ..) | (400, "ThrottlingException" | "KMS.ThrottlingException", _) => {
+                Fault::Throttled
+            }
             // A 200 can have an error in its body, or a body that is cut short.
             (200, ..) => Fault::Unanswered(text),
             // 409 is a clash of conditional writes.

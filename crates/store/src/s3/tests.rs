@@ -206,3 +206,27 @@ async fn a_key_that_can_never_be_deleted_is_refused_with_the_stores_reason() {
     let result = folder.delete(&["a".into()]).await;
     assert!(matches!(result, Err(Fault::Refused(text)) if text.contains("WORM")));
 }
+
+#[tokio::test]
+async fn an_error_inside_a_200_does_not_pass_for_a_completion() {
+    let error = |code| format!("<Error><Code>{code}</Code><ETag>e</ETag></Error>");
+    let answers = ["InvalidPart", "InternalError"].map(|code| (200, "", error(code)));
+    let (folder, _) = serve(answers.into()).await;
+    let payload = Vec::new().into();
+    let complete = || folder.complete_upload("a", "id", ("e", &payload), &Condition::Absent);
+    assert!(matches!(complete().await, Err(Fault::Missing)));
+    assert!(matches!(complete().await, Err(Fault::Unanswered(_))));
+}
+
+#[tokio::test]
+async fn a_throttled_key_service_is_a_busy_store() {
+    let answers = [
+        (400, "ThrottlingException"),
+        (400, "KMS.ThrottlingException"),
+    ];
+    let (folder, _) = folder(&answers).await;
+    for _ in answers {
+        let answer = folder.get("a", 0..END, None).await;
+        assert!(matches!(answer, Err(Fault::Throttled)));
+    }
+}

@@ -4,8 +4,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::names::without_home;
 
-use super::{ABORTS_AT_ONCE, Pending};
-use crate::{Condition, END, OpenUpload, Result, Store, StoreError};
+use super::{ABORTS_AT_ONCE, Pending, unrevocable};
+use crate::{Condition, END, Result, Store, StoreError};
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Note {
@@ -28,21 +28,24 @@ impl Pending<'_> {
 }
 
 impl Store {
-    /// Aborts the uploads that the objects called `notes` name. If that is refused, the user is told.
+    /// Aborts the uploads that the objects called `notes` name.
     pub async fn revoke_noted(&self, notes: &[String]) -> Result<()> {
         let abort = async |note: &String| {
             let Note { name, upload } = match self.fetch(without_home(note), 0..END, unseal).await {
                 // Its writer has closed the upload.
                 Err(StoreError::Missing(_)) => return Ok(()),
                 Err(StoreError::Damaged(url, cause) | StoreError::Dead(url, cause)) => {
-                    return self.unless_they_stay(Err(StoreError::Refused(url, cause)));
+                    self.notify(format!(
+                        "the note of an upload at {url} cannot be read: {cause}"
+                    ));
+                    return Ok(());
                 }
                 note => note?,
             };
-            self.revoke_upload(OpenUpload { name, id: upload }).await
+            self.abort_upload(&self.stripes.own, &name, &upload).await
         };
         let aborts = stream::iter(Vec::from_iter(notes.iter().map(abort)));
-        let aborted = aborts.buffer_unordered(ABORTS_AT_ONCE).try_collect().await;
-        self.unless_they_stay(aborted)
+        let aborted = aborts.buffer_unordered(ABORTS_AT_ONCE).try_collect();
+        aborted.await.map_err(unrevocable)
     }
 }

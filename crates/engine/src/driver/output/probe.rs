@@ -77,7 +77,12 @@ impl Output {
         }
     }
 
-    /// Fails if the store ignores the conditions of writes, hides the folder from listings, or would
+    /// Fails unless this driver could revoke the uploads of a job's files.
+    pub async fn check_uploads(&self) -> Result<()> {
+        Ok(self.store.check_uploads(&probe_name(RECORDS)).await?)
+    }
+
+    /// Fails if the store ignores the conditions of writes, cannot revoke them, hides the folder from listings, or would
     /// harm the intermediates of `job`. Only an object shows those, so an empty one is stored for a
     /// moment. It has one name, so the next driver removes one that a killed driver has left.
     pub async fn check_store(&self, job: &Job) -> Result<()> {
@@ -86,7 +91,11 @@ impl Output {
         }
         let holds_intermediates = job.scratch.count < 2 && job.plan.passes() > 1;
         let probe = probe_name(RECORDS);
-        let found = self.probe(&probe, holds_intermediates).await?;
+        let (found, uploads) = tokio::join!(
+            self.probe(&probe, holds_intermediates),
+            self.check_uploads()
+        );
+        let found = found?;
         if holds_intermediates {
             self.store.delete(&[probe]).await?;
         } else if let Ok(folder) = self.url().parse() {
@@ -97,6 +106,7 @@ impl Output {
                 Err(error) => return Err(error.into()),
             }
         }
+        uploads?;
         let url = self.url();
         let head = match found {
             Probe::Sound(head) => head,
