@@ -12,6 +12,8 @@ The job is weekly, and a week could be added only by sorting all history again. 
 | a tagged snapshot whose statistics file is the list | Safe from every cleaner of orphans, but all readers would see a strange branch. |
 | **a property that names a list in `_skysort/`** | One read and one write a run. It changes in the snapshot's own commit. A lost list is an error, and doubles nothing. |
 
+Trino's cleaner deleted that list, so [a tag now keeps it](keeping-the-taken-files.md).
+
 A REST catalog has no condition on properties. So each commit that changes the list also moves `main`, even with no rows, and that has one.
 
 A commit is never judged by its reply. The command loads the table again, and looks for its batch in the list. So a lost reply, a retry that meets its own write, and a request that

@@ -8,7 +8,9 @@
 - **Wrong guess:** That the named path could simply be noted too. `current -> week7/` often has last week's names, and those files would be refused.
 - **A regression:** At first only namesakes were weighed, on every run. A second tester's small file that was the same each week was left out, and a moved file that grew doubled the rest. In the mend of that, a second move, or one back, was judged by the first place alone, and doubled the files that came between.
   A third tester's link moved on each week, and old weeks expired. A week that was long gone then passed for the original of this one, whose large unchanged file was skipped. So only the last place counts, and no missing file is outweighed. One link's clean move had also silenced the doubt about another, which doubled rows; any doubt now stops the command. No release had any of it.
-- **Limits:** A link is known from the first commit of 0.9.1 that goes through it. A folder whose files mostly changed before the first run after their move passes for another, as does a copy that differs from an original that is still there.
-  A next week's folder passes for a moved one if it has every file of the last week, unchanged.
-- **Test:** `tests/interop/test_iceberg_links.py`. Two are expected to fail. Such a copy has the very files of a next week with one unchanged. And a week whose forerunner is deleted is in doubt even for an unchanged file with no rows, which 0.9.0 took.
-- **Cost:** Each run reads the moved files for their CRCs, as it does any local file whose inode has changed.
+- **The rule that ended it:** 0.9.1's weighing still doubled rows in four ways: a copy that lacked a file, a moved file that grew, a link that returned, and a plain run after the `--exclude` that its own error advised.
+  Any verdict on a whole folder depends on which files one run sees. So now a file is the path that the user named, and is judged alone, against every place to which the link has led. The same bytes and folder values are taken, and all else is refused.
+  That is the wrong guess above, with a way on: `current -> week7/` with repeated names must name its real folder.
+- **Limits:** A link is known from the first run of 0.9.1 or later that goes through it. A run with nothing new now notes its links too.
+- **Test:** `tests/interop/test_iceberg_links.py`.
+- **Cost:** A moved file is read once for its CRC.

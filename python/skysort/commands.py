@@ -69,12 +69,19 @@ def append(
     inputs: Path | Sequence[Path],
     table: Path,
     *,
-    by: str | Sequence[str],
+    by: str | Sequence[str] | None = None,
+    all_new: bool = False,
+    mark_taken: bool = False,
     progress: OnProgress = print_progress,
     **options: object,
 ) -> Change:
-    """Sorts the files of `inputs` that the Iceberg `table` has not yet taken, and commits them to it."""
-    return Change(run_for_json("append", _paths(inputs, table), {**options, "by": by}, progress))
+    """Sorts the files of `inputs` that the Iceberg `table` has not yet taken, and commits them to it.
+
+    A table that other writers have filled must first be told which files it has. `all_new` says none. `mark_taken` adds
+    no rows and needs no `by`: it notes the files that are `inputs` themselves, or that `include` chooses.
+    """
+    own = {"by": by, "all_new": all_new or None, "mark_taken": mark_taken or None}
+    return Change(run_for_json("append", _paths(inputs, table), {**options, **own}, progress))
 
 
 def compact(table: Path, *, progress: OnProgress = print_progress, **options: object) -> Change:

@@ -43,6 +43,8 @@ class Change(Figures):
     input_files: int
     files: int
     new_columns: list[str]
+    marked: list[str]
+    """Only with `mark_taken`: the files that it has marked, or in a dry run would mark."""
     metadata: str | None
     """The table's current metadata file, which any reader of Iceberg opens."""
     snapshot: int | None

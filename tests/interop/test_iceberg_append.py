@@ -94,7 +94,7 @@ def test_files_are_taken_once_however_late_and_a_changed_one_is_an_error(lake):
     lake.put("c.jsonl", clicks(120))
     assert "b.jsonl has changed" in lake.refusal()
     assert lake.append("--exclude", "b.jsonl")["records"] == 40
-    assert lake.rows() == clicks(0, 160) and len(lake.load().snapshots()) == 3
+    assert lake.rows() == clicks(0, 160) and len(lake.load().history()) == 3
 
     Path(lake.load().properties["skysort.taken"]).unlink()
     assert "lists the files that the table has taken" in lake.refusal("--exclude", "b.jsonl")
@@ -188,13 +188,13 @@ def test_other_tools_may_rewrite_evolve_and_expire_between_appends(cataloged):
     schema = pa.schema([pa.field("id", pa.int32(), nullable=False), ("user", pa.string()), ("old", pa.string())])
     lake.catalog().create_table(NAME, schema).append(pa.Table.from_pylist(clicks(0), schema))
     lake.put("1.jsonl", [row | {"old": "gone"} for row in clicks(40)])
-    assert lake.append("--sigv4", "glue")["records"] == 40
+    assert lake.append("--sigv4", "glue", "--all-new")["records"] == 40
 
     table = lake.load()
     table.overwrite(table.scan().to_arrow())
     table.maintenance.expire_snapshots().older_than(datetime.now(UTC) + timedelta(1)).commit()
     table.update_schema().delete_column("old").commit()
-    assert len(lake.load().snapshots()) == 1
+    assert len(lake.load().history()) == 1
     lake.put("2.jsonl", [{"id": 80, "user": "u", "old": 5}])
     assert lake.append()["records"] == 1
     assert lake.rows() == by_id([*(row | {"old": None} for row in clicks(0, 80)), {"id": 80, "user": "u", "old": 5}])

@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 from lakes import Lake, clicks
-from support import expect, known_issue
 
 
 @pytest.fixture
@@ -55,14 +54,22 @@ def test_they_may_move_again_and_back(lake):
         assert lake.append()["records"] == 40
 
 
-def test_a_link_may_move_on_to_a_folder_whose_files_have_the_same_names(lake):
+def by_the_real_folder(lake, **options):
+    """Follows the advice of the refusal. The link then has nothing new."""
+    real, link = f"{Path(lake.raw).resolve()}/", lake.raw
+    assert f"name the real folder, {real}," in lake.refusal(**options)
+    lake.raw = real
+    lake.append(**options)
+    lake.raw = link
+    assert lake.append(**options)["records"] == 0
+
+
+def test_new_rows_under_a_taken_path_are_taken_only_by_their_real_folder(lake):
     for week in range(3):
         point(lake, f"week{week}")
         lake.put("clicks.jsonl", clicks(100 + 40 * week))
-        if week == 2:
-            lake.append()
         lake.put("same.jsonl", [{"id": 0}])
-        lake.append()
+        by_the_real_folder(lake) if week else lake.append()
     assert lake.ids() == [0, 0, 0, *range(100, 220)]
 
 
@@ -70,7 +77,7 @@ def test_the_same_bytes_are_other_rows_in_a_folder_with_another_value(lake):
     for day in (1, 2):
         point(lake, f"day={day}")
         Path(lake.raw, "stock.csv").write_text("id\n7\n")
-        lake.append(by="day,id")
+        by_the_real_folder(lake, by="day,id") if day == 2 else lake.append(by="day,id")
     assert sorted(row["day"] for row in lake.load().scan().to_arrow().to_pylist()) == [1, 2]
 
 
@@ -85,34 +92,16 @@ def test_the_link_may_be_in_the_path_of_the_working_directory(lake, monkeypatch)
     assert lake.append()["records"] == 0
 
 
-@pytest.mark.parametrize("name", ["day{}.jsonl", "day.jsonl"])
-def test_files_that_are_the_same_each_week_make_no_move_of_it(lake, name):
-    for week in range(2):
-        point(lake, f"week{week}")
-        lake.put(name.format(week), clicks(100 + week, 1))
-        lake.put("fees.jsonl", clicks(0))
-        assert lake.append()["records"] == 41
-
-
-@pytest.mark.parametrize("name", ["day{}.jsonl", "day.jsonl"])
-def test_nor_do_weeks_that_have_expired_before_the_last(lake, name):
+@pytest.mark.parametrize("kept_weeks", [1, 2, 9])
+def test_an_unchanged_file_is_taken_once_whatever_else_its_folder_has(lake, kept_weeks):
     for week in range(4):
         point(lake, f"week{week}")
-        shutil.rmtree(lake.folder / f"week{week - 2}", ignore_errors=True)
-        lake.put(name.format(week), clicks(100 + week, 1))
-        lake.put("fees.jsonl", clicks(0))
-        assert lake.append()["records"] == 41
-
-
-def test_however_small_the_file_that_is_missing_it_puts_a_move_in_doubt(lake):
-    for week in range(2):
-        shutil.rmtree(lake.folder / "week0", ignore_errors=True)
-        point(lake, f"week{week}")
-        lake.put(f"day{week}.jsonl", clicks(100 + week, 1))
-        lake.put("fees.jsonl", clicks(0))
-        if week == 0:
-            lake.append()
-    assert "name it as INPUT" in lake.refusal()
+        shutil.rmtree(lake.folder / f"week{week - kept_weeks}", ignore_errors=True)
+        lake.put(f"day{week}.jsonl", clicks(40 + week, 1))
+        if week != 1:
+            lake.put("fees.jsonl", clicks(0))
+        lake.append()
+    assert lake.ids() == list(range(44))
 
 
 def test_an_earlier_move_hides_no_doubt_about_the_next(lake):
@@ -125,28 +114,25 @@ def test_an_earlier_move_hides_no_doubt_about_the_next(lake):
             lake.put(f"fee{week}.jsonl", clicks(100 + week, 1))
             lake.append()
     lake.put("fee1.jsonl", clicks(101, 2))
-    assert "name it as INPUT" in lake.refusal()
+    assert "raw/fee1.jsonl is not the file" in lake.refusal()
 
 
-@pytest.mark.parametrize("has_moved", [False, True])
-def test_a_folder_that_has_only_some_files_of_one_that_is_gone_is_in_doubt(lake, has_moved):
-    for week in range(2):
-        point(lake, f"week{week}")
-        lake.put(f"day{week}.jsonl", clicks(100 + 40 * week))
-        lake.put("fee.jsonl", clicks(0, 1))
-        if week == 0:
-            lake.append()
-            shutil.rmtree(lake.folder / "week0")
-    assert "name it as INPUT" in lake.refusal()
-    if has_moved:
-        assert lake.append("--exclude=fee.jsonl")["records"] == 40
-    else:
-        for folder, records in [("week1", 41), ("raw", 0)]:
-            lake.raw = lake.folder / folder
-            assert lake.append()["records"] == records
+@pytest.mark.parametrize("rows", [1, 2], ids=["unchanged", "grown"])
+def test_a_run_that_excludes_a_moved_file_does_not_make_it_new(lake, rows):
+    point(lake, "disk1")
+    for number in range(2):
+        lake.put(f"{number}.jsonl", clicks(number, 1))
+    lake.append()
+    shutil.rmtree(lake.folder / "disk1")
+    for number in (2, 3):
+        point(lake, f"disk{number}")
+        lake.put("1.jsonl", clicks(1, rows))
+        lake.put(f"{number}.jsonl", clicks(number, 1))
+        assert lake.append("--exclude=1.jsonl")["records"] == 1
+        assert "--exclude" in lake.refusal() if rows == 2 else lake.append()["records"] == 0
+    assert lake.ids() == [0, 1, 2, 3]
 
 
-@known_issue
 def test_a_copy_is_known_though_it_lacks_a_file_that_its_original_still_has(lake):
     point(lake, "disk1")
     for week in range(2):
@@ -154,15 +140,41 @@ def test_a_copy_is_known_though_it_lacks_a_file_that_its_original_still_has(lake
     lake.append()
     point(lake, "disk2")
     lake.put("1.jsonl", clicks(40))
-    lake.start_append().communicate()
-    expect(lake.ids() == list(range(80)))
+    assert lake.append()["records"] == 0
 
 
-@known_issue
-def test_a_file_with_no_rows_puts_no_week_in_doubt(lake):
+def test_a_link_may_return_to_the_files_of_an_earlier_place(lake):
     for week in range(2):
-        shutil.rmtree(lake.folder / "week0", ignore_errors=True)
         point(lake, f"week{week}")
-        lake.put(f"day{week}.csv", f"id\n{week}\n")
+        lake.put(f"{week}.csv", f"id\n{week}\n")
         lake.put("late.csv", "id\n")
-        expect("name it as INPUT" not in lake.start_append().communicate()[1])
+        lake.append()
+    (lake.folder / "week0").rename(lake.folder / "restored")
+    point(lake, "restored")
+    assert lake.append()["records"] == 0
+
+
+def test_a_run_with_nothing_new_notes_where_its_link_leads(lake):
+    point(lake, "disk1")
+    lake.put("1.jsonl", clicks(0))
+    link, lake.raw = lake.raw, lake.folder / "disk1"
+    lake.append()
+    lake.raw = link
+    assert lake.append()["metadata"] == lake.append()["metadata"]
+    (lake.folder / "disk1").rename(lake.folder / "disk2")
+    point(lake, "disk2")
+    assert lake.append()["records"] == 0
+
+
+def test_a_path_is_the_same_when_the_folder_above_its_link_is_named(lake):
+    feed, disks = lake.folder / "feed", [lake.folder / f"disk{it}" for it in (1, 2)]
+    feed.mkdir()
+    disks[0].mkdir()
+    (link := feed / "site").symlink_to(disks[0])
+    lake.raw = link
+    lake.put("1.jsonl", clicks(0))
+    lake.append()
+    link.unlink()
+    link.symlink_to(disks[0].rename(disks[1]))
+    lake.raw = feed
+    assert lake.append()["records"] == 0

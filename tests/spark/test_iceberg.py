@@ -72,7 +72,7 @@ def test_a_year_of_appends_beside_sparks_maintenance_gives_the_input(spark, ware
             spark("CALL lake.system.rewrite_data_files(table => 'web.clicks', options => map('rewrite-all', 'true'))")
             spark("CALL lake.system.rewrite_manifests('web.clicks')")
             spark("CALL lake.system.expire_snapshots('web.clicks', TIMESTAMP '2999-01-01 00:00:00')")
-            assert spark("SELECT count(*) FROM lake.web.clicks.snapshots") == [(1,)]
+            assert spark("SELECT count(*) FROM lake.web.clicks.history") == [(1,)]
     query = "SELECT id, string(ts), `home town` FROM lake.web.clicks WHERE {} ORDER BY id"
     assert spark(query.format("true")) == expected
     late = [row for row in expected if row[1] >= "2026-12-10" and row[2] == "a/b"]

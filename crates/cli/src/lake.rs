@@ -4,7 +4,7 @@ use clap::Args;
 use serde::Serialize;
 use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
 use skysort_engine::{Client, Error, ErrorKind, Location, Preview};
-use skysort_lake::{Address, Authorization, Changed, Compaction, Lake, RestAddress};
+use skysort_lake::{Address, Appending, Authorization, Changed, Compaction, Lake, RestAddress};
 use tokio::time::Instant;
 
 use crate::figures::{self, Bill, Figures};
@@ -19,6 +19,7 @@ Examples:
   skysort append raw/ clicks/ --by user_id,ts
   skysort append s3://lake/raw/ s3://lake/clicks/ --by user_id --partition-by dt
   skysort append s3://lake/raw/ web.clicks --by user_id --catalog https://catalog.example.com
+  skysort append raw/ clicks/ --mark-taken --include '2025/*' --dry-run
 
 Run the same command every week: it takes only the files that are new, and never takes one twice.
 If it is stopped, run it again. It goes on from where it was, and commits a sort that has finished meanwhile.";
@@ -35,6 +36,16 @@ Other writers may append meanwhile. The old files stay until another tool expire
 pub struct Append {
     #[command(flatten)]
     sort: SortFlags,
+    /// Say that a table which other writers have filled has the rows of no file in INPUT; only its first append asks
+    #[arg(long, help_heading = "A table that has rows already")]
+    all_new: bool,
+    /// Add no rows, and note that the table has those of the files that are named as INPUTs or chosen by --include
+    #[arg(
+        long,
+        conflicts_with = "all_new",
+        help_heading = "A table that has rows already"
+    )]
+    mark_taken: bool,
     #[command(flatten)]
     catalog: CatalogFlags,
     /// Where a new table is to lie [default: the catalog chooses]
@@ -139,15 +150,21 @@ impl Append {
         let display = Display::new(Work::Sort, &input);
         let client = run.client(&display)?;
         let lake = Lake::open(&client, &address).await?;
-        if run.dry_run {
-            print_plan(
-                lake.preview_append(&spec, run.options()).await?,
-                &display,
-                run.json,
-            );
+        if self.mark_taken {
+            let marking = lake.mark_taken(&spec, run.options(), run.dry_run);
+            let (marked, changed) = Box::pin(marking).await?;
+            print_marked(&marked, &Summary::new(&changed, started), &run);
             return Ok(());
         }
-        let changed = display.during(lake.append(&spec, run.options())).await?;
+        let how = Appending {
+            is_all_new: self.all_new,
+            options: run.options(),
+        };
+        if run.dry_run {
+            print_plan(lake.preview_append(&spec, how).await?, &display, run.json);
+            return Ok(());
+        }
+        let changed = display.during(lake.append(&spec, how)).await?;
         let summary = Summary::new(&changed, started);
         match (run.json, changed.sorts.is_empty()) {
             (true, _) => figures::print_json(&summary),
@@ -193,6 +210,20 @@ impl Compact {
         }
         Ok(())
     }
+}
+
+fn print_marked(marked: &[String], summary: &Summary, run: &RunFlags) {
+    if run.json {
+        let mut figures = serde_json::json!(summary);
+        figures["marked"] = marked.into();
+        return figures::print_json(&figures);
+    }
+    for url in marked {
+        println!("{}", human::printable(url));
+    }
+    let verb = if run.dry_run { "Would mark" } else { "Marked" };
+    let files = human::count(marked.len() as u64, "file");
+    println!("{verb} {files} as taken. No append adds a marked file's rows.");
 }
 
 fn print_plan(plan: Option<(Location, Preview)>, display: &Display, json: bool) {

@@ -44,6 +44,19 @@ pub async fn read_list(stores: &Stores, url: &str) -> Result<List, Error> {
     Ok(read(stores, url).await?)
 }
 
+/// Whether the list at `url`, or any of its volumes, is missing or damaged.
+pub async fn is_lost(stores: &Stores, url: &str) -> Result<bool, Error> {
+    let read_all = async {
+        let List { volumes, .. } = read(stores, url).await?;
+        let reads = read_each(stores, &volumes, VOLUMES_AT_ONCE);
+        reads.try_for_each(async |_| Ok(())).await
+    };
+    match read_all.await {
+        Err(SurveyError::Refused(Refusal::TakenUnknown(_))) => Ok(true),
+        read => Ok(read.map(|()| false)?),
+    }
+}
+
 /// The files of each of these `volumes`, in order.
 pub fn read_volumes<'a>(
     stores: &'a Stores,

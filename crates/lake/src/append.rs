@@ -2,27 +2,38 @@
 
 use std::path::Path;
 
-use iceberg::spec::{Operation, TableMetadataBuilder};
+use iceberg::spec::{ManifestFile, Operation, TableMetadataBuilder};
 use skysort_core::input::Roster;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
 
 use crate::addition::Room;
 use crate::batch::{Batch, Batches};
+use crate::catalog::Version;
 use crate::layout::{is_blank, job_for};
 use crate::session::{Changed, Session};
 use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
-use crate::taken::urls;
-use crate::{Lake, typing};
+use crate::taken::{Taken, urls};
+use crate::{Lake, runs, typing};
+
+/// How files are to be appended.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Appending {
+    /// Whether the user says that the rows which the table has from other writers are from none of the files.
+    pub is_all_new: bool,
+    /// The options of its sorts.
+    pub options: SortOptions,
+}
 
 impl Lake<'_> {
     /// Sorts those files of `spec` that the table has not taken, and commits them. The spec's OUTPUT is ignored.
-    pub async fn append(&self, spec: &JobSpec, options: SortOptions) -> Result<Changed> {
+    pub async fn append(&self, spec: &JobSpec, how: Appending) -> Result<Changed> {
+        let options = how.options;
         let begin = async {
             check(spec)?;
             let version = self.catalog.load_to_write().await?;
-            let mut session = Session::begin(self, version, options).await?;
+            let mut session = self.begin(version, how).await?;
             Ok((
                 self.list(&mut session, spec, options.max_dollars).await?,
                 session,
@@ -36,8 +47,19 @@ impl Lake<'_> {
         {
             match batch.is_probe {
                 true => session.probe(&batch, &asked, options).await?,
-                false => (session.see_through(&batch, (&asked, options), add_snapshot)).await?,
+                false => {
+                    let write = async |session: &Session<'_>, room, id| {
+                        add_snapshot(session, &batch, room, id).await
+                    };
+                    (session.see_through(&batch, (&asked, options), write)).await?
+                }
             }
+        }
+        if session.taken.is_stale(&session.version) {
+            (self
+                .client
+                .interruptible(session.note(&asked, Roster::default())))
+            .await?;
         }
         if asked.transform.condition.is_some() {
             let left = self
@@ -64,7 +86,7 @@ impl Lake<'_> {
     pub async fn preview_append(
         &self,
         spec: &JobSpec,
-        options: SortOptions,
+        how: Appending,
     ) -> Result<Option<(Location, Preview)>> {
         let find = async {
             check(spec)?;
@@ -72,17 +94,36 @@ impl Lake<'_> {
                 ErrorKind::Usage
                     .error("the table does not exist yet, so a dry run needs its --location")
             })?;
-            let mut session = Session::begin(self, version, options).await?;
+            let mut session = self.begin(version, how).await?;
             let (listed, asked) = self.list(&mut session, spec, None).await?;
             let batch = next_batch(&session, &listed, &asked).await?;
             Ok((batch.map(|it| (it, asked)), session))
         };
         let (found, session) = self.client.interruptible(find).await?;
-        session.preview(found, options).await
+        session.preview(found, how.options).await
+    }
+
+    /// Fails if the table has rows, and nothing says which files they are from.
+    async fn begin(&self, version: Version, how: Appending) -> Result<Session<'_>> {
+        let mut session = Session::begin(self, version, how.options).await?;
+        let (objects, version) = (&session.objects, &session.version);
+        let taken = Taken::of(objects, version).await?;
+        if !taken.has_files() && !how.is_all_new {
+            let manifests = snapshot::manifests(objects, &version.metadata).await?;
+            if manifests.iter().any(has_files) {
+                return Err(ErrorKind::Usage.error(
+                    "the table has rows, but no list of the files that they came from, so this could double them. \
+                     If it has the rows of no file in INPUT, pass --all-new this once. Otherwise first run this \
+                     command with --mark-taken, and choose the files that it has with --include",
+                ));
+            }
+        }
+        session.taken = taken;
+        Ok(session)
     }
 
     /// The files of `spec` that may be new, and that spec as any machine would give it.
-    async fn list(
+    pub(crate) async fn list(
         &self,
         session: &mut Session<'_>,
         spec: &JobSpec,
@@ -111,13 +152,8 @@ impl Lake<'_> {
         let Some(mut batch) = next_batch(session, listed, asked).await? else {
             return Ok(None);
         };
-        match session.objects.is_s3 {
-            _ if batch.is_probe => {}
-            false if batch.crcs.is_empty() => batch.add_crcs().await?,
-            true if batch.stored_crcs.is_empty() => {
-                batch.add_stored_crcs(&session.objects.stores).await?
-            }
-            _ => {}
+        if !batch.is_probe {
+            batch.add_crcs(&session.objects).await?;
         }
         session.batches.store(&batch).await?;
         Ok(Some(batch))
@@ -173,14 +209,40 @@ async fn next_batch(
     }
 }
 
-async fn add_snapshot(session: &Session<'_>, room: Room, id: i64) -> Result<TableMetadataBuilder> {
-    let mut draft = Draft::new(&session.objects, &room.table, id);
-    draft.add(room.spec_id, room.files, None).await?;
-    let earlier = snapshot::manifests(&session.objects, &room.table)
-        .await?
-        .into_iter();
+impl Session<'_> {
+    /// Stores the list of taken files again, with these `files` of a command that has `asked` so, and adds no rows.
+    /// Says whether it has, which it has not if a rival has taken any of the files.
+    pub(crate) async fn note(&mut self, asked: &JobSpec, files: Roster) -> Result<bool> {
+        let mut batch = Batch::new(asked, JobSpec::default(), files, &self.version, None);
+        batch.add_crcs(&self.objects).await?;
+        let write =
+            async |session: &Session<'_>, room, id| add_snapshot(session, &batch, room, id).await;
+        self.commit(&batch, None, write).await
+    }
+}
+
+fn has_files(manifest: &ManifestFile) -> bool {
+    manifest.has_added_files() || manifest.has_existing_files()
+}
+
+/// Adds the snapshot that has the files of `room` too, and the list that has those of `batch`. A catalog has no
+/// condition on properties, so even a batch of no rows moves the main branch.
+async fn add_snapshot(
+    session: &Session<'_>,
+    batch: &Batch,
+    room: Room,
+    id: i64,
+) -> Result<TableMetadataBuilder> {
+    let (objects, table) = (&session.objects, &room.table);
+    let mut draft = Draft::new(objects, table, id);
+    let next = runs::note_order(room.next, table, (batch, room.unclaimed_order), |_| true)?;
+    let ((), earlier, (next, kept)) = tokio::try_join!(
+        draft.add(room.spec_id, room.files, None),
+        snapshot::manifests(objects, table),
+        session.taken.add_to(next, batch, objects, table)
+    )?;
     draft
         .manifests
-        .extend(earlier.filter(|it| it.has_added_files() || it.has_existing_files()));
-    draft.finish(Operation::Append, room.next).await
+        .extend(earlier.into_iter().filter(has_files));
+    draft.finish(Operation::Append, next, kept).await
 }

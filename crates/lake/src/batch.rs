@@ -150,8 +150,17 @@ impl Batch {
             .is_some_and(|it| it.is_source)
     }
 
+    /// Finds what will tell whether its files have changed, unless an earlier run has.
+    pub async fn add_crcs(&mut self, objects: &Objects) -> Result<()> {
+        match objects.is_s3 {
+            false if self.crcs.is_empty() => self.add_local_crcs().await,
+            true if self.stored_crcs.is_empty() => self.add_stored_crcs(&objects.stores).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Reads its files, which must be local, for their CRCs, and follows their links.
-    pub async fn add_crcs(&mut self) -> Result<()> {
+    async fn add_local_crcs(&mut self) -> Result<()> {
         self.real_paths = BTreeMap::from_iter(urls(&self.roster).filter_map(|(path, _)| {
             let real = std::fs::canonicalize(&path).ok()?.to_str()?.to_owned();
             (real != path).then_some((path, real))
@@ -165,7 +174,7 @@ impl Batch {
     }
 
     /// Asks the store for the CRCs of its files, unless they are too many.
-    pub async fn add_stored_crcs(&mut self, stores: &Stores) -> Result<()> {
+    async fn add_stored_crcs(&mut self, stores: &Stores) -> Result<()> {
         if self.roster.files.len() <= MOST_STORED_CRCS {
             let asks = Vec::from_iter(
                 urls(&self.roster).map(async |(url, file)| stored_crc(stores, &url, file).await),

@@ -15,8 +15,8 @@ use crate::manifest::Entry;
 use crate::objects::METADATA;
 use crate::session::{Changed, Session};
 use crate::snapshot::{self, Draft};
-use crate::source;
-use crate::taken::urls;
+use crate::taken::{REWRITE, urls};
+use crate::{runs, source};
 
 /// How a table is to be compacted.
 #[derive(Clone, Debug, Default)]
@@ -177,8 +177,8 @@ fn is_time(literal: &[u8]) -> bool {
 
 /// Whether the `files` of a partition are in that order, and are one file or were made by one job.
 fn is_one_run(session: &Session<'_>, files: &[&Entry], order_id: Option<i32>) -> bool {
+    let unclaimed = runs::unclaimed_orders(&session.version.metadata);
     let is_sorted = |entry: &&Entry| {
-        let unclaimed = &session.taken.list.unclaimed_orders;
         let of_batch = entry
             .path
             .split('/')
@@ -231,6 +231,10 @@ async fn replace(
         .map(|it| it.sequence_number)
         .fold(batch.sequence_number, i64::max);
     draft.add(room.spec_id, room.files, Some(age)).await?;
+    let folders = HashSet::<_>::from_iter(listed.values().flat_map(|it| it.path.split('/')));
+    let order = (batch, room.unclaimed_order);
+    let next = runs::note_order(room.next, &room.table, order, |id| folders.contains(id))?;
     draft.keep_all_but(&contents, old).await?;
-    draft.finish(Operation::Replace, room.next).await
+    draft.note(REWRITE, &batch.id);
+    draft.finish(Operation::Replace, next, None).await
 }

@@ -69,7 +69,8 @@ pub struct Session<'a> {
 impl<'a> Session<'a> {
     pub async fn begin(lake: &'a Lake<'a>, version: Version, options: SortOptions) -> Result<Self> {
         let (Lake { client, catalog }, objects) = (lake, lake.objects(&version).await?);
-        let taken = Taken::of(&objects, &version).await?;
+        let mut taken = Taken::default();
+        taken.follow(&objects, &version).await?;
         let batches = Batches::of(&objects, &version.metadata)?;
         // What would refuse any commit is to refuse the sort.
         layout::partitions_of(&version.metadata)?;
@@ -247,7 +248,7 @@ impl<'a> Session<'a> {
     }
 
     /// Says whether the commit of `batch` is this command's.
-    async fn commit(
+    pub async fn commit(
         &mut self,
         batch: &Batch,
         addition: Option<&Addition>,
@@ -281,7 +282,6 @@ impl<'a> Session<'a> {
                 return Ok(false);
             };
             let files = Vec::from_iter(room.files.iter().map(|it| it.file_path().to_owned()));
-            let unclaimed_order = room.unclaimed_order;
             let named = room
                 .table
                 .current_schema()
@@ -291,15 +291,6 @@ impl<'a> Session<'a> {
             let new_columns =
                 BTreeSet::from_iter(named.filter(|it| it.0 > base.metadata.last_column_id()));
             let next = write(self, room, id).await?;
-            let next = self
-                .taken
-                .add_to(
-                    next,
-                    (batch, unclaimed_order),
-                    &self.objects,
-                    base.metadata.location(),
-                )
-                .await?;
             // A rollback can make room for it again, but any command may be deleting its files.
             if self.batches.is_lost(batch).await? {
                 return Ok(false);
@@ -352,6 +343,10 @@ impl<'a> Session<'a> {
                 "temporary files are left for the next run: {error}"
             ));
         }
+        self.summary()
+    }
+
+    pub fn summary(self) -> Changed {
         let bill = self.bill();
         Changed {
             location: self.version.metadata.location().to_owned(),

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
@@ -18,6 +19,7 @@ use uuid::Uuid;
 use crate::manifest::write::{self, Encoded};
 use crate::manifest::{self, Entry};
 use crate::objects::{Objects, damaged, join};
+use crate::taken::tag;
 use crate::{avro, settings, unfit};
 
 const MANIFESTS_AT_ONCE: usize = 16;
@@ -128,6 +130,8 @@ pub struct Draft<'a> {
     pub manifests: Vec<ManifestFile>,
     /// What it adds and takes away.
     summary: HashMap<&'static str, u64>,
+    /// The rest of its summary.
+    notes: HashMap<String, String>,
 }
 
 impl<'a> Draft<'a> {
@@ -138,7 +142,12 @@ impl<'a> Draft<'a> {
             id,
             manifests: Vec::new(),
             summary: HashMap::new(),
+            notes: HashMap::from([("engine-name".to_owned(), "skysort".to_owned())]),
         }
+    }
+
+    pub fn note(&mut self, key: &str, value: &str) {
+        self.notes.insert(key.to_owned(), value.to_owned());
     }
 
     /// Stores manifests of new `files` of this partition spec. Their rows count as old as
@@ -207,14 +216,63 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Stores the list of its manifests, and makes it the current snapshot of the `next` version.
+    /// Makes it the current snapshot of the `next` version. The tag of the taken files moves to `kept`, if there is one.
     pub async fn finish(
         self,
         operation: Operation,
         next: TableMetadataBuilder,
+        kept: Option<Self>,
     ) -> Result<TableMetadataBuilder> {
-        let (id, table) = (self.id, self.table);
-        let (parent, number) = (table.current_snapshot_id(), table.next_sequence_number());
+        let table = self.table;
+        // The tag's snapshot comes first, since some readers take the one with the highest number or time for current.
+        let number = table.next_sequence_number() + i64::from(kept.is_some());
+        let (list, kept_list) = tokio::try_join!(self.store_list(number), async {
+            OptionFuture::from(kept.as_ref().map(|it| it.store_list(number - 1)))
+                .await
+                .transpose()
+        })?;
+        // Another writer's clock may be ahead.
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+        let now = now.max(table.last_updated_ms() + 2);
+        let snapshot = |id, list: String, earlier_by: i64, operation, additional_properties| {
+            Snapshot::builder()
+                .with_snapshot_id(id)
+                .with_parent_snapshot_id(table.current_snapshot_id())
+                .with_sequence_number(number - earlier_by)
+                .with_timestamp_ms(now - earlier_by)
+                .with_manifest_list(list)
+                .with_schema_id(table.current_schema_id())
+                .with_summary(Summary {
+                    operation,
+                    additional_properties,
+                })
+                .build()
+        };
+        let add = |mut next: TableMetadataBuilder| {
+            if let Some((kept, list)) = kept.zip(kept_list) {
+                // Without an age of its own, a tag expires by the table's `history.expire.max-ref-age-ms`.
+                let max_ref_age_ms = Some(i64::MAX);
+                let reference =
+                    SnapshotReference::new(kept.id, SnapshotRetention::Tag { max_ref_age_ms });
+                let earlier = table.snapshot_for_ref(tag::NAME).map(|it| it.snapshot_id());
+                let earlier = earlier.filter(|&it| Some(it) != table.current_snapshot_id());
+                next = next
+                    .add_snapshot(snapshot(kept.id, list, 1, Operation::Overwrite, kept.notes))?
+                    .set_ref(tag::NAME, reference)?
+                    .remove_snapshots(earlier.as_slice());
+            }
+            next.add_snapshot(snapshot(self.id, list, 0, operation, self.counts()))?
+                .set_ref(
+                    MAIN_BRANCH,
+                    SnapshotReference::new(self.id, retention(table)),
+                )
+        };
+        add(next).map_err(unfit)
+    }
+
+    /// Stores the list of its manifests, as that of the snapshot with this sequence `number`.
+    async fn store_list(&self, number: i64) -> Result<String> {
+        let (id, parent) = (self.id, self.table.current_snapshot_id());
         let memory = FileIO::new_with_memory();
         let encode = async {
             let buffer = memory.new_output(BUFFER)?.writer().await?;
@@ -224,25 +282,7 @@ impl<'a> Draft<'a> {
             memory.new_input(BUFFER)?.read().await
         };
         let bytes = encode.await.map_err(unfit)?;
-        let list = self.store(&format!("snap-{id}-"), bytes.into()).await?;
-        // Another writer's clock may be ahead.
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-        let snapshot = Snapshot::builder()
-            .with_snapshot_id(id)
-            .with_parent_snapshot_id(parent)
-            .with_sequence_number(number)
-            .with_timestamp_ms(now.max(table.last_updated_ms() + 1))
-            .with_manifest_list(list)
-            .with_schema_id(table.current_schema_id())
-            .with_summary(Summary {
-                operation,
-                additional_properties: self.counts(),
-            });
-        let main = SnapshotReference::new(id, retention(table));
-        (next
-            .add_snapshot(snapshot.build())
-            .and_then(|it| it.set_ref(MAIN_BRANCH, main)))
-        .map_err(unfit)
+        self.store(&format!("snap-{id}-"), bytes.into()).await
     }
 
     async fn store(&self, prefix: &str, bytes: Vec<u8>) -> Result<String> {
@@ -270,7 +310,7 @@ impl<'a> Draft<'a> {
                 before.and_then(|it| Some((key, (it + more).checked_sub(fewer)?.to_string()))),
             );
         }
-        counts.insert("engine-name".to_owned(), "skysort".to_owned());
+        counts.extend(self.notes.clone());
         counts
     }
 }

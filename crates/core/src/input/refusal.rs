@@ -130,7 +130,7 @@ pub enum Refusal {
     )]
     ChangedSinceTaken(String),
     #[error(
-        "{0}. It lists the files that the table has taken. Restore it. If it is lost for good, move every file that has been taken out of INPUT, or its rows would be doubled, and then remove the table's property skysort.taken"
+        "{0}. It lists the files that the table has taken. Restore it. If it is lost for good, begin a new one with `append --mark-taken`, choosing every file whose rows the table has"
     )]
     TakenUnknown(String),
     #[error(

@@ -57,10 +57,7 @@ pub struct List {
     /// The names of those at or above an INPUT that have given none.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unused_folders: BTreeSet<String>,
-    /// The id of the sort order of each batch whose files could not all claim theirs.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub unclaimed_orders: BTreeMap<String, i32>,
-    /// Those in the paths of local INPUTs. Releases up to 0.9.0 did not note them.
+    /// Every place to which a link in the path of a local INPUT has led. Releases up to 0.9.0 did not note them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub links: BTreeSet<Link>,
 }
@@ -79,6 +76,9 @@ pub struct Link {
 pub struct Volume {
     /// Where it is.
     pub url: String,
+    /// Its size, or 0 if a release up to 0.9.1 stored it.
+    #[serde(default)]
+    pub bytes: u64,
     /// How many they are.
     pub files: usize,
     /// The least of their URLs.

@@ -228,6 +228,7 @@ impl Cloud {
             let (first, last) = (files[0].0.clone(), files[files.len() - 1].0.clone());
             list.volumes.push(Volume {
                 url,
+                bytes: 0,
                 files: files.len(),
                 first,
                 last,
