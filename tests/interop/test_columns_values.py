@@ -34,10 +34,15 @@ def test_a_key_that_would_be_stored_otherwise_than_it_was_sorted_does_not_commit
     assert "would be out of order" in place.refusal("--by k:text --to parquet", **MERGE)
 
 
-@pytest.mark.parametrize(("first", "second"), [("1,4.1\n2,4.10\n", "3,4.3\n"), ("1,007\n", "3,7\n")])
-def test_a_merge_drops_no_distinct_string_of_a_result(place, first, second):
-    weeks(place, f"id,k\n{first}", f"id,k\n{second}")
-    assert "--unique would drop one" in place.refusal("--by k --unique --to parquet", **MERGE)
+def test_a_merge_drops_no_distinct_string_of_a_result(place):
+    weeks(place, "id,k\n1,4.1\n2,4.10\n", "id,k\n3,4.3\n")
+    assert place.ids("--by k --unique --to parquet", **MERGE, output="versions") == [1, 2, 3]
+
+
+def test_nor_does_it_take_a_stored_code_for_a_number(place):
+    weeks(place, "id,k\n1,007\n", "id,k\n3,7\n")
+    assert "k:text" in place.refusal("--by k --unique --to parquet", **MERGE)
+    assert place.ids("--by k:text --unique --to parquet --restart", **MERGE) == [1, 3]
 
 
 def test_a_key_of_only_words_for_null_is_text(place):

@@ -29,7 +29,6 @@ def column(*values):
         (["200", "NA", "ok"], None, "x IN (200, 'NA', 'ok')", [1, 2, 3]),
         (["01234", "1234"], None, "x = '01234' OR x > 90000", [1]),
         (["NA", "NA", ""], None, "x IS NULL", [3]),
-        (["2026-01-05T08:00:00", "2026-01-05T10:00:00", "-"], None, "x > '2026-01-05 09:00'", [2]),
     ],
 )
 def test_to_filter_while_converting_is_to_convert_and_then_filter(place, values, given, condition, ids):
@@ -230,35 +229,6 @@ def test_unevenly_padded_numbers_are_ordered_as_amounts_but_not_equated(place):
     assert "x=double" in place.refusal("--by id --where", "x = '9.5'")
 
 
-@pytest.mark.parametrize(
-    ("values", "condition", "given", "ids"),
-    [
-        (["9.50", "9.5", "100"], "x > '20'", "double", [3]),
-        (["TRUE", "NA", "false", "true"], "x = 'true'", "boolean", [1, 4]),
-        (["true", "NA", "false"], "x IS NULL", "boolean", [2]),
-        (["3.10", "3.1", "3.9"], "x = '3.10'", None, [1]),
-        (["007", "7", "100"], "x < '5'", None, [1, 3]),
-        (["10", "A7", "NA"], "x < '5' OR x IS NULL", None, [1]),
-        (["10115", "30301-1234", "60601"], "x >= '6' AND x < '7'", None, [3]),
-    ],
-)
-def test_figures_that_are_stored_as_strings_need_a_type_if_that_matters(place, values, condition, given, ids):
-    place.put("a.csv", column(*values))
-    assert place.table("--by id --to parquet", output="all")["x"].to_pylist() == values
-    assert not given or "x=text" in place.refusal("--by id --where", condition, inputs=["all"])
-    options = "--by id" + f" --restart --type x={given}" * bool(given)
-    assert place.ids(options, "--where", condition, inputs=["all"]) == ids
-
-
-def test_strings_of_figures_whose_origin_is_forgotten_need_a_type_if_that_matters(place):
-    place.put("a.csv", column("9.50", "9.5", "100"))
-    place.sort("--by id --to parquet", output="first")
-    place.sort("--by id", inputs=["first"], output="all")
-    assert "x=text" in place.refusal("--by id --where", "x > '20'", inputs=["all"])
-    for given, ids in ("double", [3]), ("text", [1, 2]):
-        assert place.ids(f"--by id --type x={given} --where", "x > '20'", inputs=["all"], output=given) == ids
-
-
 @pytest.mark.parametrize(("usual", "odd"), [(["7", '""', "NULL"], "A8"), (["TRUE", "FALSE"], "NA")])
 def test_a_row_that_either_type_leaves_out_stops_nothing(place, usual, odd):
     place.put_unsampled("csv", column(*usual), column(odd))
@@ -306,12 +276,3 @@ def test_nor_does_one_hide_a_wrong_guess_of_another(place, count):
     condition = f"s <> 'b' AND {' AND '.join(flags)} AND x > '20' AND x <> 'none'"
     assert "`x` as text" in place.refusal("--by id --to parquet --where", condition)
     assert place.ids("--by id --to parquet --type x=int64 --where", condition, output="typed") == [2]
-
-
-@pytest.mark.parametrize("by", ["id", "x,id"])
-def test_a_word_of_parquet_that_is_kept_as_a_null_is_stored_as_one_too(place, by):
-    place.put("0/a.csv", "id,x\n1,NA\n2,NULL\n")
-    place.put("1/a.csv", "id,x\n3,7\n4,NA\n")
-    place.sort("--by id --to parquet", inputs=["in/0"], output="week")
-    kept = place.table(f"--by {by} --to parquet --where", "x IS NULL", inputs=["week", "in/1"])
-    assert kept.to_pydict() == {"id": [1, 2, 4], "x": [None] * 3}

@@ -51,3 +51,39 @@ def test_a_timestamp_without_a_zone_is_never_in_that_calendar(place):
     place.put("a.parquet", file.getvalue())
     printed = {"ts": "1500-03-11T00:00:00"}
     assert place.rows("--by ts") == [json.loads(place.run("cat", "out", "--key", printed["ts"]))] == [printed]
+
+
+@pytest.mark.parametrize(
+    ("short", "full"),
+    [
+        ("PST", "America/Los_Angeles"),
+        ("IST", "Asia/Kolkata"),
+        ("CAT", "Africa/Harare"),
+        ("EST", "-05:00"),
+        ("GMT+8", "+08:00"),
+    ],
+)
+def test_a_short_name_of_a_zone_is_the_zone_that_java_takes_it_for(place, short, full):
+    printed = []
+    for zone in (short, full, "UTC"):
+        put(
+            place,
+            {"ts": [datetime(1850, 6, 1, 12), datetime(1582, 10, 14, 20), datetime(1582, 10, 15, 2)]},
+            version="3.5.1",
+            legacyINT96="",
+            timeZone=zone,
+        )
+        printed.append(place.rows("--by ts", output=f"out{len(printed)}"))
+    assert printed[0] == printed[1] != printed[2]
+
+
+@pytest.mark.parametrize("zone", ["Mars/Olympus", "Mars/Olympus-08"])
+def test_an_unknown_zone_stops_only_the_printing_of_a_time_before_1900(place, zone):
+    put(place, {"ts": [datetime(1950, 1, 1)]}, version="3.5.1", legacyINT96="", timeZone=zone)
+    assert place.rows("--by ts", output="late") == [{"ts": "1950-01-01T00:00:00Z"}]
+    put(place, {"ts": [datetime(1850, 1, 1)]}, version="3.5.1", legacyINT96="", timeZone=zone)
+    place.sort("--by ts")
+    for options in ([], ["--key", "1850-01-01"]):
+        said = place.run("cat", "out", *options, status=2 if options else 1)
+        assert f"`{zone}`" in said
+        assert '"ts"' not in said

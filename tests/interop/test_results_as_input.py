@@ -79,17 +79,6 @@ def test_a_conversion_keeps_the_nulls_of_a_result_of_text_and_makes_no_others(pl
     assert place.ids(CONVERT, "--where=s IS NULL", inputs=["week", "in/1"], output="nulls") == [2]
 
 
-@pytest.mark.parametrize("column", ["x", "u.x"])
-@pytest.mark.parametrize("inputs", [["week0", "week1"], ["week0", "in/1"], ["again", "week1"]])
-def test_a_word_that_a_merge_stores_as_a_null_is_one_to_the_condition(place, column, inputs):
-    for week, value in enumerate(["NA", 7]):
-        place.put(f"{week}/a.jsonl", [{"id": week, "x": value, "u": {"x": value}}])
-        place.sort(CONVERT, inputs=[f"in/{week}"], output=f"week{week}")
-    place.sort("--by id", inputs=["week0"], output="again")
-    assert place.ids(CONVERT, f"--where={column} IS NULL", inputs=inputs) == [0]
-    assert place.ids(CONVERT, f"--where={column} IS NOT NULL", inputs=inputs, output="others") == [1]
-
-
 def test_nested_strings_that_a_conversion_guessed_are_judged_as_a_key(place):
     place.put("a.jsonl", [{"id": n, "u": {"v": it}} for n, it in enumerate(["1000", "5", "999"])])
     place.sort(CONVERT, output="week")
@@ -128,7 +117,8 @@ def test_a_week_of_empty_strings_in_csv_is_still_a_guess(place):
     place.put("0/a.csv", 'id,v\n0,""\n')
     place.put("1/a.csv", "id,v\n1,10\n2,9\n")
     place.sort(CONVERT, inputs=["in/0"], output="week")
-    assert place.ids("--by v --to parquet", inputs=["week", "in/1"]) == [2, 1, 0]
+    assert "v:number" in place.refusal("--by v --to parquet", inputs=["week", "in/1"])
+    assert place.ids("--by v:number --to parquet --restart", inputs=["week", "in/1"]) == [2, 1, 0]
 
 
 def test_another_programs_strings_do_not_become_nulls_once_they_have_been_sorted(place):
@@ -139,14 +129,6 @@ def test_another_programs_strings_do_not_become_nulls_once_they_have_been_sorted
     assert "column `x` is" in place.refusal("--by id", inputs=["week", "in/1"], output="merged")
     place.put("2/a.csv", "id,x\n3,8\n")
     assert place.table(CONVERT, inputs=["week", "in/2"])["x"].to_pylist() == ["NA", "8"]
-
-
-def test_guessed_words_still_become_nulls_once_they_have_been_sorted_again(place):
-    place.put("0/a.csv", "id,x\n1,NA\n")
-    place.put("1/a.parquet", {"id": [2], "x": [7]})
-    place.sort(CONVERT, inputs=["in/0"], output="week")
-    place.sort("--by id", inputs=["week"], output="again")
-    assert place.table("--by id", inputs=["again", "in/1"])["x"].to_pylist() == [None, 7]
 
 
 def test_a_result_of_parquet_keeps_no_such_word_so_its_folders_still_rule_rows_out(place):

@@ -292,7 +292,7 @@ fn infer_mixed(
     let request = &with_stored_folder_types(request, &mut listing, &stored.table)?;
     let listing = &listing;
     let guessed = infer_text(request, listing, &of_text).ok();
-    let mut typed = request.clone();
+    let (mut typed, mut doubted) = (request.clone(), Vec::new());
     for (index, (asked, key)) in typed.keys.iter_mut().zip(&stored.table.keys).enumerate() {
         let agrees = |it: &Inferred| it.table.keys[index].key_type == key.key_type;
         let is_boolean = |it: &Inferred| {
@@ -302,8 +302,14 @@ fn infer_mixed(
         let keeps_guess = guessed
             .as_ref()
             .is_some_and(|it| agrees(it) && key.key_type != KeyType::Text || is_boolean(it));
+        let is_guess = stored.table.guesses.key_types.contains(&key.name);
+        // Stored strings are text whoever chose their type. If a conversion did, the census may stop the job.
+        if is_guess && listing.stored_keys[index].is_some() && !listing.folders.has(&key.name) {
+            asked.key_type = Some(KeyType::Text);
+            doubted.push(index);
+        }
         let is_known = !stored.table.guesses.unseen.contains(&key.name)
-            && !stored.table.guesses.key_types.contains(&key.name)
+            && !is_guess
             && !stored.table.guesses.keys_of_nulls.contains(&index);
         let is_typed = |it: &GivenType| {
             is_same_name(&it.name, &key.name) && it.column_type == ColumnType::Boolean
@@ -315,6 +321,7 @@ fn infer_mixed(
     let mut text = infer_text(&typed, listing, &of_text)?;
     let table = &mut text.table;
     table.has_parquet = true;
+    (table.guesses.key_types).extend(doubted.iter().map(|&it| table.keys[it].name.clone()));
     table.keeps_partition_columns = stored.table.keeps_partition_columns;
     for (own, stored) in table
         .guesses
@@ -335,7 +342,6 @@ fn infer_mixed(
         .retain(|name| stored.table.guesses.pruning.contains(name));
 
     table.guesses.strings = stored.table.guesses.strings;
-    table.guesses.strings_by_job = stored.table.guesses.strings_by_job;
     table.guesses.dropped_from_strings = stored.table.guesses.dropped_from_strings;
     table.guesses.keys_of_nulls = stored.table.guesses.keys_of_nulls;
     let [text_bytes, stored_bytes] =

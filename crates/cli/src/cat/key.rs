@@ -119,7 +119,7 @@ fn append(
     let legacy = key::Timestamp::parse(written).filter(|_| calendar != Calendar::Gregorian);
     let instant = far_instant(&text).or(legacy.map(|it| it.nanoseconds));
     if let Some(nanoseconds) = instant.filter(|_| key.key_type == KeyType::Timestamp) {
-        key::instant(calendar.stored(nanoseconds), key.descending, out);
+        key::instant(calendar.stored(nanoseconds)?, key.descending, out);
         return Ok(());
     }
     let truth = text.to_ascii_lowercase().parse::<bool>();

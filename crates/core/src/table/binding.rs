@@ -58,9 +58,6 @@ pub struct Binding {
     /// Whether the same name in another case is another column.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_twin: bool,
-    /// Whether its [guessed strings](super::Guesses::strings) in Parquet may have been fields, and so numbers.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_fields: bool,
     /// Whether it is a key's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_key: bool,
@@ -121,7 +118,6 @@ impl Binding {
             domain,
             basis,
             has_twin: false,
-            has_fields: false,
             is_key: false,
         }
     }

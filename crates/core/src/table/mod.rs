@@ -332,10 +332,6 @@ pub struct Guesses {
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub strings: Vec<String>,
-    /// The top-level ones of each result in the input that names them all, under the job in its parts' names. Its other
-    /// columns of strings were declared, so no word in them is a null.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub strings_by_job: BTreeMap<String, Vec<String>>,
     /// The fields to drop that a result in the input has dropped from objects before it stored those as strings, under the
     /// job in its parts' names.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

@@ -25,6 +25,8 @@ pub enum Calendar {
     Gregorian,
     /// As Spark did before its version 3, by the clocks of this zone.
     Legacy(OldClocks),
+    /// The legacy calendar in a zone whose clocks are unknown, so that no time before 1900 can be named.
+    UnknownZone(String),
 }
 
 impl Calendar {
@@ -49,29 +51,46 @@ impl Calendar {
     }
 
     fn of(notes: &[KeyValue], meaning: Meaning) -> Self {
-        legacy_zone(notes, meaning).map_or(Self::Gregorian, |name| {
-            Self::Legacy(name.and_then(|it| OldClocks::of(&it)).unwrap_or_default())
-        })
+        match legacy_zone(notes, meaning) {
+            None => Self::Gregorian,
+            // Dates have no zone. Spark 2 noted none, and its readers use their own, which here is UTC.
+            Some(None) => Self::Legacy(OldClocks::default()),
+            Some(Some(name)) => OldClocks::of(&name).map_or(Self::UnknownZone(name), Self::Legacy),
+        }
+    }
+
+    /// The clocks that name this `time`, unless the calendar is Gregorian there.
+    fn clocks(&self, time: i128) -> Result<Option<&OldClocks>, String> {
+        match self {
+            Self::Legacy(clocks) => Ok(Some(clocks)),
+            Self::UnknownZone(name) if time < FIRST_RULED => Err(format!(
+                "a time before 1900 is in Spark's legacy calendar for the zone `{name}`, which is unknown. Write the \
+                 files again with Spark 3.1 or later, in its CORRECTED rebase mode"
+            )),
+            Self::Gregorian | Self::UnknownZone(_) => Ok(None),
+        }
     }
 
     /// The Gregorian time that has the name of the `stored` one. Both are in nanoseconds.
-    pub(crate) fn named(&self, stored: i128) -> i128 {
-        let (Self::Legacy(zone), ..FIRST_RULED) = (self, stored) else {
-            return stored;
+    pub(crate) fn named(&self, stored: i128) -> Result<i128, String> {
+        let (Some(zone), ..FIRST_RULED) = (self.clocks(stored)?, stored) else {
+            return Ok(stored);
         };
         let shown = renamed(stored + zone.standard_offset());
-        shown - zone.offset_when_showing(shown)
+        Ok(shown - zone.offset_when_showing(shown))
     }
 
     /// The stored time that has the name of this Gregorian one.
-    pub fn stored(&self, named: i128) -> i128 {
-        let Self::Legacy(zone) = self else {
-            return named;
+    pub fn stored(&self, named: i128) -> Result<i128, String> {
+        let Some(zone) = self.clocks(named)? else {
+            return Ok(named);
         };
-        match julian(named + zone.offset(named)) - zone.standard_offset() {
-            stored @ ..FIRST_RULED => stored,
-            _ => named,
-        }
+        Ok(
+            match julian(named + zone.offset(named)) - zone.standard_offset() {
+                stored @ ..FIRST_RULED => stored,
+                _ => named,
+            },
+        )
     }
 }
 
@@ -105,8 +124,8 @@ mod tests {
         for name in ["UTC", "America/Los_Angeles", "GMT+08:00"] {
             let calendar = Calendar::Legacy(OldClocks::of(name).unwrap());
             for day in FIRST_MARCH - 1000..FIRST_RULED / DAY_NANOS + 1000 {
-                let named = calendar.named(day * DAY_NANOS);
-                assert_eq!(calendar.named(calendar.stored(named)), named);
+                let named = calendar.named(day * DAY_NANOS).unwrap();
+                assert_eq!(calendar.named(calendar.stored(named).unwrap()), Ok(named));
             }
         }
     }

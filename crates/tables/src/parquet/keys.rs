@@ -9,7 +9,6 @@ use skysort_core::word;
 use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
-use super::hints::are_null_words;
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
 use super::schema::{Schema, physical, repetition};
 use super::target::json_ids;
@@ -91,7 +90,7 @@ pub(super) fn check_keys_of_nulls(table: &Table, hollow: &Schema) -> Result<()> 
             continue;
         };
         let has_strings = (hollow.find(table.path(name)))
-            .is_some_and(|it| Meaning::of(it.field) == Meaning::Bytes && !are_null_words(it.field));
+            .is_some_and(|it| Meaning::of(it.field) == Meaning::Bytes);
         if *key_type != KeyType::Text && has_strings {
             return Err(Fault::Refused(format!(
                 "`{name}` has strings here, but it was sorted as a {key_type}, since the sampled Parquet files have only \

@@ -6,7 +6,7 @@ use skysort_core::table::{Format, Table};
 
 use super::by_id::is_dropped;
 use super::fault::{Fault, Result};
-use super::hints::{Hint, Hints, are_null_words};
+use super::hints::{Hint, Hints};
 use super::meaning::logical;
 use super::presence::mark;
 use super::profile::{Seen, of_input};
@@ -100,7 +100,7 @@ pub(super) fn check_parents(
         for parent in (1..path.len()).map(|depth| &path[..depth]) {
             if let Some(field) = schema.find(parent).map(|it| it.field)
                 && match logical(field) {
-                    Some(LogicalType::String) => !are_null_words(field) && !spares_strings,
+                    Some(LogicalType::String) => !spares_strings,
                     _ if is_settled(name) => false,
                     Some(LogicalType::Json) => true,
                     _ => field.is_group() && members(field).is_none(),

@@ -12,7 +12,7 @@ use skysort_core::word;
 use super::cast::{is_utc, wider};
 use super::fault::{Fault, Result};
 use super::field_ids::{FieldIds, field_id};
-use super::hints::{Hints, are_null_words, takes_null_words};
+use super::hints::Hints;
 use super::layouts::Layouts;
 use super::meaning::{Meaning, describe, logical};
 use super::notes::{Notes, are_alike};
@@ -309,21 +309,13 @@ impl Uniter {
             );
         }
         let wider = || wider(a, b, self.far.contains(&place.path.to_lowercase()));
-        let gives_way = |words: &Type, other: &Type| {
-            are_null_words(words) && (takes_null_words(other) || logical(other) == logical(words))
-        };
         let wide = match (Meaning::of(a), Meaning::of(b)) {
             (_, Meaning::Null) => a.clone(),
             (Meaning::Null, _) => b.clone(),
             (Timestamp { .. } | Int96, Timestamp { .. } | Int96) if let Some(finer) = wider() => {
                 finer
             }
-            _ if self.keeps_types && are_null_words(a) => {
-                rebuild_as(a.name(), a, united, None, field_id(b))?
-            }
             _ if self.keeps_types => a.clone(),
-            _ if gives_way(b, a) => a.clone(),
-            _ if gives_way(a, b) => b.clone(),
             _ if a.is_group() || b.is_group() => return Err(disagree()),
             _ => wider().ok_or_else(disagree)?,
         };

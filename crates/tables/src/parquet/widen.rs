@@ -12,13 +12,12 @@ use super::by_id::is_dropped;
 use super::cast::Cast;
 use super::datum::{Entry, ID_BYTES, Leaf};
 use super::fault::{Fault, Result};
-use super::hints::{EMPTY_OBJECT, takes_null_words};
+use super::hints::EMPTY_OBJECT;
 use super::layouts::Layouts;
 use super::meaning::{Meaning, describe, logical};
 use super::presence::has_only_marks;
 use super::schema::{Schema, leaf_count, members, repetition};
 use super::union::Pairing;
-use crate::types::value::is_null_word;
 
 const DENIED: &str = "a value that its file's statistics deny";
 
@@ -67,8 +66,6 @@ struct Target {
 /// What becomes of a value.
 enum Value {
     Dropped,
-    /// It is a word that is null among the values of this field.
-    NullWord(TypePtr),
     /// It gets the type of this field.
     Cast(Cast, TypePtr),
 }
@@ -259,11 +256,6 @@ impl Column {
                 self.plan_fields(field, wide, pairing, &inner, leaves);
             } else if are_leaves && let Some(cast) = Cast::new(field, wide) {
                 self.add(&inner, Value::Cast(cast, wide.clone()), leaves);
-            } else if logical(field) == Some(LogicalType::String)
-                && field.is_optional()
-                && takes_null_words(wide)
-            {
-                self.add(&inner, Value::NullWord(wide.clone()), leaves);
             } else {
                 self.vacant
                     .extend((0..leaf_count(field)).map(|leaf| Vacant {
@@ -312,10 +304,6 @@ impl Target {
         match (entry, &self.value) {
             (Entry::Null(level), _) => out.push(self.levels[last.min(level.into())]),
             (Entry::Value(_), Value::Dropped) => out.push(self.levels[last]),
-            (Entry::Value(word), Value::NullWord(_)) if is_null_word(word) => {
-                out.push(self.levels[last] - 1)
-            }
-            (Entry::Value(_), Value::NullWord(wide)) => return Err(unfit(wide, DENIED)),
             (Entry::Value(value), Value::Cast(cast, wide)) => {
                 (cast.put(value, self.leaf, out)).map_err(|shown| unfit(wide, &shown))?;
             }

@@ -62,14 +62,23 @@ fn write(
         .build()?;
     let notes = footer.file_metadata().key_value_metadata();
     let calendars = Calendar::of_file(notes.map_or(&[], |it| it));
+    let encoders = Arc::new(Encoders {
+        calendars,
+        fault: Arc::default(),
+    });
     let mut writer = WriterBuilder::new()
         .with_explicit_nulls(true)
-        .with_encoder_factory(Arc::new(Encoders { calendars }))
-        .build::<_, LineDelimited>(out);
+        .with_encoder_factory(encoders.clone())
+        .build::<_, LineDelimited>(Vec::new());
     for batch in batches {
         writer.write(&of_folders.iter().try_fold(batch?, with_column)?)?;
+        if let Some(why) = encoders.fault.get() {
+            return Err(ArrowError::JsonError(why.clone()));
+        }
+        out.write_all(writer.get_ref())?;
+        writer.get_mut().clear();
     }
-    writer.finish()
+    Ok(())
 }
 
 /// `batch` with the column `name`. If that is new, each row has `value` in it.

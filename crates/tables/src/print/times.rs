@@ -3,9 +3,6 @@
 
 use skysort_core::table::{Key, KeyType, key};
 
-use crate::parquet::Calendar;
-use crate::types::value::DAY_NANOS;
-
 const NANOS_PER_SECOND: u128 = 1_000_000_000;
 
 /// It is spelt as in the manifest, but a year has at least four digits.
@@ -30,9 +27,8 @@ pub(super) fn local(nanos: i128) -> String {
     instant(nanos).trim_end_matches('Z').to_owned()
 }
 
-pub(super) fn date(calendar: &Calendar, days: i32) -> String {
-    let midnight = instant(calendar.named(i128::from(days) * DAY_NANOS));
-    midnight.trim_end_matches("T00:00:00Z").to_owned()
+pub(super) fn date(midnight: i128) -> String {
+    instant(midnight).trim_end_matches("T00:00:00Z").to_owned()
 }
 
 /// Some writers store durations as times of day, which can then be negative or over 24 hours.

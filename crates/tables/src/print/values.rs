@@ -1,5 +1,7 @@
 //! The JSON of values that Arrow's own encoders would refuse or change.
 
+use std::sync::{Arc, OnceLock};
+
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
     Date32Type, Float16Type, Float32Type, Float64Type, Time32MillisecondType,
@@ -11,6 +13,7 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
 use super::times;
 use crate::parquet::{Calendar, int96_nanos};
+use crate::types::value::DAY_NANOS;
 
 /// The field ids that mark 12 bytes as an INT96 or an interval. Real ones are not negative.
 pub(super) const INT96_ID: i32 = -96;
@@ -25,6 +28,8 @@ pub(super) const TEXT: DataType = DataType::LargeBinary;
 pub(super) struct Encoders {
     /// See [`Calendar::of_file`].
     pub calendars: [Calendar; 3],
+    /// Why a time could not be named. An encoder cannot fail, so its caller must discard the batch.
+    pub fault: Arc<OnceLock<String>>,
 }
 
 impl EncoderFactory for Encoders {
@@ -34,7 +39,15 @@ impl EncoderFactory for Encoders {
         array: &'a dyn Array,
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        let [of_dates, of_instants, of_int96] = self.calendars.clone();
+        let [of_dates, of_instants, of_int96] = self.calendars.clone().map(|calendar| {
+            let fault = Arc::clone(&self.fault);
+            move |stored| {
+                calendar
+                    .named(stored)
+                    .map_err(|why| fault.set(why))
+                    .unwrap_or(stored)
+            }
+        });
         let encoder = match array.data_type() {
             DataType::Float32 => text(|row| float(array.as_primitive::<Float32Type>().value(row))),
             DataType::Float64 => text(|row| float(array.as_primitive::<Float64Type>().value(row))),
@@ -42,11 +55,12 @@ impl EncoderFactory for Encoders {
                 text(|row| float(array.as_primitive::<Float16Type>().value(row).to_f32()))
             }
             DataType::Date32 => string(move |row| {
-                times::date(&of_dates, array.as_primitive::<Date32Type>().value(row))
+                let days = array.as_primitive::<Date32Type>().value(row);
+                times::date(of_dates(i128::from(days) * DAY_NANOS))
             }),
             DataType::Timestamp(unit, None) => nanos(array, unit, times::local),
             DataType::Timestamp(unit, Some(_)) => {
-                nanos(array, unit, move |it| times::instant(of_instants.named(it)))
+                nanos(array, unit, move |it| times::instant(of_instants(it)))
             }
             DataType::Time64(unit) => nanos(array, unit, times::of_day),
             DataType::Time32(TimeUnit::Millisecond) => string(|row| {
@@ -54,7 +68,9 @@ impl EncoderFactory for Encoders {
                 times::of_day(i128::from(millis) * 1_000_000)
             }),
             DataType::FixedSizeBinary(_) if has_id(field, INT96_ID) => string(move |row| {
-                times::instant(of_int96.named(int96_nanos(array.as_fixed_size_binary().value(row))))
+                times::instant(of_int96(int96_nanos(
+                    array.as_fixed_size_binary().value(row),
+                )))
             }),
             DataType::FixedSizeBinary(_) if has_id(field, INTERVAL_ID) => {
                 string(|row| times::interval(array.as_fixed_size_binary().value(row)))

@@ -16,7 +16,7 @@ mod sql;
 mod written;
 
 pub use account::{Account, BadRow, SET_ASIDE};
-pub use binding::{Evidence, Origin, bind};
+pub use binding::{Evidence, bind};
 pub use cell::{Cell, Kind};
 pub use condition::Condition;
 pub use filter::Filter;

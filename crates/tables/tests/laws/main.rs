@@ -12,7 +12,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rand::prelude::*;
 use serde_json::Value;
-use skysort_tables::{Fitted, target};
+use skysort_tables::{Fitted, columns, target};
 
 use crate::case::Case;
 use crate::job::{Input, Job, Sorted};
@@ -163,7 +163,19 @@ fn in_each_merge(case: &Case, job: &Job) -> Vec<Answer> {
 
 #[test]
 fn a_filter_is_the_same_before_and_after_weeks_are_converted() {
-    holds([0, 40], |case, _| in_each_merge(case, &case.filtering()));
+    holds([0, 40], |case, _| {
+        let mut ways = in_each_merge(case, &case.filtering());
+        // An odd value can make strings of figures, and stored strings are compared by their bytes.
+        let makes_strings = |files: &[Input]| {
+            let sorted = case.converting().run(files);
+            sorted
+                .is_some_and(|it| columns(&it.table, &it.profile).unwrap()[1].column_type == "Utf8")
+        };
+        if !case.is_ordinary && makes_strings(&case.files()) {
+            ways.remove(0);
+        }
+        ways
+    });
 }
 
 /// The order that each merge gives, without the rows that may be [read in two ways](Case::read_in_two_ways).

@@ -122,11 +122,6 @@ impl Causes {
         Some(cause.what.clone())
     }
 
-    /// Whether the column `name` is known to have a value that is no figure.
-    pub fn has_word(&self, name: &str) -> bool {
-        self.of(name).is_some_and(|it| it.is_word)
-    }
-
     fn of(&self, name: &str) -> Option<&Cause> {
         let (_, cause) = self.columns.iter().find(|(column, _)| column == name)?;
         Some(cause)

@@ -6,7 +6,7 @@ use skysort_core::table::{ColumnType, Domain, Table, find_columns};
 
 use super::shape::{Fields, Shape};
 use crate::parquet::cast::is_utc;
-use crate::parquet::hints::{Hint, Hints, are_null_words};
+use crate::parquet::hints::{Hint, Hints};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::schema::{Schema, members, physical};
 use crate::parquet::target::columns_of;
@@ -100,8 +100,6 @@ fn conform(shape: &mut Shape, stored: &Field, is_fixed: bool) {
             }
         }
         (Shape::List(_), _) => {}
-        (Shape::Scalar(types) | Shape::Fractions(types, _), _)
-            if are_null_words(stored) && types.best() != Type::Boolean => {}
         (Shape::Scalar(types) | Shape::Fractions(types, _), Some(LogicalType::Decimal(_)))
             if types.has(Type::Decimal) && !types.are_null_words() =>
         {

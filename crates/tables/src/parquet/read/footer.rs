@@ -10,14 +10,13 @@ use parquet::file::metadata::{
     ParquetMetaDataReader, ParquetStatisticsPolicy, RowGroupMetaData,
 };
 use parquet::file::statistics::Statistics;
-use skysort_core::table::{Table, is_same_name};
+use skysort_core::table::is_same_name;
 
 use super::thrift;
 use crate::File;
-use crate::listing::job_of;
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::field_ids::field_id;
-use crate::parquet::hints::{Hint, Hints};
+use crate::parquet::hints::Hints;
 use crate::parquet::meaning::{DAY_NANOS, Meaning};
 use crate::parquet::schema::{CREATED_BY, MAGIC};
 
@@ -96,20 +95,6 @@ impl Footer {
         Self::parse_with(&tail, file.bytes(), names)
     }
 
-    /// Takes no words for nulls in the columns that `table` knows to be declared strings in the file at `path`.
-    pub fn keep_declared_words(&mut self, table: &Table, path: &str) {
-        let Some(guessed) = job_of(path).and_then(|it| table.guesses.strings_by_job.get(it)) else {
-            return;
-        };
-        let leaves = self.file.schema_descr().columns();
-        self.hints.0.retain(|&leaf, hint| {
-            match (*hint, leaves.get(leaf).map(|it| it.path().parts())) {
-                (Hint::NullWords, Some([name])) => guessed.iter().any(|it| is_same_name(it, name)),
-                _ => true,
-            }
-        });
-    }
-
     /// Whether one of Iceberg's libraries wrote the file at `path`. Java's leaves a note, and
     /// Python's only field ids. Other writers may have copied either.
     pub fn is_icebergs(&self, path: &str) -> bool {
@@ -155,10 +140,7 @@ impl Footer {
             let footer =
                 decode(&thrift, &options).or_else(|_| decode(&thrift, &without_statistics))?;
             for group in footer.row_groups().iter().filter(|g| g.num_rows() != 0) {
-                hints.merge(&Hints::of_group(
-                    group,
-                    file.created_by() == Some(CREATED_BY),
-                ));
+                hints.merge(&Hints::of_group(group));
                 times.retain(|&(leaf, nanos)| {
                     (group.columns().get(leaf)).is_some_and(|chunk| is_modern(chunk, nanos))
                 });

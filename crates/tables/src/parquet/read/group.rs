@@ -1,9 +1,7 @@
 //! Turning one row group into rows.
 
-use std::collections::BTreeMap;
-
 use skysort_core::records::{Pen, Row};
-use skysort_core::table::{Table, key};
+use skysort_core::table::Table;
 
 use super::column::{Column, too_large};
 use super::entries::{Batch, Entries, Paged};
@@ -217,30 +215,17 @@ impl GroupReader<'_> {
                 .index
                 .map_or(NULL_DATUM, |leaf| batches[leaf].datum(index).0)
         };
-        // The leaf, the row and the datum of each word that is kept for being a null, and so becomes one.
-        let mut nulled = Vec::new();
         // Appends the key of a row, if that satisfies the condition.
         let mut admit = |index, key: &mut Vec<u8>, account: &mut Account| {
-            let (mut is_kept, earlier) = (true, nulled.len());
+            let mut is_kept = true;
             if let Some(filter) = filter {
                 for (column, compared) in self.layout.compared.iter().enumerate() {
                     compared.fill(datum_of(&compared.column, index), filter, column)?;
                 }
                 is_kept = filter.holds().map_err(Fault::Refused)?;
-                if is_kept {
-                    let nulls = filter.decisive_nulls().into_iter();
-                    let nulls = nulls.filter_map(|it| self.layout.compared[it].null());
-                    nulled.extend(nulls.map(|(leaf, datum)| (leaf, index, datum)));
-                }
             }
             for column in self.layout.keys.iter().filter(|_| is_kept) {
-                match nulled[earlier..]
-                    .iter()
-                    .any(|it| Some(it.0) == column.index)
-                {
-                    true => key::null(key),
-                    false => column.encode(datum_of(column, index), key)?,
-                }
+                column.encode(datum_of(column, index), key)?;
             }
             for legacy in self.layout.legacy.iter().filter(|_| is_kept) {
                 legacy.check(datum_of(&legacy.column, index))?;
@@ -280,23 +265,7 @@ impl GroupReader<'_> {
                 }
             }
         }
-        let mut edited = BTreeMap::new();
-        for (leaf, index, datum) in nulled {
-            let Batch { bytes, spans } = batches[leaf];
-            let (bytes, spans) = edited
-                .entry(leaf)
-                .or_insert_with(|| (bytes.to_vec(), spans.to_vec()));
-            spans[index] = Span {
-                start: bytes.len() as u32,
-                size: 1,
-            };
-            bytes.push(datum);
-        }
-        let sources = Vec::from_iter(self.layout.sources.iter().map(|leaf| {
-            edited
-                .get(leaf)
-                .map_or(batches[*leaf], |(bytes, spans)| Batch { bytes, spans })
-        }));
+        let sources = Vec::from_iter(self.layout.sources.iter().map(|&leaf| batches[leaf]));
         let mut start = Vec::from_iter(self.table.has_parquet.then_some(AMONG_TEXT));
         start.extend(self.layout.kept.id);
         let mut sizes = vec![start.len(); count];

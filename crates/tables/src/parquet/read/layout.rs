@@ -80,8 +80,7 @@ impl Layout {
         for (index, compared) in self.compared.iter().enumerate() {
             shown.add_compared(index, compared.signs(hints));
         }
-        let has_values =
-            |leaf| !matches!(hints.0.get(&leaf), Some(Hint::NoValues | Hint::NullWords));
+        let has_values = |leaf| hints.0.get(&leaf) != Some(&Hint::NoValues);
         for (index, key) in self.keys.iter().enumerate() {
             if table.has_parquet && key.index.is_some_and(has_values) {
                 shown.add_key(index, key_signs::VALUE);

@@ -127,15 +127,22 @@ impl GroupBytes {
 }
 
 impl Request {
-    pub fn wait(self) -> io::Result<Bytes> {
-        match (self.reader, self.source) {
+    pub fn wait(mut self) -> io::Result<Bytes> {
+        match (self.reader.take(), &self.source) {
             (Some(reader), _) => reader.join().expect("no reader panics"),
-            (None, GroupBytes::Reread(reread)) => reread.read(self.range),
+            (None, GroupBytes::Reread(reread)) => reread.read(self.range.clone()),
             (None, GroupBytes::Held { start, bytes }) => {
                 Ok(bytes
                     .slice((self.range.start - start) as usize..(self.range.end - start) as usize))
             }
         }
+    }
+}
+
+impl Drop for Request {
+    /// Detaching a thread that is just ending can crash glibc, so an abandoned reader is joined.
+    fn drop(&mut self) {
+        drop(self.reader.take().map(JoinHandle::join));
     }
 }
 
