@@ -5,7 +5,7 @@
 mod crowding;
 mod endurance;
 mod mortality;
-mod slowness;
+mod silence;
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ pub use crowding::{Crowding, Room, has_room};
 pub use endurance::{Endurance, Exhaustion};
 pub use mortality::Mortality;
 use serde::{Deserialize, Serialize};
-pub use slowness::Slowness;
+pub use silence::{Moment, Silence, Slowness, Version};
 
 use crate::cost::{Architecture, Prices, Requests, Usage};
 use crate::functions::DRIVER_MEMORY_MIB;
@@ -108,35 +108,6 @@ impl Timetable {
     }
 }
 
-/// For how long a record has been seen not to change.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Silence {
-    /// The record's writer, and the number of that write.
-    last: Option<(u32, u64)>,
-    length: Duration,
-}
-
-impl Silence {
-    /// Takes in a look that has found this `write`, so long `after` the look before. A look that was
-    /// held up counts for little, since an outage or a slow store holds up the writer too.
-    pub fn look(&mut self, write: Option<(u32, u64)>, after: Duration) -> Duration {
-        self.length = match write == self.last {
-            true => self.length + after.min(2 * BEAT),
-            false => Duration::ZERO,
-        };
-        self.last = write;
-        self.length
-    }
-
-    /// The silence of a record whose last `write` the store says to be of this `age`.
-    pub fn of(write: Option<(u32, u64)>, age: Duration) -> Self {
-        Self {
-            last: write,
-            length: age,
-        }
-    }
-}
-
 /// The time between the bulletins of a driver that has been `on_duty` for so long, after so many `deaths` in a row.
 pub fn beat(deaths: u32, on_duty: Duration) -> Duration {
     match deaths >= 2 && on_duty < 3 * LOST {
@@ -169,7 +140,7 @@ pub fn expected_usage(seconds: f64) -> Usage {
 }
 
 /// What a relay costs in so much `time`, at the dearer processor's prices.
-fn dollars(time: Duration) -> f64 {
+pub fn dollars(time: Duration) -> f64 {
     Prices::lambda(Architecture::X86_64).dollars(&expected_usage(time.as_secs_f64()))
 }
 
@@ -206,14 +177,5 @@ mod tests {
         for leader in [None, Some(call(1, 9)), Some(call(2, 8)), Some(call(1, 0))] {
             assert_eq!(pause(leader), TAKEOVER);
         }
-    }
-
-    #[test]
-    fn an_outage_between_two_looks_is_no_silence_of_the_writer() {
-        let mut silence = Silence::of(Some((1, 1)), Duration::ZERO);
-        assert!(silence.look(Some((1, 1)), 60 * SECOND) < SILENT);
-        assert_eq!(silence.look(Some((1, 2)), BEAT), Duration::ZERO);
-        let lengths = (0..14).map(|_| silence.look(Some((1, 2)), BEAT));
-        assert_eq!(lengths.max(), Some(SILENT));
     }
 }

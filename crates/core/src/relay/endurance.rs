@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LONGEST_LIFE, LOST, SILENCE_SHARE, WINDING_UP, affordable_time, dollars};
+use super::{
+    DRIVER_SLOTS, LONGEST_LIFE, LOST, SILENCE_SHARE, Slowness, WINDING_UP, affordable_time, dollars,
+};
 use crate::attempts::Roster;
 use crate::cost::{Architecture, Prices};
 
@@ -122,14 +124,31 @@ impl Endurance {
         self.billed_dollars + dollars(self.unbilled)
     }
 
-    /// Whether the drivers alone are about to take the job past its `limit`. While the bill is fresh that
-    /// is for the scheduler to say, which also stops the workers.
-    pub fn overspending(&self, limit: Option<f64>) -> Option<Exhaustion> {
+    /// Whether the drivers alone are about to take the job past its `limit`, in a store of this `slowness`. While
+    /// the bill is fresh that is for the scheduler to say, which also stops the workers.
+    pub fn overspending(&self, limit: Option<f64>, slowness: Slowness) -> Option<Exhaustion> {
         let is_near = |limit: &f64| {
             let feared = self.feared_dollars + self.silent_dollars.min(limit * SILENCE_SHARE);
-            self.unbilled > LOST && self.dollars() + feared + dollars(LOST) > *limit
+            let stopping = dollars(LOST + slowness.stopping_time());
+            self.unbilled > LOST && self.dollars() + feared + stopping > *limit
         };
         Some(Exhaustion::Dear(self.dollars(), limit.filter(is_near)?))
+    }
+
+    /// Whether the `limit` forbids a watcher to start another driver. The last two have been `silent` for so long,
+    /// and those that it has started since have run for the time that is `unheard`, and have stored nothing.
+    pub fn forbids_call(
+        mut self,
+        (limit, is_detached): (f64, bool),
+        silent: Duration,
+        unheard: Duration,
+    ) -> Option<Exhaustion> {
+        let wait = self.outage_wait(limit, is_detached);
+        self.pass(silent.min(wait) + unheard / DRIVER_SLOTS);
+        // The next may be as unlucky, and then leaves after that wait.
+        let next = dollars(wait) / f64::from(DRIVER_SLOTS);
+        let is_near = !unheard.is_zero() && self.dollars() + self.feared_dollars + next > limit;
+        is_near.then_some(Exhaustion::Dear(self.dollars(), limit))
     }
 
     /// How long a driver under a cost `limit` stays while it can store nothing.

@@ -503,7 +503,15 @@ impl Recorder {
     pub fn keep_to(&mut self, table: &mut AttemptTable, later: Bounds) {
         if let Some(request) = &mut self.session.request {
             request.keep_to(later);
-            table.set_limit(request.max_dollars.map(|it| it - self.closing_dollars));
+            let kept_back = match &self.shift {
+                Some(shift) => self.closing_dollars + shift.stopping_dollars(),
+                // A slow store gets each of the last writes twice.
+                None if self.term.as_ref().is_some_and(|it| !it.is_fresh()) => {
+                    2.0 * self.closing_dollars
+                }
+                None => self.closing_dollars,
+            };
+            table.set_limit(request.max_dollars.map(|it| it - kept_back));
         }
     }
 

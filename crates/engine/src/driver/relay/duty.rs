@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::publishing::Publisher;
 use super::records::{Answer, Brief, Bulletin, Relay};
 use super::shift::Shift;
-use super::standby::Member;
+use super::standby::{Member, Vacancy};
 use crate::driver::ledger::cost_limit;
 use crate::driver::sessions::Copies;
 use crate::driver::{Client, Event, SortRequest, Sorted};
@@ -49,16 +49,20 @@ enum Leave {
 }
 
 impl<'a> Duty<'a> {
-    /// Follows the driver whose `last` bulletin has stood for `silence`, unless another is first.
+    /// Fills a `vacancy`, unless another driver is first.
     pub async fn take(
         member: &'a Member<'a>,
         brief: &Brief,
-        last: Option<Bulletin>,
-        silence: Duration,
+        vacancy: Vacancy,
     ) -> Result<Option<Self>> {
+        let Vacancy {
+            last,
+            silence,
+            etag,
+        } = vacancy;
         let Member { relay, meter, .. } = member;
         let tenure = &meter.tenure;
-        let seat = relay.duty(tenure.driver, last.as_ref().map(Bulletin::write));
+        let seat = relay.duty(tenure.driver, last.as_ref().map(Bulletin::write), etag);
         let Some(seat) = seat.await? else {
             return Ok(None);
         };
@@ -181,31 +185,32 @@ impl<'a> Duty<'a> {
         let Some(end) = end else {
             return self.hand_over(brief).await.map(|()| None);
         };
-        let failure = end.as_ref().err().cloned();
         shift.state().bulletin.end = Some(end);
         shift.state().bulletin.may_owe = member.meter.may_owe();
-        // Nothing is left to pay for a long wait at the cost limit.
-        let last = match failure
-            .clone()
-            .filter(|it| it.kind() == ErrorKind::CostLimit)
-        {
-            Some(limit) => timeout(SILENT, self.publisher.publish())
-                .await
-                .unwrap_or(Err(limit)),
-            None => self.publisher.publish().await,
+        let mut last = shift.next_bulletin();
+        // Whatever has stopped the work has had its patience. A watcher that has invoked this driver
+        // gets the end from its reply, even if the store never does.
+        let time = match last.end {
+            Some(Err(_)) => last.slowness.stretch(last.slowness.stretch(SILENT)),
+            _ => Duration::MAX,
         };
-        match last.map_err(|error| failure.unwrap_or(error))? {
-            Some(last) => self.end_with(last).await,
-            None => Ok(None),
+        match timeout(time, self.publisher.publish()).await {
+            Ok(Ok(Some(stored))) => last = stored,
+            Ok(Ok(None)) => return Ok(None),
+            _ => {}
         }
+        self.end_with(last).await
     }
 
-    /// Sends the other drivers away, now that the `last` bulletin is stored.
+    /// Sends the other drivers away, now that the `last` bulletin has been made.
     async fn end_with(&self, last: Bulletin) -> Answer {
         let Member { relay, meter, .. } = self.member;
         meter.note_end();
-        relay.stop().await?;
-        relay.prune().await;
+        let close = async {
+            let _ = relay.stop().await;
+            relay.prune().await;
+        };
+        let _ = timeout(last.slowness.stretch(STANDBY_BEAT), close).await;
         Ok(Some(last))
     }
 
@@ -392,25 +397,29 @@ impl Member<'_> {
     async fn keep_standby(&self, brief: &Brief, shift: &Shift) -> Infallible {
         let tenure = &self.meter.tenure;
         let mut summoner = self.client.summoner(&self.relay, brief);
-        let (mut silence, mut looked) = (Silence::default(), Instant::now());
+        let mut silence = Silence::default();
         let (mut next_summons, mut pause) = (Instant::now(), SUMMONS_PAUSE.0);
         let (mut first_seen, mut has_looked) = (None, false);
         loop {
+            let sent = self.meter.moment();
             let standby = self.relay.standby().await.ok().flatten();
             let standby = standby.filter(|it| it.driver != tenure.driver);
-            let age = silence.look(standby.map(|it| (it.driver, it.beat)), looked.elapsed());
+            let answered = self.meter.moment();
+            silence.look(standby.map(|it| (it.driver, it.beat)), sent, answered);
             if let Some(standby) = standby {
                 self.meter.hear(standby.driver, standby.line);
             }
-            self.meter.note_look(looked.elapsed());
-            looked = Instant::now();
+            self.meter.note_look(answered.time - sent.time + BEAT);
+            let looked = Instant::now();
             // A record may be long silent by the time that this driver first sees it.
             let first = *first_seen.get_or_insert(standby.map(|it| (it.driver, it.beat)));
             let age = match standby.filter(|it| first == Some((it.driver, it.beat))) {
-                Some(standby) => self.meter.age_of(&standby.line).max(age),
-                None => age,
+                Some(standby) => self.meter.age_of(&standby.line),
+                None => Duration::ZERO,
             };
-            let has_standby = standby.is_some_and(|it| !it.has_left && age < SILENT);
+            let limit = shift.state().bulletin.slowness.stretch(SILENT);
+            let has_standby =
+                standby.is_some_and(|it| !it.has_left && age < limit && !silence.outlasts(limit));
             let is_young = tenure.age() < self.timetable.retires;
             let needs_none = {
                 let bulletin = &mut shift.state().bulletin;
@@ -492,10 +501,11 @@ fn exhaustion(brief: &Brief, bulletin: &Bulletin) -> Option<Exhaustion> {
     let limit = bulletin.progress.as_ref().and_then(|it| it.limit);
     let patience = brief.settings.patience_at(limit == Some(Limit::Quota));
     let endurance = &bulletin.endurance;
-    (endurance.exhaustion(patience)).or(endurance.overspending(brief.bounds().dollars))
+    (endurance.exhaustion(patience))
+        .or(endurance.overspending(brief.bounds().dollars, bulletin.slowness))
 }
 
-fn exhausted(cause: Exhaustion) -> Error {
+pub(super) fn exhausted(cause: Exhaustion) -> Error {
     let error = match cause {
         Exhaustion::Dear(spent, limit) => cost_limit((spent, 0.0), limit, limit),
         Exhaustion::Old => ErrorKind::Limit.error(format!(

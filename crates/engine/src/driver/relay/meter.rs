@@ -4,7 +4,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::{DriverLine, Roster, Sequel};
-use skysort_core::relay::{BEAT, Call, SILENT, STANDBY_BEAT};
+use skysort_core::relay::{BEAT, Call, Moment, SILENT, STANDBY_BEAT};
 use tokio::time::{Instant, sleep};
 
 use super::records::{JobName, Relay};
@@ -45,6 +45,8 @@ struct State {
     told: Option<DriverLine>,
     /// Its age when the store confirmed that.
     told_after: Duration,
+    /// How many of its lines the store has confirmed.
+    writes: u64,
     /// How long it stays without such news.
     outage_wait: Option<Duration>,
     /// When the brief is taken to have been deleted.
@@ -199,11 +201,17 @@ impl Meter {
 
     pub(super) fn note_told(&self, line: DriverLine) {
         let mut state = self.state();
-        state.told_after = self.tenure.age();
+        (state.told_after, state.writes) = (self.tenure.age(), state.writes + 1);
         // A line that is given once the session has ended is in no bill.
         if line.sequel != Sequel::Presumed {
             state.told = Some(line);
         }
+    }
+
+    /// The present, by the clocks with which this driver judges another's silence.
+    pub(super) fn moment(&self) -> Moment {
+        let (time, writes) = (self.tenure.age(), self.state().writes);
+        Moment { time, writes }
     }
 
     /// The time since it last stored a line.

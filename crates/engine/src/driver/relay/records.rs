@@ -285,8 +285,10 @@ impl Relay {
             meter.note_death(last.driver);
             return Ok(());
         }
+        // A driver that has stored a line since its first has been the standby itself.
         let is_lost = !last.is_vacant && last.end.is_none();
         if let Some(leader) = last.drivers.line(last.driver).filter(|_| is_lost)
+            && meter.moment().writes == 1
             && let Some(Standby { driver, line, .. }) = self.standby().await?
             && ![last.driver, meter.tenure.driver].contains(&driver)
         {
@@ -395,6 +397,10 @@ impl Relay {
         self.read(Self::BULLETIN).await
     }
 
+    pub(super) async fn bulletins_etag(&self) -> Result<Option<String>> {
+        Ok((self.store.head(&self.name(Self::BULLETIN)).await?).map(|it| it.etag))
+    }
+
     pub(super) async fn events(&self) -> Result<Vec<Event>> {
         Ok(self.read(Self::EVENTS).await?.unwrap_or_default())
     }
@@ -431,7 +437,15 @@ impl Relay {
         &self,
         driver: u32,
         write: Option<(u32, u64)>,
+        etag: Option<String>,
     ) -> Result<Option<Seat>> {
+        if let Some(etag) = etag {
+            return Ok(Some(self.seat(
+                Self::BULLETIN,
+                driver,
+                Condition::Matches(etag),
+            )));
+        }
         let Some(head) = self.store.head(&self.name(Self::BULLETIN)).await? else {
             return Ok(Some(self.seat(Self::BULLETIN, driver, Condition::Absent)));
         };

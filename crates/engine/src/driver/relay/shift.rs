@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use skysort_core::attempts::{AttemptTable, Sequel};
 use skysort_core::formats::session::Limit;
-use skysort_core::relay::{BEAT, Call, Room, SILENT, beat};
+use skysort_core::relay::{BEAT, Call, Room, SILENT, beat, dollars};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -183,6 +183,11 @@ impl Shift {
     pub fn note_bill(&self, dollars: f64, table: &AttemptTable) {
         let feared = table.feared_drivers_dollars();
         self.state().bulletin.endurance.note_bill(dollars, feared);
+    }
+
+    /// What a cost limit must keep back because the store is slow.
+    pub fn stopping_dollars(&self) -> f64 {
+        dollars(self.state().bulletin.slowness.stopping_time())
     }
 
     /// Takes in what `room` the queue has for the relay.

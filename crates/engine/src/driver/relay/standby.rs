@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::select;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Sequel;
-use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Slowness, Timetable};
+use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -113,24 +113,26 @@ fn understood(payload: &[u8]) -> Result<(Summons, Location)> {
     Ok((summons, output))
 }
 
-/// How long a standby's own writes take. The driver on duty can be no quicker.
+/// A standby's own writes.
 #[derive(Default)]
 struct Writes {
-    slowness: Slowness,
-    pending_since: Option<Instant>,
+    sent: u64,
     answered: u64,
 }
 
 impl Writes {
-    /// Whether it has sent the first, which may have come after the relay's records were deleted.
-    fn are_new(&self) -> bool {
-        self.answered == 1 || self.answered == 0 && self.pending_since.is_some()
+    /// Whether the first may have come after the relay's records were deleted.
+    fn is_at_first(&self) -> bool {
+        self.sent > 0 && self.answered <= 1
     }
+}
 
-    fn slowness(&self) -> Slowness {
-        let pending = self.pending_since.map(|it| Slowness::of(it.elapsed()));
-        self.slowness.max(pending.unwrap_or_default())
-    }
+/// A duty that is free.
+pub(super) struct Vacancy {
+    pub last: Option<Bulletin>,
+    pub silence: Duration,
+    /// The ETag of the `last` bulletin, if that has stood for long enough to be sure of it.
+    pub etag: Option<String>,
 }
 
 impl Member<'_> {
@@ -149,25 +151,29 @@ impl Member<'_> {
         self.meter.note_payer(brief.payer);
         let mut seen = (bulletin, age);
         loop {
-            let Some((last, silence)) = self.await_vacancy(&brief, seen).await? else {
+            let Some(vacancy) = self.await_vacancy(&brief, seen).await? else {
                 return Ok(None);
             };
-            if let Some(duty) = Duty::take(self, &brief, last, silence).await? {
+            if let Some(duty) = Duty::take(self, &brief, vacancy).await? {
                 return Box::pin(duty.serve()).await;
             }
             seen = (self.relay.bulletin().await?, Duration::ZERO);
         }
     }
 
-    /// Stands by from when it has `seen` a bulletin of some age, until the duty is free. Gives the last
-    /// bulletin and its age then, or nothing if this driver is to leave.
+    /// Stands by from when it has `seen` a bulletin of some age, until the duty is free. Gives nothing
+    /// if this driver is to leave.
     async fn await_vacancy(
         &self,
         brief: &Brief,
         seen: (Option<Bulletin>, Duration),
-    ) -> Result<Option<(Option<Bulletin>, Duration)>> {
-        let (mut bulletin, mut age) = seen;
-        let mut silence = Silence::of(bulletin.as_ref().map(Bulletin::write), age);
+    ) -> Result<Option<Vacancy>> {
+        let (mut bulletin, age) = seen;
+        let version = bulletin.as_ref().map(Bulletin::write);
+        let mut silence = Silence::of(version, age, self.meter.moment());
+        // A HEAD tells the ETag of a bulletin that the looks before and after it have both found.
+        let (mut etag, mut head) = (None, None);
+        let mut first_age = age;
         let on_duty = bulletin.as_ref().map(|it| it.driver);
         let (heard, writes) = (Notify::new(), watch::Sender::new(Writes::default()));
         let mut is_stopped = false;
@@ -179,9 +185,15 @@ impl Member<'_> {
                     self.meter
                         .set_outage_wait(brief.outage_wait(&bulletin.endurance));
                 }
-                let own = writes.borrow().slowness();
+                let age = std::mem::take(&mut first_age);
                 let is_held = move |it: &Bulletin| {
-                    !it.is_vacant && age < own.max(it.slowness).stretch(SILENT)
+                    let limit = it.slowness.stretch(SILENT);
+                    !it.is_vacant && age < limit && !silence.outlasts(limit)
+                };
+                let mut vacancy = |last| Vacancy {
+                    last,
+                    silence: silence.length(),
+                    etag: etag.take(),
                 };
                 match &bulletin {
                     Some(it) if it.end.is_some() => {
@@ -189,28 +201,35 @@ impl Member<'_> {
                         return Ok(None);
                     }
                     Some(it) if it.is_orphaned(self.meter.tenure.call) => {
-                        return Ok(Some((bulletin, age)));
+                        return Ok(Some(vacancy(bulletin)));
                     }
                     Some(it) if is_held(it) && it.spares_standby => {
                         return Ok(None);
                     }
                     Some(it) if is_held(it) => {}
-                    _ => return Ok(Some((bulletin, age))),
+                    _ => return Ok(Some(vacancy(bulletin))),
                 }
-                let (looked, has_brief) = (Instant::now(), self.relay.has_brief());
                 sleep(BEAT).await;
-                let look = tokio::try_join!(self.relay.bulletin(), has_brief);
-                self.meter.note_look(looked.elapsed());
-                match look? {
-                    // One that is damaged or lost is only silent.
-                    (latest, true) => bulletin = latest.or(bulletin),
-                    (_, false) => {
-                        is_stopped = true;
-                        return Result::<_>::Ok(None);
+                let sent = self.meter.moment();
+                let tag = async {
+                    match silence.length() > BEAT {
+                        true => self.relay.bulletins_etag().await,
+                        false => Ok(None),
                     }
+                };
+                let look = tokio::try_join!(self.relay.bulletin(), self.relay.has_brief(), tag);
+                let answered = self.meter.moment();
+                self.meter.note_look(answered.time - sent.time + BEAT);
+                let (latest, has_brief, tag) = look?;
+                if !has_brief {
+                    is_stopped = true;
+                    return Result::<_>::Ok(None);
                 }
-                age = silence.look(bulletin.as_ref().map(Bulletin::write), looked.elapsed());
-                if age.is_zero() {
+                etag = std::mem::replace(&mut head, tag).filter(|_| latest.is_some());
+                // One that is damaged or lost is only silent.
+                bulletin = latest.or(bulletin);
+                if silence.look(bulletin.as_ref().map(Bulletin::write), sent, answered) {
+                    (etag, head) = (None, None);
                     heard.notify_waiters();
                 }
             }
@@ -221,7 +240,7 @@ impl Member<'_> {
             vacancy = watch => vacancy?,
             sat = &mut sit => return sat.map(|()| None),
         };
-        if vacancy.is_none() && writes.borrow().are_new() {
+        if vacancy.is_none() && writes.borrow().is_at_first() {
             let mut writes = writes.subscribe();
             let answered = pin!(writes.wait_for(|it| it.answered > 0).map(drop));
             let _ = timeout(TIME_TO_LINGER, select(answered, sit)).await;
@@ -258,15 +277,11 @@ impl Member<'_> {
                 line,
                 has_left,
             };
-            let sent = Instant::now();
-            writes.send_modify(|it| it.pending_since = Some(sent));
+            writes.send_modify(|it| it.sent += 1);
             if !bench.hold(&record, beat).await? || has_left {
                 break;
             }
-            writes.send_modify(|it| {
-                (it.pending_since, it.answered) = (None, beat + 1);
-                it.slowness.note(sent.elapsed());
-            });
+            writes.send_modify(|it| it.answered += 1);
             self.meter.note_told(line);
             let retire = async {
                 sleep(self.timetable.retires.saturating_sub(tenure.age())).await;

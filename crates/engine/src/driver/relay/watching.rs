@@ -1,14 +1,18 @@
 //! Showing what a relay does, and starting a driver for it whenever it has none.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use skysort_core::formats::session::Leader;
-use skysort_core::relay::{BEAT, Call, LOST, Mortality, SILENT, Silence};
+use skysort_core::relay::{BEAT, Call, Endurance, LOST, Moment, Mortality, SILENT, Silence};
 use skysort_core::scheduler::Reply;
 use skysort_core::tuning::TAKEOVER;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::duty::exhausted;
 use super::finding::Found;
 use super::records::{Answer, Brief, Bulletin, JobName, Relay};
 use super::relieving::Relief;
@@ -37,6 +41,7 @@ pub(super) enum Until {
 pub(super) struct Watcher<'a> {
     client: &'a Client,
     relay: &'a Relay,
+    brief: &'a Brief,
     pub summoner: Summoner<'a>,
     /// When the command began.
     started: Instant,
@@ -50,8 +55,12 @@ pub(super) struct Watcher<'a> {
     /// How many of its events came before it was watched in its twin's place.
     earlier: usize,
     silence: Silence,
+    /// Told of each new bulletin, and of each invocation that fails, since those have a limit of their own.
+    news: Arc<Notify>,
     /// The invocations that this watcher has made.
     calls: JoinSet<(Call, Result<Answer, Reply>)>,
+    /// When it made each since the relay was last heard from, and how long that ran if it has ended.
+    unheard: Vec<(Call, Instant, Option<Duration>)>,
     /// One of those that has died, until another is made in its place.
     dead: Option<Call>,
     /// When it may make another, unless one is answered first.
@@ -80,6 +89,7 @@ impl<'a> Watcher<'a> {
         Self {
             client,
             relay,
+            brief,
             summoner: client.summoner(relay, brief),
             started,
             delay_s: f64::INFINITY,
@@ -87,7 +97,9 @@ impl<'a> Watcher<'a> {
             shown: 0,
             log_pages: 0,
             earlier: 0,
-            silence: Silence::of(None, LOST),
+            silence: Silence::of(None, LOST, Moment::default()),
+            unheard: Vec::new(),
+            news: Arc::default(),
             calls: JoinSet::new(),
             dead: None,
             next_call: started,
@@ -103,7 +115,11 @@ impl<'a> Watcher<'a> {
     pub fn joining(self, found: &Found) -> Self {
         Self {
             delay_s: 0.0,
-            silence: Silence::of(found.bulletin.as_ref().map(Bulletin::write), found.age),
+            silence: Silence::of(
+                found.bulletin.as_ref().map(Bulletin::write),
+                found.age,
+                self.moment(),
+            ),
             bulletin: found.bulletin.clone(),
             ..self
         }
@@ -136,7 +152,27 @@ impl<'a> Watcher<'a> {
     /// Gives the end of the relay's command, if that comes in the time to watch. A relay that someone
     /// has stopped ends as interrupted. This itself fails only if the store cannot be read.
     pub async fn watch(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
-        let end = self.await_end(until).await?;
+        let (news, patience) = (self.news.clone(), self.client.settings.patience);
+        // Each request has a patience of its own, so only this bounds a series of slow ones.
+        let overdue = async {
+            let mut waited = Duration::ZERO;
+            while waited < patience + LOST + SILENT / 2 {
+                waited = match timeout(BEAT, news.notified()).await {
+                    Ok(()) => Duration::ZERO,
+                    Err(_) => waited + BEAT,
+                };
+            }
+            waited.as_secs()
+        };
+        let end = tokio::select! {
+            biased;
+            end = Box::pin(self.await_end(until)) => end?,
+            seconds = overdue => {
+                let url = self.relay.store.url("");
+                let facts = format!("the store was too slow for {seconds} s, and showed no news of the cloud drivers at {url}");
+                return Err(ErrorKind::Outage.error(facts).with_remedy(Remedy::Wait(url)));
+            }
+        };
         self.summoner.leave_queue().await;
         Ok(end)
     }
@@ -152,7 +188,6 @@ impl<'a> Watcher<'a> {
     }
 
     async fn await_end(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
-        let mut looked = Instant::now();
         loop {
             let may_have_grown = |it: &Bulletin| {
                 it.may_owe
@@ -175,7 +210,7 @@ impl<'a> Watcher<'a> {
             let relieves = until != Until::Begun && self.mortality.is_high(self.started.elapsed());
             self.relief.set_needed(relieves);
             self.dead.take_if(|_| relieves);
-            let silence = self.silence_after(&mut looked);
+            let silence = self.silence.length();
             let has_progress = (self.bulletin.as_ref()).is_some_and(|it| it.progress.is_some());
             match self.setback {
                 Some(Setback::Refusal) => self.summoner.ask_for_slots(),
@@ -218,10 +253,9 @@ impl<'a> Watcher<'a> {
         let rest = async {
             let bulletin = self.relay.bulletin().await?;
             self.show(bulletin).await?;
-            let mut looked = Instant::now();
             let is_at_work = |it: &Bulletin| it.end.is_none() && !it.is_vacant;
             while self.bulletin.as_ref().is_some_and(is_at_work)
-                && self.silence_after(&mut looked) < SILENT
+                && self.silence.length() < SILENT
                 && self.look().await?
             {}
             Result::<_>::Ok(())
@@ -242,15 +276,9 @@ impl<'a> Watcher<'a> {
         }))
     }
 
-    /// For how long the bulletin has not changed, given when that was last `looked` at. A change
-    /// answers the calls that were made before it.
-    fn silence_after(&mut self, looked: &mut Instant) -> Duration {
-        let after = std::mem::replace(looked, Instant::now()).elapsed();
-        let silence = (self.silence).look(self.bulletin.as_ref().map(Bulletin::write), after);
-        if silence.is_zero() {
-            (self.setback, self.calling_since) = (None, None);
-        }
-        silence
+    fn moment(&self) -> Moment {
+        let time = self.started.elapsed();
+        Moment { time, writes: 0 }
     }
 
     /// Shows the next bulletin, and says whether more can come. The answer of a driver brings the last
@@ -261,6 +289,8 @@ impl<'a> Watcher<'a> {
             Some(_) => BEAT.min(self.next_call - Instant::now()),
             None => BEAT,
         };
+        let mut sent = self.moment();
+        sent.time += pause;
         let mut read = Box::pin(async {
             sleep(pause).await;
             relay.bulletin().await
@@ -273,8 +303,13 @@ impl<'a> Watcher<'a> {
             },
             bulletin = &mut read => bulletin?,
         };
-        let is_new =
-            bulletin.as_ref().map(Bulletin::write) != self.bulletin.as_ref().map(Bulletin::write);
+        let version = (bulletin.as_ref().or(self.bulletin.as_ref())).map(Bulletin::write);
+        let is_new = self.silence.look(version, sent, self.moment());
+        if is_new {
+            (self.setback, self.calling_since) = (None, None);
+            self.unheard.clear();
+            self.news.notify_one();
+        }
         let has_driver = bulletin.is_some() && (is_new || self.calling_since.is_none());
         self.show(bulletin).await?;
         Ok(has_driver || relay.has_brief().await?)
@@ -282,6 +317,12 @@ impl<'a> Watcher<'a> {
 
     /// Takes in what has come of a `call`, and gives the relay's last bulletin if that has.
     fn hear(&mut self, call: Call, answer: Result<Answer, Reply>) -> Option<Bulletin> {
+        for (_, at, ran) in self.unheard.iter_mut().filter(|it| it.0 == call) {
+            *ran = Some(at.elapsed());
+        }
+        if answer.is_err() {
+            self.news.notify_one();
+        }
         self.dead = matches!(answer, Err(Reply::Died(_))).then_some(call);
         // The bulletin counts the deaths of those that were heard from.
         if self.dead.is_some() && self.calling_since.is_some() {
@@ -314,8 +355,12 @@ impl<'a> Watcher<'a> {
         };
         let delay_s = self.started.elapsed().as_secs_f64() - bulletin.seconds;
         self.delay_s = self.delay_s.min(delay_s.max(0.0));
-        if bulletin.events > self.shown {
-            for event in self.relay.events().await?.into_iter().skip(self.shown) {
+        // They are only for show, so neither the end nor the next look waits for a store that fails.
+        let time = bulletin.slowness.stretch(SILENT);
+        if bulletin.events > self.shown
+            && let Ok(events) = timeout(time, self.relay.events()).await
+        {
+            for event in events?.into_iter().skip(self.shown) {
                 self.shown += 1;
                 // The twin has said all of those but what a stopped job holds.
                 if self.shown > self.earlier || matches!(event, Event::Holds(_)) {
@@ -323,9 +368,12 @@ impl<'a> Watcher<'a> {
                 }
             }
         }
-        while self.client.settings.log.is_some() && self.log_pages < bulletin.log_pages {
-            (self.client.observer)(Event::Log(self.relay.log_page(self.log_pages).await?));
-            self.log_pages += 1;
+        if self.client.settings.log.is_some() {
+            let pages = (self.log_pages..bulletin.log_pages).map(|it| self.relay.log_page(it));
+            for page in try_join_all(Vec::from_iter(pages)).await? {
+                (self.client.observer)(Event::Log(page));
+                self.log_pages += 1;
+            }
         }
         if let Some(progress) = bulletin.progress.clone() {
             let seconds = self.delay_s + bulletin.seconds;
@@ -387,6 +435,25 @@ impl<'a> Watcher<'a> {
                 .error(facts)
                 .with_remedy(Remedy::DriveHere));
         }
+        let ran = |(_, at, ran): &(Call, Instant, Option<Duration>)| ran.unwrap_or(at.elapsed());
+        let unheard = self.unheard.iter().map(ran).sum();
+        let (endurance, limit) = match &self.bulletin {
+            Some(it) => (
+                it.endurance,
+                it.bounds.dollars.or(self.brief.bounds().dollars),
+            ),
+            None => (
+                Endurance::having_cost(self.brief.found_dollars),
+                self.brief.bounds().dollars,
+            ),
+        };
+        if let Some(limit) = limit
+            .filter(|_| !is_refused)
+            .map(|it| (it, self.brief.is_detached))
+            && let Some(cause) = endurance.forbids_call(limit, self.silence.length(), unheard)
+        {
+            return Err(exhausted(cause));
+        }
         if waited >= SILENT && !std::mem::replace(&mut self.has_told_of_delay, true) {
             self.client
                 .notice(format!("no cloud driver has started yet: {cause}"));
@@ -414,6 +481,7 @@ impl<'a> Watcher<'a> {
             }
         };
         let answer = self.summoner.call(call).await?;
+        self.unheard.push((call, Instant::now(), None));
         self.calls.spawn(async move { (call, answer.await) });
         self.next_call = Instant::now() + waited.clamp(LOST, LONGEST_CALL_PAUSE);
         Ok(())
