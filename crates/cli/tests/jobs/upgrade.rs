@@ -1,6 +1,7 @@
 //! Jobs that earlier versions left in the store. `tests/fixtures/VERSION` holds their objects, as
 //! that version wrote them on its stand-in cloud. Those of 0.2.0 had a driver that was interrupted,
 //! and workers that outlived it. The tables were sorted by `id` from two folders, `dt=1` and `dt=2`.
+//! `tests/interop/fixtures/make.py` makes those of a release.
 
 use std::fs;
 
@@ -13,8 +14,8 @@ use skysort_core::table::{Format, Quote};
 use crate::evidence::delete_all;
 use crate::world::{DATA, World, fixture};
 
-/// They had the protocols 1 to 6 and 8 to 10.
-const VERSIONS: [&str; 9] = [
+/// They had the protocols 1 to 6 and 8 to 11.
+const VERSIONS: [&str; 10] = [
     "0.1.0",
     "0.2.0",
     "0.3.0",
@@ -24,6 +25,7 @@ const VERSIONS: [&str; 9] = [
     "0.7.0-dev",
     "0.8.0",
     "0.9.0",
+    "0.9.1",
 ];
 
 /// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
@@ -135,7 +137,7 @@ fn a_table_that_has_no_records_is_told_by_its_format() {
 #[test]
 fn a_result_that_lacks_a_file_is_mended_only_by_its_own_version() {
     for lost in ["_manifest.json", "-00000001.dat"] {
-        let (world, _) = world_with("0.9.0", "committed");
+        let (world, _) = world_with("0.9.1", "committed");
         delete_all(&world, &[".sweep-", "_SUCCESS", lost]);
         let before = world.snapshot();
         for line in [
@@ -144,13 +146,13 @@ fn a_result_that_lacks_a_file_is_mended_only_by_its_own_version() {
             "clean @out/",
             "cancel @out/",
         ] {
-            world.run(line).fails(1, &["only with skysort 0.9.0"]);
+            world.run(line).fails(1, &["only with skysort 0.9.1"]);
             assert_eq!(world.snapshot(), before, "{line}");
         }
         // Whoever has no such version can still be rid of the intermediates.
         let parts = world.names("out/part-");
         let ran = world.run("sort @in/ @out/ --restart");
-        ran.fails(1, &["only with skysort 0.9.0", "skysort clean"]);
+        ran.fails(1, &["only with skysort 0.9.1", "skysort clean"]);
         world.run("clean @out/").ok();
         assert_eq!(world.names("out/part-"), parts);
     }
@@ -244,7 +246,7 @@ fn an_unfinished_job_is_resumed_only_by_its_own_version() {
 
 #[test]
 fn each_release_is_told_by_its_protocol() {
-    for (version, protocol) in VERSIONS.into_iter().zip((1..=6).chain(8..=10)) {
+    for (version, protocol) in VERSIONS.into_iter().zip((1..=6).chain(8..=11)) {
         let record = fixture(&format!("{version}/committed/_job/000001.job.json"));
         let job: Job = unseal(&fs::read(record).unwrap()).unwrap();
         assert_eq!(job.protocol, Protocol(protocol));
@@ -370,6 +372,9 @@ fn a_table_opens_and_merges() {
         ("0.9.0/csv", csv),
         ("0.9.0/parquet", json),
         ("0.9.0/folders", folders),
+        ("0.9.1/csv", csv),
+        ("0.9.1/parquet", json),
+        ("0.9.1/folders", folders),
     ] {
         let world = World::cloud("");
         let cat = |name| String::from_utf8(world.run(&format!("cat @{name}/")).ok().out).unwrap();
@@ -395,6 +400,8 @@ fn results_with_bad_rows_and_partitions_open_and_merge() {
         "0.8.0/partitioned",
         "0.9.0/transformed",
         "0.9.0/partitioned",
+        "0.9.1/transformed",
+        "0.9.1/partitioned",
     ] {
         let world = World::cloud("");
         world.put_fixture(result, "out");
