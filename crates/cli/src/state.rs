@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use skysort_engine::job::{Outcome, Request, tells_guesses};
+use skysort_engine::job::{Outcome, Request};
 use skysort_engine::spec::{Format, JobSpec, Order};
 use skysort_engine::{CloudDrivers, Location, State, Status};
 
@@ -92,26 +92,20 @@ impl NextStep {
         }
         let last = status.sessions.last();
         let recorded = status.job.last_request(&status.sessions);
-        let spec = status.job.spec(recorded, &output.to_string());
-        let mut words = sort_words(&spec, recorded);
-        let limits = last.and_then(|session| session.limits);
-        let is_local = !output.is_s3() || limits.is_some_and(|limits| !limits.on_lambda);
-        if output.is_s3() && is_local {
-            words.push("--local".to_owned());
-        }
+        let spec = recorded.and_then(|it| it.spec_in(&output.to_string()));
         // A resume would stop at that row again, or find its file changed.
         let mut errors = last
             .iter()
             .flat_map(|it| &it.attempts)
             .filter_map(|it| it.error.as_ref());
-        let has_bad_row =
-            spec.transform.max_bad_rows.is_none() && errors.any(|it| it.contains("--max-bad-rows"));
+        let has_bad_row = spec
+            .as_ref()
+            .is_some_and(|it| it.transform.max_bad_rows.is_none())
+            && errors.any(|it| it.contains("--max-bad-rows"));
+        let (release, is_runnable) = (&status.job.engine, status.job.is_runnable());
         let (purpose, is_afresh) = match status.state {
             State::Running | State::Committed => return None,
-            State::Abandoned if !status.job.is_runnable() => (
-                "Only the version that began it can resume it. To start afresh",
-                true,
-            ),
+            State::Abandoned if !is_runnable => ("To start afresh", true),
             State::Abandoned if has_bad_row => {
                 ("To start afresh once the bad row is put right", true)
             }
@@ -119,15 +113,34 @@ impl NextStep {
             State::Cancelled => ("To start afresh", true),
             State::Failed => ("To start afresh once that is put right", true),
         };
-        if let Some(verb) = table_command(&spec) {
+        let is_unfinished = matches!(status.state, State::Abandoned | State::Publishing);
+        let of_release = (is_unfinished && !is_runnable).then(|| {
+            format!("This job is of another release, and only skysort {release} can finish it.")
+        });
+        let with_release = |caution: Option<String>| {
+            let sentences = [of_release, caution].into_iter().flatten();
+            sentences.reduce(|first, second| format!("{first} {second}"))
+        };
+        let table_verb = spec.as_ref().and_then(table_command);
+        let Some(spec) = spec.filter(|_| table_verb.is_none()) else {
+            let (verb, cause) = match table_verb {
+                Some(verb) => (verb, "This job is for an Iceberg table"),
+                None => ("sort", "This job does not record its options"),
+            };
             let words = [verb].into_iter().chain(is_afresh.then_some("--restart"));
             return Some(Self {
                 purpose,
                 words: words.map(str::to_owned).collect(),
-                caution: Some(format!(
-                    "This job is for an Iceberg table, so give `{verb}` all the arguments that it had."
-                )),
+                caution: with_release(Some(format!(
+                    "{cause}, so give `{verb}` all the arguments that it had."
+                ))),
             });
+        };
+        let mut words = sort_words(&spec, recorded);
+        let limits = last.and_then(|session| session.limits);
+        let is_local = !output.is_s3() || limits.is_some_and(|limits| !limits.on_lambda);
+        if output.is_s3() && is_local {
+            words.push("--local".to_owned());
         }
         let planned_mib = status.job.plan.most_memory_bytes().div_ceil(1 << 20);
         if is_afresh {
@@ -140,18 +153,7 @@ impl NextStep {
             format!("The last run had --max-cost {dollars}. This has no limit unless you add one.")
         });
         let set_aside = "To set bad rows aside instead, and do no work again, pass --max-bad-rows N in place of --restart.";
-        let caution = caution.or(has_bad_row.then(|| set_aside.to_owned()));
-        let doubt = "The job does not record its INPUTs or patterns, so check those first.";
-        let untold = "Nor does it record whether you gave a key its type: if you did, add that.";
-        let caution = caution.or_else(|| match (recorded, &status.job.form.table()) {
-            (None, Some(_)) if !tells_guesses(&status.job) => Some(format!("{doubt} {untold}")),
-            _ => recorded.is_none().then(|| doubt.to_owned()),
-        });
-        let engine = &status.job.engine;
-        let mending = (status.state == State::Publishing && !status.job.is_runnable())
-            .then(|| format!("If a file must be made again, only skysort {engine} can do that."));
-        let caution = [mending, caution].into_iter().flatten();
-        let caution = caution.reduce(|first, second| format!("{first} {second}"));
+        let caution = with_release(caution.or(has_bad_row.then(|| set_aside.to_owned())));
         Some(Self {
             purpose,
             words,

@@ -81,7 +81,6 @@ pub mod result {
 pub mod job {
     pub use skysort_core::attempts::{Incident, Setback, quantile, setbacks};
     pub use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
-    pub use skysort_core::formats::legacy::request::tells_guesses;
     pub use skysort_core::formats::sealed::unseal;
     pub use skysort_core::formats::session::{
         AttemptEntry, Fate, Hold, Limit, Limits, Reason, Request, Session,

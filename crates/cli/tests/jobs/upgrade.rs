@@ -9,7 +9,6 @@ use serde_json::Value;
 use skysort_core::formats::Protocol;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::table::{Format, Quote};
 
 use crate::evidence::delete_all;
 use crate::world::{DATA, World, fixture};
@@ -240,7 +239,11 @@ fn an_unfinished_job_is_resumed_only_by_its_own_version() {
             world.run(line).fails(1, &[version, "--restart"]);
         }
         let advice = String::from_utf8(world.run("status @out/").ok().out).unwrap();
-        assert!(advice.contains("--restart"), "{advice}");
+        let release = format!("only skysort {version} can");
+        assert!(
+            advice.contains("--restart") && advice.contains(&release),
+            "{advice}"
+        );
     }
 }
 
@@ -423,32 +426,6 @@ fn gen_does_not_complete_the_files_of_another_version() {
     world.put("data/data-cd4e74369eef-00000000.dat", &DATA.records(10));
     let ran = world.run("gen data --size 1kB --file-size 1kB");
     ran.fails(1, &["already holds other files"]);
-}
-
-#[test]
-fn status_gives_no_guess_of_an_earlier_version_as_the_users_word() {
-    for version in ["0.2.0", "0.3.0"] {
-        let world = World::cloud("");
-        world.put_fixture(&format!("{version}/csv"), "out");
-        world.delete("out/_manifest.json");
-        world.delete("out/_job/000001.outcome.json");
-        // With its parts it would still be a result, which cannot be cancelled.
-        delete_all(&world, &["out/part-"]);
-        world.edit("out/_job/000001.job.json", |bytes| {
-            let mut job: Job = unseal(bytes).unwrap();
-            let table = job.form.table_mut().unwrap();
-            (table.format, table.output) = (Format::Tsv, Format::Tsv);
-            let dialect = table.dialect.as_mut().unwrap();
-            dialect.header = None;
-            dialect.quote = (version == "0.3.0").then_some(Quote::Standard);
-            *bytes = seal(&job);
-        });
-        world.run("cancel @out/").ok();
-        let advice = String::from_utf8(world.run("status @out/").ok().out).unwrap();
-        let command = advice.rsplit('`').nth(1).unwrap();
-        assert!(command.contains("--by id "), "{advice}");
-        assert!(!command.contains("--quote") && !command.contains("header"));
-    }
 }
 
 #[test]

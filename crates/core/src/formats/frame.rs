@@ -19,9 +19,6 @@ use crate::input::Intake;
 /// Bytes before a frame's payload.
 pub const HEADER_BYTES: usize = 10;
 
-/// The checksums of this format leave out the offset. Old jobs' lists of input files still have it.
-const UNPLACED_FORMAT: u8 = 1;
-
 /// What a frame holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {
@@ -152,9 +149,7 @@ impl Framer {
 
     /// The header to write at `offset`, before `payload`.
     pub fn header(self, offset: u64, kind: FrameKind, payload: &[u8]) -> [u8; HEADER_BYTES] {
-        self.header_with(FORMAT, offset, kind, payload.len(), |crc| {
-            crc.update(payload)
-        })
+        self.header_with(offset, kind, payload.len(), |crc| crc.update(payload))
     }
 
     /// Like [`header`](Self::header), for a payload of which only the size and the CRC are at hand.
@@ -165,14 +160,11 @@ impl Framer {
         payload_bytes: usize,
         payload_crc: &Hasher,
     ) -> [u8; HEADER_BYTES] {
-        self.header_with(FORMAT, offset, kind, payload_bytes, |crc| {
-            crc.combine(payload_crc)
-        })
+        self.header_with(offset, kind, payload_bytes, |crc| crc.combine(payload_crc))
     }
 
     fn header_with(
         self,
-        format: u8,
         offset: u64,
         kind: FrameKind,
         payload_bytes: usize,
@@ -181,23 +173,19 @@ impl Framer {
         let [a, b, c, d] = u32::try_from(payload_bytes)
             .expect("a frame is smaller than its object")
             .to_le_bytes();
-        let mut header = [a, b, c, d, kind as u8, format, 0, 0, 0, 0];
+        let mut header = [a, b, c, d, kind as u8, FORMAT, 0, 0, 0, 0];
         let mut crc = Hasher::new_with_initial(self.name_crc);
         crc.update(&header[..6]);
         add_payload(&mut crc);
-        let place = match format {
-            UNPLACED_FORMAT => 0,
-            _ => offset as u32,
-        };
-        header[6..].copy_from_slice(&(crc.finalize() ^ place ^ self.fingerprint.0).to_le_bytes());
+        header[6..]
+            .copy_from_slice(&(crc.finalize() ^ offset as u32 ^ self.fingerprint.0).to_le_bytes());
         header
     }
 
     /// Checks that `header` was written at `offset`, for `payload`.
     pub fn check(self, offset: u64, header: &Header, payload: &[u8]) -> Result<(), Damage> {
         let add_payload = |crc: &mut Hasher| crc.update(payload);
-        let format = header.bytes[5];
-        let right = self.header_with(format, offset, header.kind, payload.len(), add_payload);
+        let right = self.header_with(offset, header.kind, payload.len(), add_payload);
         Damage::unless(right == header.bytes, "a frame fails its checksum")
     }
 

@@ -4,8 +4,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::legacy::StoredFailure;
-use super::legacy::request::EarlierRequest;
-use super::session::{Asked, Request, Session};
+use super::session::{Request, Session};
 use super::{Damage, Protocol};
 use crate::ENGINE_VERSION;
 use crate::budget::Budget;
@@ -167,17 +166,10 @@ impl Job {
         (requests.max_by_key(|it| it.number)).or(self.request.as_ref())
     }
 
-    /// The sort that `request` asked of it, now that it lies in `output`.
-    pub fn spec(&self, request: Option<&Request>, output: &str) -> JobSpec {
-        match request.map(|request| &request.asked) {
-            Some(Asked::Spec { spec }) => {
-                let mut spec = JobSpec::clone(spec);
-                output.clone_into(&mut spec.sink.output);
-                spec
-            }
-            Some(Asked::Earlier(request)) => request.spec(self, output),
-            None => EarlierRequest::guess(self).spec(self, output),
-        }
+    /// Whether the command that began it asked for `spec`, wherever the job has been moved since.
+    pub fn was_begun_by(&self, spec: &JobSpec) -> bool {
+        let own = self.request.as_ref();
+        own.and_then(|it| it.spec_in(&spec.sink.output)).as_ref() == Some(spec)
     }
 
     /// How a sort of the files in `input` would not be this job, whatever the files are.

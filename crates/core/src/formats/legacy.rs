@@ -15,9 +15,9 @@
 //! | 11 | 0.9.1 | other rules for cancelling and for typing folders |
 //! | 12 | 0.10 | the manifest's format 9, and that no job of an earlier protocol is resumed or mended |
 //!
-//! A field that an earlier protocol lacks has a default where it is declared.
+//! A field that an earlier protocol lacks has a default where it is declared. Such a job is read and cleaned up
+//! after, but never resumed, mended or compared with its input.
 
-pub mod request;
 pub(super) mod session;
 
 use serde::Deserialize;
@@ -25,6 +25,8 @@ use serde::Deserialize;
 use super::Protocol;
 use super::job::{Cause, Failure};
 use super::manifest::{Manifest, TABLE_FORMAT};
+use crate::form::Form;
+use crate::table::Format;
 
 impl Protocol {
     /// That of a job whose record names only the release that began it, its `engine`.
@@ -53,6 +55,19 @@ impl Manifest {
     /// Whether it is of a table that a release up to 0.9.1 sorted.
     pub fn is_earlier_table(&self) -> bool {
         self.form.table().is_some() && self.format < TABLE_FORMAT
+    }
+
+    /// The form in which the result's files give the keys that they were sorted by.
+    pub fn form_of_files(&self) -> Form {
+        let mut form = self.form.of_result();
+        // Releases up to 0.9.1 sorted a quoted empty field as a null, as `--null ''` does today.
+        if let Some(table) = form.table_mut()
+            && self.is_earlier_table()
+            && matches!(table.format, Format::Csv | Format::Tsv)
+        {
+            table.edits.nulls.push(String::new());
+        }
+        form
     }
 }
 

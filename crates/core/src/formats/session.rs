@@ -10,7 +10,6 @@ use std::time::Duration;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::legacy::request::EarlierRequest;
 use crate::attempts::Roster;
 use crate::bounds::Bounds;
 use crate::cost::{InputReads, Prices, Requests, Usage};
@@ -170,6 +169,13 @@ pub struct Request {
 }
 
 impl Request {
+    /// The sort that it asked of a job which now lies in `output`, unless an earlier release stored too little.
+    pub fn spec_in(&self, output: &str) -> Option<JobSpec> {
+        let mut spec = self.asked.spec()?.clone();
+        output.clone_into(&mut spec.sink.output);
+        Some(spec)
+    }
+
     /// Its limits.
     pub fn bounds(&self) -> Bounds {
         Bounds {
@@ -198,8 +204,12 @@ pub enum Asked {
         /// Its paths are absolute.
         spec: Box<JobSpec>,
     },
-    /// As much of it as an earlier release stored.
-    Earlier(Box<EarlierRequest>),
+    /// A sort that an earlier release stored in another way.
+    Earlier {
+        /// Its INPUTs.
+        #[serde(default)]
+        inputs: Vec<String>,
+    },
 }
 
 impl Asked {
@@ -207,7 +217,7 @@ impl Asked {
     pub fn spec(&self) -> Option<&JobSpec> {
         match self {
             Self::Spec { spec } => Some(spec),
-            Self::Earlier(_) => None,
+            Self::Earlier { .. } => None,
         }
     }
 
@@ -215,7 +225,7 @@ impl Asked {
     pub fn selection(&self) -> (&[String], Filter) {
         match self {
             Self::Spec { spec } => (&spec.source.inputs, spec.source.filter.clone()),
-            Self::Earlier(request) => request.selection(),
+            Self::Earlier { inputs } => (inputs, Filter::default()),
         }
     }
 }

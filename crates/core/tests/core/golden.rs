@@ -4,7 +4,7 @@
 
 use std::path::{Path, PathBuf};
 
-use skysort_core::formats::frame::{Codec, Framer};
+use skysort_core::formats::frame::Codec;
 use skysort_core::formats::job::{Cause, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::{seal, unseal};
@@ -80,18 +80,6 @@ fn intermediates_open_as_they_were_written() {
         parsers::shard(&golden("cuts.bin")),
         Ok((samples::cuts(), samples::intake()))
     );
-}
-
-/// A job's list of its input files is made of frames, and stays for good.
-#[test]
-fn frames_of_format_1_open() {
-    let bytes = golden("frames-1.bin");
-    let (framer, mut rest) = (
-        Framer::new(parsers::OBJECT_NAME).reading(0, &bytes),
-        &bytes[..],
-    );
-    let frames = std::iter::from_fn(|| framer.take_bytes(&mut rest).ok());
-    assert_eq!((frames.count(), rest.len()), (4, 0));
 }
 
 /// Two workers that make one cell must make the same bytes. If this test or the next fails after a

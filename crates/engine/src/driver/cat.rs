@@ -45,7 +45,7 @@ impl Client {
             let folder = self.access(output, &[]).await?.output();
             let (bounds, manifest) = folder.within(choose).await?;
             let layout = manifest.stored_layout();
-            let files = manifest.files;
+            let (form, files) = (manifest.form_of_files(), manifest.files);
             if output.is_s3() {
                 self.announce_download(files.iter().map(|file| file.bytes).sum());
             }
@@ -62,7 +62,7 @@ impl Client {
                 Ok(())
             };
             let printer = Printer {
-                form: manifest.form.of_result(),
+                form,
                 schema: manifest.schema,
                 bounds,
                 out,

@@ -47,7 +47,7 @@ impl Client {
         ledger.table.set_first_usage(job.first_usage);
         let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
         ledger.replay(&mut sessions, Purpose::Follow).await?;
-        let is_same = job.spec(job.request.as_ref(), &request.spec.sink.output) == request.spec;
+        let is_same = job.was_begun_by(&request.spec);
         if sessions.are_heard() || !is_same {
             return Ok(ledger.bill().dollars());
         }

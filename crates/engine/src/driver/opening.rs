@@ -141,8 +141,7 @@ impl Client {
         // does, and owes the comparison.
         let would_list_here = pinning.is_busy && listing.is_long();
         let repeated = same_job.filter(|job| {
-            let spec = || job.spec(job.request.as_ref(), &request.spec.sink.output);
-            would_list_here && intent == Intent::Sort && spec() == request.spec
+            would_list_here && intent == Intent::Sort && job.was_begun_by(&request.spec)
         });
         let comparison = repeated.map(|_| Comparison::new(self, &access.stores, request));
         let survey = match repeated {

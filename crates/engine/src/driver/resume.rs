@@ -10,6 +10,7 @@ use skysort_core::names::{Generation, JobId};
 use tokio::time::Instant;
 
 use super::clock::Clock;
+use super::earlier::unresumable;
 use super::input::Comparison;
 use super::ledger::Ledger;
 use super::opening::{OpenJob, Outline, occupant};
@@ -120,7 +121,8 @@ impl Client {
             max_dollars: max_dollars.or(last.and_then(|it| it.max_dollars)),
             ..SortOptions::default()
         };
-        let request = SortRequest::new(&job.spec(last, &output.url()), options)?;
+        let spec = last.and_then(|it| it.spec_in(&output.url()));
+        let request = SortRequest::new(&spec.ok_or_else(|| unresumable(&job.engine))?, options)?;
         let client = last.map_or_else(|| self.clone(), |last| self.following(last));
         let stores = Some(access.stores.clone());
         Ok(Recalled {

@@ -130,18 +130,12 @@ impl Client {
             let classes = parts.iter().map(|part| (part.class, part.bytes));
             ledger.set_prices(ledger.prices().with_input(classes));
 
-            let Manifest {
-                form,
-                profile,
-                ties,
-                ..
-            } = &manifest;
             let written = Written {
                 store: &output.store,
                 files: &parts,
-                form,
-                profile: profile.clone(),
-                ties: *ties,
+                form: &manifest.form_of_files(),
+                profile: manifest.profile.clone(),
+                ties: manifest.ties,
             };
             let found = self.read_back(&fleet, written.clone(), &mut ledger).await?;
             compare_all(&output.store, &manifest, &found)?;
@@ -419,10 +413,10 @@ fn check_order(written: &Written<'_>, found: &[Summary], key_bytes: usize) -> Re
 fn as_sorted(input: &Inputs, job: Option<&Job>, output: &Store) -> Inputs {
     let mut input = input.clone();
     let bare = |url: &dyn ToString| url.to_string().trim_end_matches('/').to_owned();
-    if let Some((urls, filter)) = job.and_then(|it| Some(it.request.as_ref()?.asked.selection()))
-        && (urls.iter().map(|it| bare(it))).eq(input.locations.iter().map(|it| bare(it)))
+    if let Some(source) = job.and_then(|it| Some(&it.request.as_ref()?.asked.spec()?.source))
+        && (source.inputs.iter().map(|it| bare(it))).eq(input.locations.iter().map(|it| bare(it)))
     {
-        input.filter.roster = filter.roster;
+        input.filter.roster.clone_from(&source.filter.roster);
         // Their list is among the job's records, and moves with those.
         if let Some(roster) = &mut input.filter.roster
             && let Some(start) = roster.url.rfind(skysort_core::names::RECORDS)

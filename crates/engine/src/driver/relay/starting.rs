@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use skysort_core::attempts::{DriverLine, Roster};
 use skysort_core::cost::{InputReads, Prices, Usage};
-use skysort_core::formats::job::Job;
 use skysort_core::relay::{LEAST_QUOTA, ROOMY_QUOTA, SILENT, STANDBY_BEAT, has_room};
 use tokio::time::{Instant, timeout};
 
@@ -224,10 +223,7 @@ impl Client {
                 Box::pin(self.refuse_if_spent(request, &access, stored, &platform)).await?;
         }
         let is_repeated = |it: &&StoredJob| {
-            let is_same = |job: &Job| {
-                job.spec(job.request.as_ref(), &request.spec.sink.output) == request.spec
-            };
-            !request.options.restart && it.job().is_ok_and(|job| job.is_runnable() && is_same(job))
+            !request.options.restart && it.job().is_ok_and(|job| job.was_begun_by(&request.spec))
         };
         let mut spent = access.stores.usage();
         // The brief's own write is billed too.
