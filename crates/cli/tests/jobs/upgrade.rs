@@ -419,6 +419,16 @@ fn results_with_bad_rows_and_partitions_open_and_merge() {
     }
 }
 
+/// It was sorted under `--unique` from one row with a key and 9,000 with none, which filled several cells.
+#[test]
+fn a_result_whose_empty_cells_dropped_nulls_is_sound() {
+    for version in ["0.8.0", "0.9.0"] {
+        let world = World::cloud("");
+        world.put_fixture(&format!("{version}/unique"), "out");
+        world.run("verify @out/").ok();
+    }
+}
+
 #[test]
 fn gen_does_not_complete_the_files_of_another_version() {
     let world = World::local();
