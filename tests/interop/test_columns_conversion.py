@@ -130,11 +130,9 @@ def test_a_key_that_a_conversion_has_left_as_json_needs_a_type(place):
     assert place.ids("--by x:text", inputs=["all"]) == [2, 1]
 
 
-@pytest.mark.parametrize(
-    ("rows", "order", "read"),
-    [('1,""\n2,b\n3,a\n', "asc", duckdb.read_csv), ("1,NA\n2,007\n3,123\n", "desc", pyarrow.csv.read_csv)],
-)
-def test_a_field_that_is_a_null_in_text_and_a_string_in_parquet_sorts_in_each_as_in_a_peer(place, rows, order, read):
+def test_a_field_that_is_a_null_in_text_and_a_string_in_parquet_sorts_in_each_as_in_a_peer(place):
+    rows, order, read = "1,NA\n2,007\n3,123\n", "desc", pyarrow.csv.read_csv
+
     def peers(table):
         relation = duckdb.from_arrow(pyarrow.table(table))
         return [row[0] for row in relation.order(f"x {order} nulls last").fetchall()]

@@ -51,6 +51,8 @@ pub struct Editor {
     replaces_nulls: bool,
     /// Whether the record in hand may have fields to leave out where none is looked for.
     is_too_deep: Cell<bool>,
+    /// Whether it reads a sample, whose table may still lack the types that allow half of a surrogate pair.
+    pub is_sampling: bool,
     /// The edited record, and after it the values of its keys.
     text: Vec<u8>,
     values: Vec<Range<usize>>,
@@ -208,6 +210,7 @@ impl Editor {
             outline: Outline::default(),
             plan: None,
             is_too_deep: Cell::new(false),
+            is_sampling: false,
             replaces_nulls: converts && !table.edits.nulls.is_empty(),
             text: Vec::new(),
             values: Vec::new(),
@@ -297,7 +300,9 @@ impl Editor {
             text.extend_from_slice(value);
         }
         if has_half_pair {
-            json::check_half_pairs(&self.table, &text[..end])?;
+            if !self.is_sampling {
+                json::check_half_pairs(&self.table, &text[..end])?;
+            }
             json::replace_half_pairs(&mut text);
         }
         self.text = text;

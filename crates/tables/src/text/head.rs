@@ -154,7 +154,7 @@ impl<'a> Head<'a> {
     pub fn scan(&self, table: &Table, visit: impl Visit) -> Result<usize, Error> {
         let own = self.own_table(table);
         let scanned = match rows_start(&own, &self.text, self.is_last) {
-            Ok(Some(start)) => Scanner::of_file(table, &own, self.path)
+            Ok(Some(start)) => Scanner::of_sample(table, &own, self.path)
                 .and_then(|mut scanner| scanner.scan(&self.text, start, self.is_last, visit)),
             other => other.map(|_| 0),
         };

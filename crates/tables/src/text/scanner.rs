@@ -149,6 +149,16 @@ impl Scanner {
         })
     }
 
+    /// The same, for a sample of the file.
+    pub fn of_sample(table: &Table, own: &Table, path: &str) -> Result<Self, Stop> {
+        let mut scanner = Self::of_file(table, own, path)?;
+        scanner
+            .editor
+            .iter_mut()
+            .for_each(|it| it.is_sampling = true);
+        Ok(scanner)
+    }
+
     /// Has it refuse a first record that looks like a header of `table`.
     pub fn doubt_start(&mut self, table: &Table) {
         let has_no_header = (table.dialect.as_ref()).is_some_and(|it| it.header.is_none());
