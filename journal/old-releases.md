@@ -54,6 +54,7 @@ Most of the gain is elsewhere, and follows from this: `Edition`, `EarlierKeys`, 
 
 `tests/interop/fixtures/make.py` has a release store results of formats 1 to 8, an unfinished job, two Iceberg tables and a stand-in's folder.
 For 19 results it records what that release's `cat` and `files` printed, whole and by key, and what sorting the result again gave. Later releases must print the same.
+Six of them fail on a build that sorts `""` as a value and lacks `form_of_files`. So whoever merges a result without sorting it again must mind that an old one may have `""` last.
 
 The first test assumed that sorting a result again gives the same rows. It does not: a partition's folder becomes a column. Recording the old release's answer needs no such model.
 A local table and its list of taken files hold absolute paths, so that fixture is unpacked at one fixed path under `/tmp`, with a lock.
