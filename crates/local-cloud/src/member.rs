@@ -52,7 +52,9 @@ impl Member {
                     .await;
                 return Ok(response.map(Body::http_body));
             }
-            Errand::Read(blob, range) => store::into_body(self.store.read_here(blob, range).await?),
+            Errand::Read(blob, range, reader) => {
+                store::into_body(self.store.read_here(blob, range, reader).await?)
+            }
             Errand::Put(put) => json(
                 self.store
                     .put_here(

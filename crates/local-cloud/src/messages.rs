@@ -18,7 +18,7 @@ pub enum Errand {
     Batch,
     /// The request is for the function service.
     Functions,
-    Read(BlobId, Range<u64>),
+    Read(BlobId, Range<u64>, Reader),
     Put(Box<Put>),
     /// A [`Put`] whose bytes the store fetches for itself.
     Copy(Box<Put>, Extent),
@@ -30,6 +30,16 @@ pub struct Extent {
     pub blob: BlobId,
     pub range: Range<u64>,
     pub holders: Vec<usize>,
+    pub reader: Reader,
+}
+
+/// Who takes the bytes of a blob.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub enum Reader {
+    /// A client, at the pace of its link. Such reads are many and long, so each holds little.
+    Client,
+    /// A store that copies them, as fast as it can.
+    Store,
 }
 
 #[derive(Deserialize, Serialize)]

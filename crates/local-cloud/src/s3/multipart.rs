@@ -212,7 +212,7 @@ pub async fn complete(
         let store = reader.clone();
         async move {
             store
-                .read(store.extent(&name, &entry, 0..entry.summary.bytes))
+                .read_to_copy(store.extent(&name, &entry, 0..entry.summary.bytes))
                 .await
         }
     });

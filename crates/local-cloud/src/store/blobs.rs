@@ -23,7 +23,7 @@ use super::{disk::on_disk, journal, stalls::Stalls};
 use crate::{
     checksum::{Algorithm, Checksum, Hasher},
     entry::BlobId,
-    messages::Held,
+    messages::{Held, Reader},
     refusal::{Refusal, Result},
 };
 
@@ -185,14 +185,18 @@ impl Blobs {
         Ok(naming.await?)
     }
 
-    pub async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
+    pub async fn read(&self, blob: BlobId, range: Range<u64>, reader: Reader) -> Result<Chunks> {
         let file = self.share(blob).await?.ok_or_else(Refusal::no_such_key)?;
-        let chunk_bytes = self.chunk_bytes as u64;
+        // In a durable store each chunk goes to another thread and back, which takes longer than reading a small one.
+        let chunk_bytes = match reader {
+            Reader::Client => self.chunk_bytes,
+            Reader::Store => WRITE_BATCH_BYTES,
+        };
         let disk = self.disk.clone();
-        let starts = range.clone().step_by(self.chunk_bytes);
+        let starts = range.clone().step_by(chunk_bytes);
         let chunks = stream::iter(starts).then(move |start| {
             let (disk, file) = (disk.clone(), file.clone());
-            let bytes = chunk_bytes.min(range.end - start) as usize;
+            let bytes = (chunk_bytes as u64).min(range.end - start) as usize;
             async move { disk.access(move || read_exactly(&file, start, bytes)).await }
         });
         Ok(chunks.err_into().boxed())
@@ -391,7 +395,11 @@ mod tests {
             .arg(blobs.path(blob))
             .status();
         assert!(made.unwrap().success());
-        let read = tokio::time::timeout(Duration::from_secs(60), blobs.read(blob, 0..1)).await;
+        let read = tokio::time::timeout(
+            Duration::from_secs(60),
+            blobs.read(blob, 0..1, Reader::Client),
+        )
+        .await;
         let (is_failing, audit) = (blobs.is_failing(), blobs.audit().await);
         File::create(blobs.path(blob)).unwrap();
         assert!(matches!(read, Ok(Err(_))) && is_failing && audit.is_err());

@@ -48,7 +48,7 @@ use self::{
 use crate::{
     entry::{Action, BlobId, Change, Changed, Condition, Entry, PartTable, Put, Summary},
     fleet::Fleet,
-    messages::{Call, Errand, Extent, Page, Query},
+    messages::{Call, Errand, Extent, Page, Query, Reader},
     refusal::{Refusal, Result},
     setup::Setup,
 };
@@ -168,6 +168,7 @@ impl Store {
                 Scheme::Single(_) => vec![self.owner(name)],
                 Scheme::Copies(_) => entry.holders.clone(),
             },
+            reader: Reader::Client,
         }
     }
 
@@ -179,12 +180,24 @@ impl Store {
             blob: extent.blob,
             range: extent.range,
             holders: extent.holders.into_iter(),
+            reader: extent.reader,
         };
         reading.start().await
     }
 
-    pub async fn read_here(&self, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
-        self.blobs.read(blob, range).await
+    pub async fn read_here(
+        &self,
+        blob: BlobId,
+        range: Range<u64>,
+        reader: Reader,
+    ) -> Result<Chunks> {
+        self.blobs.read(blob, range, reader).await
+    }
+
+    /// As [`Self::read`], for bytes that go into another object.
+    pub async fn read_to_copy(&self, extent: Extent) -> Result<Chunks> {
+        let reader = Reader::Store;
+        self.read(Extent { reader, ..extent }).await
     }
 
     /// Stores the object once `chunks` has ended well and the condition holds; otherwise nothing
@@ -210,7 +223,7 @@ impl Store {
     }
 
     pub async fn copy_here(&self, put: Put, source: Extent) -> Result<Summary> {
-        self.put_here(put, self.read(source).await?).await
+        self.put_here(put, self.read_to_copy(source).await?).await
     }
 
     /// The member that is to take the bytes of a new object.

@@ -10,7 +10,7 @@ use super::{Blobs, Chunks};
 use crate::{
     entry::BlobId,
     fleet::Fleet,
-    messages::Errand,
+    messages::{Errand, Reader},
     refusal::{Refusal, Result},
 };
 
@@ -25,6 +25,7 @@ pub struct Reading {
     pub range: Range<u64>,
     /// The stores that are yet to be tried.
     pub holders: vec::IntoIter<usize>,
+    pub reader: Reader,
 }
 
 impl Reading {
@@ -68,9 +69,12 @@ impl Reading {
     async fn open_at(&self, store: usize) -> Result<Chunks> {
         let member = self.fleet.stores()[store];
         if member == self.fleet.me() {
-            return self.blobs.read(self.blob, self.range.clone()).await;
+            return self
+                .blobs
+                .read(self.blob, self.range.clone(), self.reader)
+                .await;
         }
-        let errand = Errand::Read(self.blob, self.range.clone());
+        let errand = Errand::Read(self.blob, self.range.clone(), self.reader);
         let opening = self.fleet.open(member, &errand, Body::empty());
         let body = tokio::time::timeout(OPEN_TIMEOUT, opening).await;
         let body = body.map_err(Refusal::unavailable)??;

@@ -21,7 +21,7 @@ use super::{Copies, election::Electorate, leader::Leader, repair::Repair, replic
 use crate::{
     entry::{BlobId, Change, Changed},
     fleet::json,
-    messages::{Call, Errand, GroupCall, Holder, Term},
+    messages::{Call, Errand, GroupCall, Holder, Reader, Term},
     refusal::{Refusal, Result},
     store::{blobs::Blobs, disk::on_disk, journal::Place},
 };
@@ -205,7 +205,7 @@ impl Keeper {
         let fleet = &self.copies.fleet;
         let source = fleet.stores()[from];
         let fetching = async {
-            let errand = Errand::Read(blob, 0..bytes);
+            let errand = Errand::Read(blob, 0..bytes, Reader::Store);
             let body = fleet.open(source, &errand, Body::empty()).await?;
             let chunks = body.map_err(Refusal::unavailable).boxed();
             self.blobs.write_copy(blob, bytes, chunks).await
