@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    StreamExt, TryFutureExt, TryStreamExt,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use rustix::buffer::spare_capacity;
@@ -143,12 +143,16 @@ impl Blobs {
             .disk
             .access(move || Draft::create(path, algorithm))
             .await?;
-        let (mut batch, mut is_last) = gather(&mut chunks).await?;
-        while !is_last {
-            // A client's link saves nothing up, so it must not stand still while the disk is called.
-            let appending = self.disk.access(move || draft.append(&batch));
-            (draft, (batch, is_last)) =
-                tokio::try_join!(appending.err_into(), gather(&mut chunks))?;
+        let mut batch = Vec::new();
+        let mut batch_bytes = 0;
+        while let Some(chunk) = chunks.try_next().await? {
+            batch_bytes += chunk.len();
+            batch.push(chunk);
+            if batch_bytes >= WRITE_BATCH_BYTES {
+                let full = std::mem::take(&mut batch);
+                draft = self.disk.access(move || draft.append(&full)).await?;
+                batch_bytes = 0;
+            }
         }
         let (folder, durable) = (self.folder.clone(), self.disk.durable);
         let draft = self.disk.flush(draft.bytes, move || {
@@ -283,19 +287,6 @@ impl Blobs {
         }
         Ok(held)
     }
-}
-
-/// The next batch of `chunks` to write, and whether it is the last.
-async fn gather(chunks: &mut Chunks) -> Result<(Vec<Bytes>, bool)> {
-    let (mut batch, mut bytes) = (Vec::new(), 0);
-    while bytes < WRITE_BATCH_BYTES {
-        let Some(chunk) = chunks.try_next().await? else {
-            return Ok((batch, true));
-        };
-        bytes += chunk.len();
-        batch.push(chunk);
-    }
-    Ok((batch, false))
 }
 
 fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
