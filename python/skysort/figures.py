@@ -45,6 +45,14 @@ class Change(Figures):
     new_columns: list[str]
     marked: list[str]
     """Only with `mark_taken`: the files that it has marked, or in a dry run would mark."""
+    new_column_types: dict[str, str]
+    dropped: int
+    """How many rows were left out as duplicates."""
+    filtered: int
+    """How many the condition left out."""
+    rejected: int
+    """How many were set aside as bad rows."""
+    cut_files: int
     metadata: str | None
     """The table's current metadata file, which any reader of Iceberg opens."""
     snapshot: int | None

@@ -48,6 +48,9 @@ class Feed:
         for number, week in enumerate(["1", "10", "2", "3", "9"]):
             self.add_file(f"week={week}/a", kinds[number % len(kinds)], rows_each, is_complete=number == 0)
         self.options = ["--to", "parquet"] * (self.output == "parquet") + ["--max-bad-rows", "100%"] * bool(self.bad)
+        if "csv" in kinds and self.output == "parquet":
+            # A conversion keeps several spellings of null apart, unless it is told of them.
+            self.options += [f"--null={word}" for word in ("NA", "NULL", "N/A", "\\N")]
         self.query = self.choose_options()
 
     def row(self):

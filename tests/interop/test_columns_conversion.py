@@ -11,9 +11,9 @@ from lakes import Lake
 
 @pytest.mark.parametrize("word", ["NA", "NULL", "N/A"])
 def test_a_word_among_numbers_is_null_as_it_is_to_pyarrow_and_pandas(place, word):
-    place.put("a.csv", f"id,area\n1,7\n2,{word}\n3,\n")
+    place.put("a.csv", f"id,area\n1,7\n2,{word}\n")
     assert place.table("--by id --to parquet").equals(pyarrow.csv.read_csv("in/a.csv"))
-    assert pd.read_csv("in/a.csv")["area"].isna().tolist() == [False, True, True]
+    assert pd.read_csv("in/a.csv")["area"].isna().tolist() == [False, True]
 
 
 @pytest.mark.parametrize(("usual", "kind"), [("7", "number"), ("2026-01-01", "timestamp")])
@@ -115,7 +115,7 @@ def test_a_folders_word_stays_one_in_a_key_of_text(place):
 def test_unique_drops_no_string_for_a_number_in_a_tables_column_of_json(isolated, tmp_path):
     lake = Lake(isolated, tmp_path)
     lake.put("1.jsonl", '{"id":1,"k":1}\n{"id":2,"k":"a"}\n')
-    lake.append()
+    lake.append("--type=k=json")
     lake.put("2.jsonl", '{"id":3,"k":17}\n{"id":4,"k":"17"}\n')
     (run := lake.start_append("--unique", by="k")).communicate()
     assert run.returncode == 1

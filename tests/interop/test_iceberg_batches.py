@@ -67,7 +67,7 @@ def test_files_are_sorted_again_for_a_column_that_has_changed(stand_in, tmp_path
 
 def test_a_column_of_json_may_be_given_another_type(lake):
     lake.put("1.jsonl", [{"id": 1, "v": 1}, {"id": 2, "v": "unknown"}])
-    lake.append()
+    lake.append("--type=v=json")
     other(lake).delete()
     replace_column(lake, 2, LongType())
     lake.put("2.jsonl", rows := [{"id": 3, "v": 5}])
@@ -266,7 +266,7 @@ def test_the_type_that_a_refusal_advises_may_be_of_a_lists_elements(lake, wrap, 
     lake.put("1.jsonl", [{"id": 1, "tags": [wrap("sale")]}])
     lake.append()
     lake.put("2.jsonl", [{"id": 2, "tags": [wrap("new"), wrap(2026), None]}, {"id": 3, "tags": []}])
-    name = lake.refusal(*options).split("`")[1]
+    name = lake.refusal().split("`")[1]
     lake.append(f"--type={name}=text", *options)
     lake.put("3.jsonl", [{"id": 4, "tags": []}])
     lake.append(f"--type={name}=text", *options)

@@ -201,25 +201,23 @@ DAMAGED = b"\x1f\x8b\x08" + bytes(range(99))
     "odd", [b"id,v\n1,2\n3\n", gzip.compress(b"id,v\n1,2\n")[:-6], DAMAGED], ids=["bad row", "cut", "damaged"]
 )
 @pytest.mark.parametrize("place", [0, 1], ids=["sampled", "unsampled"])
-def test_a_faulty_file_that_the_inputs_own_folder_rules_out_stops_nothing_and_leaves_nothing(lake, odd, place):
+def test_a_faulty_file_is_named_though_the_inputs_own_folder_may_rule_it_out(lake, odd, place):
     for number in range(9):
         text = b"id,v\n1,2\n"
         text = odd if number == place else gzip.compress(text) if odd.startswith(b"\x1f") else text
         lake.put(f"k=1/{number}.csv", text)
     lake.raw += "k=1/"
-    assert lake.append("--where=k>1")["records"] == 0
+    assert f"{place}.csv" in lake.refusal("--where=k>1")
+    assert lake.append("--where=k>1", f"--exclude={place}.csv")["records"] == 0
     assert lake.append(f"--exclude={place}.csv")["records"] == 8
     assert len(list(Path(lake.location).glob("data/*"))) == 1
-    assert f"{place}.csv" in lake.refusal()
 
 
 @pytest.mark.parametrize("own", [2, 7])
-def test_nor_does_it_hide_another_files_own_value(lake, skysort, own):
+def test_nor_does_it_hide_another_files_own_value(lake, own):
     for number in range(9):
         lake.put(f"k=1/{number}.jsonl.gz", DAMAGED if number == 1 else gzip.compress(b'{"id":%d}\n' % number))
     lake.raw += "k=1/"
-    said = skysort(lake.env, "append", lake.raw, lake.location, "--by=id", "--where=k>1").stderr
-    assert "1 of those cannot be read" in said and "1.jsonl.gz" in said
     lake.put(f"{own}.jsonl.gz", gzip.compress(b'{"id":%d,"k":5}\n' % own))
     assert "1.jsonl.gz" in lake.refusal("--where=k>1")
     lake.append("--where=k>1", "--exclude=1.jsonl.gz")
@@ -235,12 +233,11 @@ def test_a_row_that_passes_by_its_own_value_and_does_not_fit_is_no_damage(lake):
     assert "`x`" in lake.refusal("--where=k=5")
 
 
-@known_issue
 def test_nor_is_one_passed_over_whose_key_does_not_fit(lake):
     for number in range(9):
         lake.put(f"k=1/{number}.jsonl", [{"id": "x", "k": 5} if number == 1 else {"id": number}])
     lake.raw += "k=1/"
-    expect("`id`" in lake.start_append("--where=k=5").communicate()[1])
+    assert "`id`" in lake.refusal("--where=k=5")
 
 
 def test_a_misspelt_key_is_not_blamed_on_the_files_that_the_inputs_own_folder_rules_out(lake):

@@ -6,7 +6,6 @@ import pytest
 from lakes import Lake, by_id
 from other_writer import other
 from pyiceberg.table.name_mapping import create_mapping_from_schema
-from support import expect, known_issue
 
 
 @pytest.mark.parametrize("has_catalog", [False, True])
@@ -33,7 +32,7 @@ def test_new_columns_join_the_name_mapping(isolated, request, tmp_path, has_cata
 
 
 @pytest.mark.parametrize("is_renamed", [False, True])
-def test_a_new_column_takes_no_values_from_one_that_had_its_name(isolated, tmp_path, is_renamed):
+def test_a_new_column_is_refused_if_the_mapping_gives_its_name_to_another(isolated, tmp_path, is_renamed):
     lake = Lake(isolated, tmp_path)
     lake.put("1.csv", "id,amount\n1,11\n")
     lake.append()
@@ -43,12 +42,7 @@ def test_a_new_column_takes_no_values_from_one_that_had_its_name(isolated, tmp_p
         change.rename_column("amount", "price") if is_renamed else change.delete_column("amount")
     before = by_id(lake.load().scan().to_arrow().to_pylist())
     lake.put("3.csv", "id,amount\n3,33\n")
-    lake.append()
-    assert by_id(lake.load().scan().to_arrow().to_pylist())[:2] == [it | {"amount": None} for it in before]
-
-
-@known_issue
-def test_such_a_column_is_mapped_for_the_files_that_come_later(isolated, tmp_path):
-    test_a_new_column_takes_no_values_from_one_that_had_its_name(isolated, tmp_path, is_renamed=False)
-    table = Lake(isolated, tmp_path).load()
-    expect(table.schema().find_field("amount").field_id in [it.field_id for it in table.name_mapping()])
+    assert "--drop amount" in lake.refusal()
+    assert by_id(lake.load().scan().to_arrow().to_pylist()) == before
+    assert lake.append("--drop=amount")["records"] == 1
+    assert by_id(lake.load().scan().to_arrow().to_pylist())[:2] == before

@@ -98,7 +98,7 @@ def test_nor_in_strings_that_may_be_json(place):
 def test_nor_in_a_week_of_csv_for_a_tables_column_of_json(isolated, tmp_path):
     lake = Lake(isolated, tmp_path)
     lake.put("1.jsonl", [{"id": 1, "u": {"n": 1, "m": 2}}, {"id": 2, "u": "nobody"}])
-    lake.append("--drop=u.n")
+    lake.append("--drop=u.n", "--type=u=json")
     for printed in ['"{""n"":1}"', '"{""\\u006e"":1}"', "{'n': 1}"]:
         lake.put("2.csv", f"id,u\n3,{printed}\n")
         assert "no option can reach `u.n`" in lake.refusal("--drop=u.n")

@@ -1,5 +1,7 @@
 //! `skysort append` and `compact`, and an Iceberg table as an INPUT.
 
+use std::collections::BTreeMap;
+
 use clap::Args;
 use serde::Serialize;
 use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
@@ -256,7 +258,14 @@ struct Summary<'a> {
     files: u64,
     records: u64,
     bytes: u64,
-    new_columns: &'a [String],
+    new_columns: Vec<&'a str>,
+    new_column_types: BTreeMap<&'a str, &'a str>,
+    /// How many rows were left out as duplicates, by the condition, and as bad rows.
+    dropped: u64,
+    filtered: u64,
+    rejected: u64,
+    /// How many files were cut short, so that an unknown number of rows are lost.
+    cut_files: u64,
     /// The OUTPUT of each sort.
     outputs: Vec<String>,
     seconds: f64,
@@ -267,6 +276,8 @@ struct Summary<'a> {
 impl<'a> Summary<'a> {
     fn new(changed: &'a Changed, started: Instant) -> Self {
         let manifests = || changed.sorts.iter().map(|(_, manifest)| manifest);
+        let rejected = || manifests().filter_map(|it| it.rejected);
+        let columns = || changed.new_columns.iter().map(|it| (&*it.0, &*it.1));
         Self {
             location: &changed.location,
             metadata: changed.metadata.as_deref(),
@@ -275,7 +286,12 @@ impl<'a> Summary<'a> {
             files: manifests().map(|it| it.files).sum(),
             records: manifests().map(|it| it.records).sum(),
             bytes: manifests().map(|it| it.bytes).sum(),
-            new_columns: &changed.new_columns,
+            new_columns: columns().map(|it| it.0).collect(),
+            new_column_types: columns().collect(),
+            dropped: manifests().filter_map(|it| Some(it.dropped?.records)).sum(),
+            filtered: manifests().filter_map(|it| it.filtered).sum(),
+            rejected: rejected().map(|it| it.records).sum(),
+            cut_files: rejected().map(|it| it.cut_files).sum(),
             outputs: changed.sorts.iter().map(|it| it.0.to_string()).collect(),
             seconds: started.elapsed().as_secs_f64(),
             bill: Bill::new(&changed.bill, changed.location.starts_with("s3")),
@@ -295,10 +311,9 @@ impl<'a> Summary<'a> {
             sort::print_left_out(output, manifest);
         }
         if !self.new_columns.is_empty() {
-            println!(
-                "New columns: {}",
-                human::printable(&self.new_columns.join(", "))
-            );
+            let columns = changed.new_columns.iter();
+            let columns = Vec::from_iter(columns.map(|(name, words)| format!("{name} ({words})")));
+            println!("New columns: {}", human::printable(&columns.join(", ")));
         }
         println!(
             "Table: {}",

@@ -71,12 +71,6 @@ impl Lake<'_> {
                     "--where rules out {} of the files by their folders, such as {first}; they stay new",
                     left.files.len()
                 ));
-                if let all @ [first, ..] = &session.probes.unreadable[..] {
-                    let count = all.len();
-                    (self.client).notice(format!(
-                        "{count} of those cannot be read for rows with other values: {first}"
-                    ));
-                }
             }
         }
         Ok(session.end().await)

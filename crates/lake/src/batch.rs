@@ -360,11 +360,6 @@ impl Batches {
             known: Some(batch.roster.clone()),
         }));
         spec.transform.max_bad_rows = asked.transform.max_bad_rows;
-        // What is wrong with files matters only once they are to be taken.
-        if batch.is_probe {
-            spec.transform.max_bad_rows = Some(BadRowLimit::Percent(100.0));
-            spec.transform.allow_cut_files = true;
-        }
         spec.sink.output = self.data.url(&format!("{}/", batch.id));
         spec
     }

@@ -250,7 +250,12 @@ impl Layout {
         let field = |key: &Key| column(schema, &job.path(&key.name).join("."));
         let mut partitions = UnboundPartitionSpec::builder();
         for (Partition { name, period, .. }, key) in job.partitions.iter().zip(&job.keys) {
-            let source = field(key).ok_or_else(|| unfit(format!("no row has `{}`", key.name)))?;
+            let source = field(key).ok_or_else(|| {
+                unfit(format!(
+                    "no row has a value in `{}`, so its type is unknown. Give it one with --type",
+                    key.name
+                ))
+            })?;
             let (transform, _) = TRANSFORMS
                 .iter()
                 .find(|it| it.1 == *period)

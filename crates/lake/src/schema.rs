@@ -28,6 +28,22 @@ pub fn json_ids(table: &TableMetadata) -> BTreeSet<i32> {
     ids
 }
 
+/// The name and the type of each field of `table` whose id follows `last_id`, in the order of their ids.
+pub fn columns_after(table: &TableMetadata, last_id: i32) -> Vec<(String, String)> {
+    let (schema, json_ids) = (table.current_schema(), json_ids(table));
+    let ids = schema.field_id_to_name_map().iter();
+    let new = BTreeSet::from_iter(ids.filter(|it| *it.0 > last_id));
+    let described = new.into_iter().filter_map(|(id, name)| {
+        let words = match &*schema.field_by_id(*id)?.field_type {
+            _ if json_ids.contains(id) => "string of JSON".to_owned(),
+            Type::Struct(_) => "struct".to_owned(),
+            other => other.to_string(),
+        };
+        Some((name.clone(), words))
+    });
+    described.collect()
+}
+
 /// What a job must know to write files for `table`, and if that `is_source`, to read its files.
 pub fn target(table: &TableMetadata, is_source: bool) -> Result<Target> {
     // Its own files have strings for JSON.
@@ -206,7 +222,8 @@ fn read_type(stored: &Stored) -> Option<Type> {
     })
 }
 
-fn children(field_type: &Type) -> Vec<NestedFieldRef> {
+/// The fields directly inside a value of `field_type`.
+pub fn children(field_type: &Type) -> Vec<NestedFieldRef> {
     match field_type {
         Type::Struct(it) => it.fields().to_vec(),
         Type::List(it) => vec![it.element_field.clone()],

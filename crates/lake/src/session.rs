@@ -2,9 +2,8 @@
 
 mod budget;
 mod clearing;
-mod probes;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::Roster;
@@ -14,7 +13,6 @@ use skysort_engine::spec::JobSpec;
 use skysort_engine::{Client, ErrorKind, Location, Preview, Remedy, Result, SortOptions};
 use uuid::Uuid;
 
-use self::probes::Probes;
 use crate::addition::{Addition, Room};
 use crate::batch::{Batch, Batches};
 use crate::catalog::{Catalog, Version};
@@ -23,7 +21,7 @@ use crate::objects::Objects;
 use crate::patience::Patience;
 use crate::snapshot::{self, Listed};
 use crate::taken::Taken;
-use crate::{Lake, layout, readable, unfit};
+use crate::{Lake, layout, readable, schema, unfit};
 
 /// How often a catalog is offered a new sort order by itself, before that goes with the commit.
 const ORDER_OFFERS: usize = 3;
@@ -42,8 +40,8 @@ pub struct Changed {
     pub sorts: Vec<(Location, Overview)>,
     /// How many files those have read.
     pub input_files: u64,
-    /// The columns and the fields inside them that it has added.
-    pub new_columns: Vec<String>,
+    /// The columns and the fields inside them that it has added, each with its type.
+    pub new_columns: Vec<(String, String)>,
     /// The cost of all its sorts, across resumes, and of its own requests.
     pub bill: Bill,
 }
@@ -58,7 +56,8 @@ pub struct Session<'a> {
     pub taken: Taken,
     /// What tells its batches from all earlier ones, if it is to start afresh.
     pub restart: Option<Uuid>,
-    pub probes: Probes,
+    /// Whether a row passes the condition in the files that only a folder of INPUT's own path rules out, once that is known.
+    pub probe_found_rows: Option<bool>,
     changed: Changed,
     /// The ids of the batches that it has worked on, and whether as inherited ones.
     tried: HashSet<(String, bool)>,
@@ -84,7 +83,7 @@ impl<'a> Session<'a> {
             version,
             taken,
             restart: options.restart.then(Uuid::new_v4),
-            probes: Probes::default(),
+            probe_found_rows: None,
             changed: Changed::default(),
             tried: HashSet::new(),
             has_seen_age: false,
@@ -204,6 +203,24 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Sorts a `probe` to see if it keeps any row, and leaves what that wrote to be cleared away.
+    pub async fn probe(
+        &mut self,
+        probe: &Batch,
+        asked: &JobSpec,
+        options: SortOptions,
+    ) -> Result<()> {
+        let sorted = self.run_job(probe, asked, options).await;
+        // Nobody resumes it. One that cannot be marked is cleared away after a day.
+        let mark = self.batches.mark_lost(probe, self.version.metadata.uuid());
+        let marked = match &sorted {
+            Err(error) if error.kind() == ErrorKind::Outage => Ok(()),
+            _ => self.client.interruptible(mark).await,
+        };
+        self.probe_found_rows = Some(sorted?.records > 0);
+        marked
+    }
+
     async fn run_job(
         &mut self,
         batch: &Batch,
@@ -275,21 +292,14 @@ impl<'a> Session<'a> {
         loop {
             let (base, id) = (self.version.clone(), snapshot::new_id());
             let room = match addition {
-                Some(addition) => addition.room_in(&base, batch).map_err(unfit)?,
+                Some(addition) => addition.room_in(&base, batch)?,
                 None => Some(Room::unchanged(&base)),
             };
             let Some(room) = room else {
                 return Ok(false);
             };
             let files = Vec::from_iter(room.files.iter().map(|it| it.file_path().to_owned()));
-            let named = room
-                .table
-                .current_schema()
-                .field_id_to_name_map()
-                .clone()
-                .into_iter();
-            let new_columns =
-                BTreeSet::from_iter(named.filter(|it| it.0 > base.metadata.last_column_id()));
+            let new_columns = schema::columns_after(&room.table, base.metadata.last_column_id());
             let next = write(self, room, id).await?;
             // A rollback can make room for it again, but any command may be deleting its files.
             if self.batches.is_lost(batch).await? {
@@ -315,7 +325,7 @@ impl<'a> Session<'a> {
                     .any(|&id| self.version.metadata.snapshot_by_id(id).is_some());
                 self.changed
                     .new_columns
-                    .extend(new_columns.into_iter().filter(|_| is_own).map(|it| it.1));
+                    .extend(new_columns.into_iter().filter(|_| is_own));
                 return Ok(is_own);
             }
             // An offer that is still on its way can only win if no later one has.

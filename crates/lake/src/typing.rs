@@ -21,8 +21,6 @@ use crate::session::Session;
 
 /// So many files are sampled one by one, to see that they do not need a folder that would be refused.
 const MOST_OVERRIDDEN: usize = 100;
-/// So many are, to see that a sample was refused for some of its files.
-const TRIED_ALONE: usize = 3;
 
 /// What a sort of all the new folders would make of a column that the table lacks.
 struct Guess {
@@ -71,24 +69,10 @@ pub async fn narrow(
                 Pruner::exact(&with_own_columns(sampled), &new.folder),
             ),
             // The folder or the file that is refused may be one that is ruled out in any type.
-            Err(error) if error.kind() == ErrorKind::Input => {
-                let mut pruner = Pruner::before_sampling(&listing);
-                // If no file passes alone, the fault is the command's, and probes would only repeat it.
-                for file in new
-                    .files
-                    .iter()
-                    .step_by(new.files.len().div_ceil(TRIED_ALONE))
-                {
-                    if sample(batch_of(&of_table, &guessed, &alone(&new, file))?)
-                        .await
-                        .is_ok()
-                    {
-                        pruner = pruner.under_root(&listing);
-                        break;
-                    }
-                }
-                (pruner, Pruner::before_sampling(&listing))
-            }
+            Err(error) if error.kind() == ErrorKind::Input => (
+                Pruner::before_sampling(&listing),
+                Pruner::before_sampling(&listing),
+            ),
             Err(error) => return Err(error.clone()),
             Ok(None) => break,
         };
@@ -99,7 +83,7 @@ pub async fn narrow(
                 return is_skipped;
             }
             doubted.push(file.clone());
-            !session.probes.has_found_rows
+            session.probe_found_rows != Some(true)
         };
         let left = Vec::from_iter(new.files.extract_if(.., is_left));
         if left.is_empty() {
@@ -120,8 +104,8 @@ pub async fn narrow(
             refusal = refusal.or_else(|| overturned(&job, sampled, &guessed, (&new.folder, &left)));
         }
     }
-    if let Some(files) = session.probes.next(doubted) {
-        new.files = files;
+    if session.probe_found_rows.is_none() && !doubted.is_empty() {
+        new.files = doubted;
         return Ok(Some(batch_of(&of_table, &guessed, &new)?.into_probe()));
     }
     if new.files.is_empty() {

@@ -10,6 +10,7 @@ mod dialect;
 mod edits;
 mod folders;
 pub mod key;
+mod kind;
 mod partition;
 mod words;
 
@@ -24,6 +25,7 @@ pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::edits::{BadRowLimit, Edits};
 pub use self::folders::{FolderColumn, FolderValues};
+pub use self::kind::ValueKind;
 pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
 
 /// How a file holds rows.
@@ -396,6 +398,10 @@ pub struct Guesses {
     /// for where. Rows refer to these by their places. They affect no result.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub leads: Vec<(u16, String)>,
+    /// The kind of value that each column takes which is new to the target, by its path in lower case. One without a kind
+    /// takes any.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub kinds: BTreeMap<String, Option<ValueKind>>,
     /// The partitions that the table is to have. Until the sample has been read, only advice knows of them.
     #[serde(skip)]
     pub partitions: Vec<Partition>,

@@ -19,7 +19,7 @@ use super::notes::{arrow_fields, for_file};
 use super::presence;
 use super::projection::arranged;
 use super::schema::Schema;
-use super::target::{check_doubles, columns_of, fit};
+use super::target::{check_doubles, fit};
 use super::union::{self, Member, Union};
 use super::versions::check_fractions;
 use crate::Error;
@@ -219,17 +219,15 @@ fn merge_mixed_files(
     let (of_text, of_parquet) = profiles.into_iter().partition(is_text);
     let (mut telling, sum) = merge_text_files(table, of_text)?;
     let (mut text, mut kinds) = (Seen::of(table, &sum)?, Kind::all(of_parquet)?);
-    if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, Some(target)) =
-        (&mut text, &table.target)
-    {
-        fields.conform(&columns_of(target).map_err(of_input)?, true);
+    if let Seen::Fields(fields) | Seen::Renamed { fields, .. } = &mut text {
+        fields.join_table(table).map_err(of_input)?;
     }
     if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, false) =
         (&mut text, kinds.is_empty())
     {
         let (plain, _) = unmarked(table, &kinds).map_err(of_input)?;
         let union = Union::of(plain.iter().map(Kind::member)).map_err(of_input)?;
-        fields.conform(union.needed.get_fields(), false);
+        fields.conform(union.needed.get_fields());
         fields.widen_keys(table, &union.schema);
     }
     check_fractions(table, &text)?;

@@ -44,6 +44,12 @@ const METADATA_COLUMNS: [&str; 7] = [
     "_last_updated_sequence_number",
 ];
 
+const NO_COLUMNS: &str =
+    "no column has a value, so the table would have none. Give one a type with --type";
+/// Why a table can have no field whose name is empty.
+pub(super) const EMPTY_NAME: &str =
+    "a member has an empty name, and DuckDB could not read the table with such a field";
+
 /// The target that has these `columns`, and has given out the ids up to `last_id`. Strings that hold
 /// JSON are to have that type.
 pub fn target(
@@ -221,6 +227,9 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
         json_ids: Vec::new(),
     };
     let columns = fitter.fit_fields(&root.build()?, &input, Pairing::ByName)?;
+    if columns.is_empty() {
+        return Err(Fault::Refused(NO_COLUMNS.to_owned()));
+    }
     for new in columns
         .iter()
         .filter(|it| field_id(it) > Some(target.last_id))
@@ -325,6 +334,14 @@ pub(super) fn has_unit(field: &Field) -> bool {
         Struct(fields) => fields.iter().any(|it| has_unit(it)),
         List(inner) | LargeList(inner) | FixedSizeList(inner, _) | Map(inner, _) => has_unit(inner),
         _ => field.extension_type_name() == Some("pandas.period"),
+    }
+}
+
+/// Whether `field` has the null type, or is a struct of such fields. A table does not get it until it has a value.
+fn is_untyped(field: &Type) -> bool {
+    match members(field) {
+        Some(inner) => inner.iter().all(|it| is_untyped(it)),
+        None => Meaning::of(field) == Meaning::Null,
     }
 }
 
@@ -461,8 +478,18 @@ impl Fitter {
     /// Adds the table's new field for `input` to its `siblings`.
     fn add(&mut self, input: &Input, siblings: &mut Vec<TypePtr>) -> Result<()> {
         let name = input.field.name();
-        if is_dropped(input.field) {
+        if is_dropped(input.field) || is_untyped(input.field) {
             return Ok(());
+        }
+        if name.is_empty() {
+            let outer = input.path.trim_end_matches('.');
+            return Err(Fault::Refused(match outer {
+                "" => format!("{EMPTY_NAME}. Rename it, or name the others in --select"),
+                _ => format!(
+                    "in `{outer}`, {EMPTY_NAME}. Rename it, or name the others in --select. For text, {} keeps them all",
+                    format_args!("--type {}", word!("{outer}=json"))
+                ),
+            }));
         }
         if siblings.iter().any(|it| is_same_name(it.name(), name)) {
             return Err(Fault::Refused(format!(

@@ -112,12 +112,17 @@ impl Widener {
                 let place = places.get(own.name()).copied().or_else(respelt);
                 *column = match place {
                     Some(place) => Column::new(own, &to.columns()[place], place)?,
-                    // No file has a field of it that is kept, or it only stands for rows that have no other.
-                    None if own.is_group() || is_dropped(own) => Column {
-                        place: usize::MAX,
-                        leaves: alone(own)?.1,
-                        ..Column::default()
-                    },
+                    // No file has a field of it that is kept, it only stands for rows that have no other, or it has no type.
+                    None if own.is_group()
+                        || is_dropped(own)
+                        || Meaning::of(own) == Meaning::Null =>
+                    {
+                        Column {
+                            place: usize::MAX,
+                            leaves: alone(own)?.1,
+                            ..Column::default()
+                        }
+                    }
                     None => return Err(Fault::damaged("the result lacks a column")),
                 };
             }

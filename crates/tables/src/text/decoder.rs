@@ -13,11 +13,11 @@ use super::csv::{Syntax, directive, header, second_line, title};
 use super::fault::{Stop, count_lines};
 use super::folders::top;
 use super::keys::RowMaker;
+use super::lines;
 use super::scanner::{Bad, Record, Scanner};
 use super::shortcut::Shortcut;
 use super::source::{self, BOM, StoredText};
 use super::window::Window;
-use super::{json, lines};
 use crate::census::Counter;
 use crate::listing::job_of;
 use crate::parquet::Profiler;
@@ -203,8 +203,7 @@ impl Decoder {
                 counter.locate(|| format!("{path}, {}", window.place(offset, record.start())));
                 if let Some(profiler) = profiler {
                     let place = || format!("{name}, {}", window.place(offset, record.start()));
-                    row.payload = (profiler.observe(row.payload, place))
-                        .map_err(|what| unconvertible(table, &record, what))?;
+                    row.payload = profiler.observe((row.payload, record.start()), place)?;
                 }
                 Ok(take(row)?)
             };
@@ -270,16 +269,6 @@ impl Decoder {
             other => return self.locate(other, file),
         };
         Error::Input(format!("{}, after byte {offset}: {what}", file.name()))
-    }
-}
-
-/// The fault of a `record` that Parquet cannot hold, for `what` reason. A name that it has twice is its own
-/// fault. Any other reason depends on the rows before it.
-#[cold]
-fn unconvertible(table: &Table, record: &Record<'_>, what: String) -> Stop {
-    match table.format == Format::Jsonl && json::repeated_name(record.bytes()).is_some() {
-        true => Stop::row(record.start(), what),
-        false => Stop::fault(record.start(), what),
     }
 }
 

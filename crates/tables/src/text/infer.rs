@@ -21,7 +21,7 @@ use super::scanner::Record;
 use super::stored::guess_stored_keys;
 use super::{earlier, evidence, json};
 use crate::census::Counter;
-use crate::parquet::check_new_name;
+use crate::parquet::{check_new_name, pin_new_columns};
 use crate::typed::{Learner, Typer};
 use crate::{Error, Inferred, Listing, Pruner};
 
@@ -127,6 +127,7 @@ pub fn infer(
         table = unfiltered(&table);
     }
     guess_types(&mut table, &asked, listing, heads)?;
+    pin_new_columns(&mut table, listing, heads);
     guess_stored_keys(&mut table, listing, heads)?;
     if table.edits.sets_aside && table.edits.condition.is_some() {
         // Such rows leave no trace in the types.

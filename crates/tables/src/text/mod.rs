@@ -42,4 +42,5 @@ pub(crate) use guess::is_whole;
 pub(crate) use head::Head;
 pub(crate) use infer::{ALL_EMPTY, infer};
 pub(crate) use names::project_dialect;
+pub(crate) use scanner::Record;
 pub(crate) use source::compression;

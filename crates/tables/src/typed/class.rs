@@ -83,7 +83,15 @@ impl Class {
 /// What each column of tokens is known to hold with no change of its type. A column only ever widens, so a
 /// record that has nothing else need not be looked at.
 #[derive(Default)]
-pub struct Held(Vec<Cell<u32>>);
+pub struct Held(Vec<Known>);
+
+/// The [holdings](Holding) of one column, as bits.
+#[derive(Clone)]
+struct Known {
+    held: Cell<u32>,
+    /// What is sure to fit the table that the rows join. Nothing else counts as held.
+    admitted: Cell<u32>,
+}
 
 /// A [`Class`], or objects, or arrays.
 #[derive(Clone, Copy)]
@@ -97,6 +105,8 @@ impl From<Class> for Holding {
 }
 
 impl Holding {
+    pub const ANYTHING: Self = Self(u32::MAX);
+
     /// What a token of this `kind` begins, whatever is inside.
     #[inline(always)]
     pub fn nested(kind: u8) -> Self {
@@ -105,20 +115,39 @@ impl Holding {
 }
 
 impl Held {
-    /// For the first so many `columns`, each of which stands for one path in a record.
-    pub fn new(columns: usize) -> Self {
-        Self(vec![Cell::new(0); columns])
+    /// For the first so many `columns`, each of which stands for one path in a record. If the rows `join_table`, values
+    /// must be [admitted](Self::admit) too.
+    pub fn new(columns: usize, join_table: bool) -> Self {
+        let known = Known {
+            held: Cell::new(0),
+            admitted: Cell::new(if join_table { 0 } else { Holding::ANYTHING.0 }),
+        };
+        Self(vec![known; columns])
     }
 
     #[inline(always)]
     pub fn add(&self, column: u16, holding: impl Into<Holding>) {
-        if let Some(held) = self.0.get(usize::from(column)) {
-            held.set(held.get() | holding.into().0);
+        if let Some(known) = self.0.get(usize::from(column)) {
+            known.held.set(known.held.get() | holding.into().0);
+        }
+    }
+
+    /// Notes that any such value in `column` fits the table that the rows join.
+    pub fn admit(&self, column: u16, holding: Holding) {
+        if let Some(known) = self.0.get(usize::from(column)) {
+            known.admitted.update(|it| it | holding.0);
         }
     }
 
     #[inline(always)]
+    pub fn admits(&self, column: u16, class: Class) -> bool {
+        let known = self.0.get(usize::from(column));
+        known.is_some_and(|it| it.admitted.get() & Holding::from(class).0 != 0)
+    }
+
+    #[inline(always)]
     pub(super) fn has(&self, column: u16, holding: impl Into<Holding>) -> bool {
-        (self.0.get(usize::from(column))).is_some_and(|held| held.get() & holding.into().0 != 0)
+        let known = self.0.get(usize::from(column));
+        known.is_some_and(|it| it.held.get() & it.admitted.get() & holding.into().0 != 0)
     }
 }

@@ -19,22 +19,21 @@ pub fn micros(time: Timestamp) -> Option<i64> {
     }
 }
 
-/// Whether `written` is what R, databases, spreadsheets or Hive put for a missing number or timestamp.
+/// What R, databases, spreadsheets and Hive put for a missing number or timestamp.
+pub const NULL_WORDS: [&str; 4] = ["NA", "NULL", "N/A", "\\N"];
+
+/// Whether `written` is one of the [`NULL_WORDS`].
 #[inline]
 pub fn is_null_word(written: &[u8]) -> bool {
     null_word(written).is_some()
 }
 
-/// Which of those four words is `written`.
+/// Which of the [`NULL_WORDS`] is `written`.
 #[inline]
 pub fn null_word(written: &[u8]) -> Option<u32> {
-    match written.trim_ascii() {
-        b"NA" => Some(0),
-        b"NULL" => Some(1),
-        b"N/A" => Some(2),
-        b"\\N" => Some(3),
-        _ => None,
-    }
+    let text = written.trim_ascii();
+    let index = NULL_WORDS.iter().position(|it| it.as_bytes() == text)?;
+    Some(index as u32)
 }
 
 pub fn boolean(written: &[u8]) -> Option<bool> {

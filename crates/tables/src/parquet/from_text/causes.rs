@@ -56,6 +56,15 @@ impl Causes {
         }
     }
 
+    /// Notes that the column `name` is text because it has `word` and another spelling of null.
+    #[cold]
+    pub(super) fn note_nulls(&mut self, name: &str, word: &str) {
+        self.note(name, word.as_bytes(), Breadth::Narrow, false);
+        if let Some((_, cause)) = self.columns.last_mut().filter(|it| it.0 == name) {
+            cause.what += " beside another spelling of null";
+        }
+    }
+
     /// Gives the causes in the last row their `place`, which is only worked out if there are any.
     #[inline]
     pub(super) fn locate(&mut self, place: impl FnOnce() -> String) {

@@ -1,27 +1,32 @@
-//! Giving text the types of the Parquet files beside it, or of the table that it joins.
+//! Giving text the types of the Parquet files beside it.
 
 use parquet::basic::{LogicalType, Type as Physical};
 use parquet::schema::types::{Type as Field, TypePtr};
 use skysort_core::table::{ColumnType, Domain, Table, find_columns};
 
+use super::fixed::element_of;
 use super::shape::{Fields, Shape};
 use crate::parquet::cast::is_utc;
 use crate::parquet::hints::{Hint, Hints};
 use crate::parquet::meaning::{Meaning, logical};
 use crate::parquet::schema::{Schema, members, physical};
-use crate::parquet::target::columns_of;
 use crate::types::{Type, Types};
 
 const NANOS: Types = Types::of(&[Type::LocalNanos, Type::UtcNanos]);
 
 impl Fields {
-    /// Takes the type of each of the `stored` fields where all its values fit that. They cannot widen if they
-    /// `are_fixed`.
-    pub fn conform(&mut self, stored: &[TypePtr], are_fixed: bool) {
+    /// Takes the type of each of the `stored` fields where all its values fit that.
+    pub fn conform(&mut self, stored: &[TypePtr]) {
         let names = Vec::from_iter(stored.iter().map(|it| it.name()));
         for (name, shape) in &mut self.0 {
-            if let [index] = find_columns(&names, name)[..] {
-                conform(shape, &stored[index], are_fixed);
+            match find_columns(&names, name)[..] {
+                [index] if Meaning::of(&stored[index]) != Meaning::Null => {
+                    conform(shape, &stored[index])
+                }
+                _ if self.1.get(name).is_some_and(|it| it.have_two_nulls()) => {
+                    shape.narrow(|types| types & Types::TEXT)
+                }
+                _ => {}
             }
         }
     }
@@ -34,24 +39,12 @@ impl Fields {
             .filter(|it| table.is_key_of(&it.name, Domain::Double));
         for path in doubles.map(|it| table.path(&it.name)) {
             let meaning = stored.find(path).map(|it| Meaning::of(it.field));
-            if let (Some(Meaning::Float { .. }), Some(shape @ Shape::Null)) =
+            if let (Some(Meaning::Float { .. }), Some(shape @ (Shape::Null | Shape::Untyped))) =
                 (meaning, self.get_mut(path))
             {
                 *shape = Shape::Scalar(Types::of(&[Type::Double]));
             }
         }
-    }
-
-    /// The type of each in the target of `table`, if it has one there other than text.
-    pub(super) fn fixed_types(&self, table: &Table) -> Vec<Option<Type>> {
-        let stored = table.target.as_deref().and_then(|it| columns_of(it).ok());
-        let stored = stored.unwrap_or_default();
-        let names = Vec::from_iter(stored.iter().map(|it| it.name()));
-        let fixed = |(name, _): &(String, _)| match find_columns(&names, name)[..] {
-            [index] => type_of(&stored[index]).filter(|&it| it != Type::Text),
-            _ => None,
-        };
-        self.0.iter().map(fixed).collect()
     }
 
     /// Which leaves of its schema have no values that call for their type.
@@ -68,48 +61,40 @@ impl Fields {
     }
 }
 
-fn conform(shape: &mut Shape, stored: &Field, is_fixed: bool) {
+/// Has times of a given type be stored with a zone just if the `stored` ones are. One without an offset is then in UTC.
+pub(super) fn take_zone(shape: &mut Shape, stored: &Field) {
+    if let (
+        Shape::Given(ColumnType::Timestamp | ColumnType::TimestampMicros, types),
+        Some(LogicalType::Timestamp(_)),
+    ) = (shape, logical(stored))
+    {
+        let units = [
+            [Type::LocalMicros, Type::UtcMicros],
+            [Type::LocalNanos, Type::UtcNanos],
+        ];
+        let fitting = units
+            .into_iter()
+            .filter(|unit| unit.iter().any(|&it| types.has(it)));
+        *types = Types::of(&Vec::from_iter(
+            fitting.map(|it| it[usize::from(is_utc(stored))]),
+        ));
+    }
+}
+
+fn conform(shape: &mut Shape, stored: &Field) {
     match (&mut *shape, logical(stored)) {
-        // Under a given type, a time without an offset is in UTC.
-        (
-            Shape::Given(ColumnType::Timestamp | ColumnType::TimestampMicros, types),
-            Some(LogicalType::Timestamp(_)),
-        ) => {
-            let units = [
-                [Type::LocalMicros, Type::UtcMicros],
-                [Type::LocalNanos, Type::UtcNanos],
-            ];
-            let fitting = units
-                .into_iter()
-                .filter(|unit| unit.iter().any(|&it| types.has(it)));
-            *types = Types::of(&Vec::from_iter(
-                fitting.map(|it| it[usize::from(is_utc(stored))]),
-            ));
-        }
-        (Shape::Given(..) | Shape::Rounded(_), _) => {}
+        (Shape::Given(..), _) => take_zone(shape, stored),
+        (Shape::Rounded(_), _) => {}
         // Even a column with no values may have `""`.
         (_, Some(LogicalType::Json)) => *shape = Shape::JSON,
-        (Shape::Null, _) => {}
-        (Shape::Struct(fields), _) => fields.conform(members(stored).unwrap_or_default(), is_fixed),
-        (Shape::List(own), Some(LogicalType::List)) => {
-            if let [repeated] = stored.get_fields()
-                && let Field::GroupType { fields, .. } = &**repeated
-                && let [element] = &fields[..]
-            {
-                conform(own, element, is_fixed);
-            }
-        }
-        (Shape::List(_), _) => {}
+        (Shape::Untyped, Some(LogicalType::String)) => *shape = Shape::Null,
+        (Shape::Null | Shape::Untyped, _) => {}
+        (Shape::Struct(fields), _) => fields.conform(members(stored).unwrap_or_default()),
+        (Shape::List(own), _) => element_of(stored)
+            .into_iter()
+            .for_each(|it| conform(own, it)),
         (Shape::Scalar(types) | Shape::Fractions(types, _), Some(LogicalType::Decimal(_)))
             if types.has(Type::Decimal) && !types.are_null_words() =>
-        {
-            *shape = Shape::Scalar(types.without(Type::Double));
-        }
-        // Whole numbers such as `7.0` become integers by way of decimals, which keep every digit.
-        (Shape::Scalar(types) | Shape::Fractions(types, _), _)
-            if is_fixed
-                && (type_of(stored), types.best(), types.scale())
-                    == (Some(Type::Signed), Type::Double, Some(0)) =>
         {
             *shape = Shape::Scalar(types.without(Type::Double));
         }
@@ -146,7 +131,7 @@ fn type_of(field: &Field) -> Option<Type> {
 /// Adds the hint of each leaf of `shape` to `all`.
 fn add_hints(shape: &Shape, all: &mut Vec<Option<Hint>>) {
     match (shape, shape.scalar()) {
-        (Shape::Null, _) => all.push(Some(Hint::NoValues)),
+        (Shape::Null | Shape::Untyped, _) => all.push(Some(Hint::NoValues)),
         (Shape::Struct(fields), _) if fields.0.is_empty() => all.push(Some(Hint::EmptyObjects)),
         (Shape::Struct(fields), None) => fields.0.iter().for_each(|(_, it)| add_hints(it, all)),
         (Shape::List(element), None) => add_hints(element, all),

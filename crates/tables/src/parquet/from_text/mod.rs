@@ -5,19 +5,25 @@
 //! was left.
 
 mod causes;
+mod fixed;
+mod gate;
+mod joining;
 mod mixing;
 mod names;
+mod pinning;
 mod profiler;
 mod scalar;
 mod settled;
 mod shape;
 mod shredder;
+mod signs;
 
-use skysort_core::table::{Domain, Format, GivenType, Key, KeyType, Table};
+use skysort_core::table::{Binding, Domain, Format, GivenType, Key, KeyType, Table, is_same_name};
 use skysort_core::word;
 
 pub(super) use self::causes::Causes;
 pub(super) use self::names::check_joined;
+pub(crate) use self::pinning::pin_new_columns;
 pub use self::profiler::Profiler;
 pub(super) use self::shape::Fields;
 use self::shape::Shape;
@@ -42,7 +48,7 @@ pub(super) fn least_fields(table: &Table) -> Fields {
         None if table.format == Format::Lines => lines::names(table),
         None => Vec::new(),
     };
-    let mut fields = Fields(names.into_iter().map(|name| (name, Shape::Null)).collect());
+    let mut fields = Fields::from_iter(names.into_iter().map(|name| (name, Shape::Null)));
     // A column may have been renamed.
     let written = table.dialect.iter().flat_map(|dialect| &dialect.names);
     for ((_, shape), name) in fields.0.iter_mut().zip(written) {
@@ -56,6 +62,32 @@ pub(super) fn least_fields(table: &Table) -> Fields {
 fn own_keys(table: &Table) -> impl Iterator<Item = &Key> {
     let is_own = |key: &&Key| table.dialect.iter().all(|it| it.names.contains(&key.name));
     table.keys.iter().filter(is_own)
+}
+
+/// How `table` sorts or filters the column at `path`, if it does. A typed comparison counts before one of text.
+fn usage(table: &Table, path: &str) -> Option<KeyType> {
+    let keys = table.keys.iter().map(|it| (&it.name, it.key_type));
+    let compared = table.compared().map(|it| (&it.name, it.domain.key_type()));
+    let own = keys.chain(compared).filter(|it| is_at(table, it.0, path));
+    own.map(|it| it.1).min_by_key(|&it| it == KeyType::Text)
+}
+
+fn is_at(table: &Table, name: &String, path: &str) -> bool {
+    is_same_name(&table.path(name).join("."), path)
+}
+
+/// Whether the column at `path` is a key whose type the user has given.
+fn is_declared_key(table: &Table, path: &str) -> bool {
+    let is_told = |it: &&Key| !table.guesses.key_types.contains(&it.name);
+    (table.keys.iter().filter(is_told)).any(|it| is_at(table, &it.name, path))
+}
+
+/// Whether all the words for null are nulls in the column at `path`, since the user has called it numbers or times, or the
+/// condition has read it so.
+fn takes_null_words(table: &Table, path: &str) -> bool {
+    let is_compared = |it: &Binding| !it.domain.is_text() && is_at(table, &it.name, path);
+    table.compared().any(is_compared)
+        || is_declared_key(table, path) && usage(table, path) != Some(KeyType::Text)
 }
 
 /// Makes sure that `fields` has the columns that the user named, with the types that were given.

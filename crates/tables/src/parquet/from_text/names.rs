@@ -48,7 +48,7 @@ impl Fields {
     /// The same fields with other `names`.
     pub fn renamed(&self, names: &[String]) -> Self {
         let shapes = self.0.iter().map(|(_, shape)| shape.clone());
-        Self(names.iter().cloned().zip(shapes).collect())
+        names.iter().cloned().zip(shapes).collect()
     }
 
     /// The names, in lower case, that it has in several spellings.
@@ -78,6 +78,9 @@ impl Fields {
                 Some((usual, first)) => {
                     joined.push([&*usual, &name].map(|it| format!("{outer}{it}")));
                     first.merge(shape);
+                    if let Some(signs) = self.1.remove(&name) {
+                        self.1.entry(usual.clone()).or_default().add(signs);
+                    }
                 }
                 None => self.0.push((name, shape)),
             }

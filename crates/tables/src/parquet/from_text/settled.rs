@@ -41,14 +41,14 @@ impl Settled {
         fitting[Class::BOOLEAN.index()] = bare("true");
         let fields = table.dialect.as_ref().map(|dialect| dialect.names.len());
         let fields = fields.filter(|&count| count <= Token::COLUMNS.into());
+        let columns = match is_json {
+            true => table.guesses.leads.len(),
+            false => fields.unwrap_or(0),
+        };
         Self {
             is_json,
             fitting,
-            held: Held::new(if is_json {
-                table.guesses.leads.len()
-            } else {
-                fields.unwrap_or(0)
-            }),
+            held: Held::new(columns, table.target.is_some()),
         }
     }
 

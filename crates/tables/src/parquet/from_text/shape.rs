@@ -1,15 +1,17 @@
 //! What the values of a text column have been like, and the Parquet type that holds them all.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parquet::basic::{LogicalType, Repetition};
+use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::errors::Result;
 use parquet::schema::types::{Type, TypePtr};
 use serde::{Deserialize, Serialize};
 use skysort_core::table::ColumnType;
 
 use super::scalar::Scalar;
-use crate::types::Type::Double;
+use super::signs::Signs;
+use crate::types::Type::{Boolean, Double};
 use crate::types::fractions::{Fraction, Fractions};
 use crate::types::{Types, given};
 
@@ -29,6 +31,8 @@ pub(in crate::parquet) enum Shape {
     /// Nothing but nulls.
     #[default]
     Null,
+    /// The same, in a column that is to have no type, since it joins a table.
+    Untyped,
     /// Values that all fit these types.
     Scalar(Types),
     /// Fields that all fit these types, and those of them that may yet turn out to be versions.
@@ -52,7 +56,58 @@ pub(in crate::parquet) enum Breadth {
 
 /// The columns of a table, or the members of an object, in the order in which they first appeared.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::parquet) struct Fields(pub(super) Vec<(String, Shape)>);
+#[serde(from = "StoredFields", into = "StoredFields")]
+pub(in crate::parquet) struct Fields(
+    pub(super) Vec<(String, Shape)>,
+    /// The signs of each whose type a table, or the Parquet files beside the text, may yet settle.
+    pub(super) BTreeMap<String, Signs>,
+    /// In any other result, the spellings of null in each that is not text.
+    BTreeMap<String, Signs>,
+);
+
+/// Manifests up to format 8 have the first form.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum StoredFields {
+    Plain(Vec<(String, Shape)>),
+    Signed {
+        shapes: Vec<(String, Shape)>,
+        signs: BTreeMap<String, Signs>,
+        nulls: BTreeMap<String, Signs>,
+    },
+}
+
+impl From<StoredFields> for Fields {
+    fn from(stored: StoredFields) -> Self {
+        match stored {
+            StoredFields::Plain(shapes) => Self::from_iter(shapes),
+            StoredFields::Signed {
+                shapes,
+                signs,
+                nulls,
+            } => Self(shapes, signs, nulls),
+        }
+    }
+}
+
+impl From<Fields> for StoredFields {
+    fn from(Fields(shapes, signs, nulls): Fields) -> Self {
+        match signs.is_empty() && nulls.is_empty() {
+            true => Self::Plain(shapes),
+            false => Self::Signed {
+                shapes,
+                signs,
+                nulls,
+            },
+        }
+    }
+}
+
+impl FromIterator<(String, Shape)> for Fields {
+    fn from_iter<T: IntoIterator<Item = (String, Shape)>>(shapes: T) -> Self {
+        Self(Vec::from_iter(shapes), BTreeMap::new(), BTreeMap::new())
+    }
+}
 
 /// The position of `name` among `fields`. Records mostly have their fields in one order, so the
 /// search starts at `guess`.
@@ -157,7 +212,7 @@ impl Shape {
                 self.forget_fractions_of_text();
             }
             Self::Rounded(shape) => shape.narrow(narrow),
-            Self::Null => *self = Self::Scalar(narrow(Types::OF_COLUMN)),
+            Self::Null | Self::Untyped => *self = Self::Scalar(narrow(Types::OF_COLUMN)),
             Self::List(_) | Self::Struct(_) => *self = Self::JSON,
         }
     }
@@ -188,6 +243,14 @@ impl Shape {
         }
     }
 
+    fn scalar_types(&self) -> Option<Types> {
+        match self {
+            Self::Rounded(shape) => shape.scalar_types(),
+            Self::Scalar(types) => Some(*types),
+            _ => None,
+        }
+    }
+
     fn fractions(&self) -> Option<&[Fraction]> {
         match self {
             Self::Rounded(shape) => shape.fractions(),
@@ -209,6 +272,8 @@ impl Shape {
         let json = Scalar::new(Types::NONE, None);
         match *self {
             Self::Null => Some(Scalar::new(Types::TEXT, None)),
+            // Any type but text makes nulls of all its values.
+            Self::Untyped => Some(Scalar::new(Types::of(&[Boolean]), None)),
             Self::Scalar(types) | Self::Fractions(types, _) => Some(Scalar::new(types, None)),
             Self::Rounded(ref shape) => shape.scalar(),
             Self::Given(given, types) => Some(Scalar::new(types, Some(given))),
@@ -239,6 +304,9 @@ impl Shape {
     fn field(&self, name: &str) -> Result<TypePtr> {
         let group = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
         let field = match (self.scalar(), self) {
+            (_, Self::Untyped) => Type::primitive_type_builder(name, Physical::INT32)
+                .with_logical_type(Some(LogicalType::Unknown))
+                .build(),
             (None, Self::List(element)) => {
                 let list = Type::group_type_builder("list")
                     .with_repetition(Repetition::REPEATED)
@@ -264,6 +332,29 @@ impl Fields {
             let index = self.find_or_add(&name, guess);
             self.0[index].1.merge(shape);
             guess = index + 1;
+        }
+        (other.1.iter()).for_each(|(name, signs)| self.add_signs(name, *signs));
+        self.add_nulls(other.2);
+    }
+
+    pub(super) fn add_signs(&mut self, name: &str, signs: Signs) {
+        if !signs.is_empty() {
+            self.1.entry(name.to_owned()).or_default().add(signs);
+        }
+    }
+
+    /// Adds to the spellings of null that the named columns have. One that has two becomes text, which keeps them apart.
+    pub(super) fn add_nulls(&mut self, more: impl IntoIterator<Item = (String, Signs)>) {
+        for (name, signs) in more.into_iter().filter(|it| !it.1.is_empty()) {
+            self.2.entry(name).or_default().add(signs);
+        }
+        for (name, shape) in &mut self.0 {
+            if self.2.get(name).is_some_and(|it| it.have_two_nulls()) {
+                shape.narrow(|types| types & Types::TEXT);
+            }
+            if shape.scalar_types() == Some(Types::TEXT) {
+                self.2.remove(name);
+            }
         }
     }
 

@@ -1,0 +1,128 @@
+//! The types that an Iceberg table has fixed, and the text that fits each.
+
+use parquet::basic::{LogicalType, Type as Physical};
+use parquet::schema::types::{Type as Field, TypePtr};
+use skysort_core::table::ColumnType;
+
+use super::shape::Shape;
+use crate::parquet::cast::{Cast, is_utc};
+use crate::parquet::datum::Leaf;
+use crate::parquet::meaning::{Meaning, logical};
+use crate::parquet::schema::physical;
+use crate::transform::Written;
+use crate::types::{Type, Types, given, value};
+
+/// The type of one of a table's leaves.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Fixed {
+    pub column_type: ColumnType,
+    /// Whether its numbers have 32 bits.
+    pub is_narrow: bool,
+    /// Whether its times have a zone.
+    is_utc: bool,
+}
+
+impl Fixed {
+    /// The type of `field`, if text can be converted to it.
+    pub fn of(field: &Field) -> Option<Self> {
+        let physical = physical(field)?;
+        let column_type = match (logical(field), physical) {
+            (Some(LogicalType::String), _) => ColumnType::Text,
+            (Some(LogicalType::Json), _) => ColumnType::Json,
+            (Some(LogicalType::Date), _) => ColumnType::Date,
+            (Some(LogicalType::Timestamp(_)), _) => ColumnType::TimestampMicros,
+            (Some(LogicalType::Decimal(it)), _) => ColumnType::Decimal {
+                precision: it.precision.try_into().ok()?,
+                scale: it.scale.try_into().ok()?,
+            },
+            (None, Physical::BOOLEAN) => ColumnType::Boolean,
+            (None, Physical::INT32 | Physical::INT64) => ColumnType::Int64,
+            (None, Physical::FLOAT | Physical::DOUBLE) => ColumnType::Double,
+            _ => return None,
+        };
+        Some(Self {
+            column_type,
+            is_narrow: logical(field).is_none()
+                && matches!(physical, Physical::INT32 | Physical::FLOAT),
+            is_utc: is_utc(field),
+        })
+    }
+
+    /// The shape of a column whose values all [fit](Self::fits).
+    pub fn shape(self) -> Shape {
+        match self.column_type {
+            ColumnType::Json => Shape::JSON,
+            ColumnType::TimestampMicros => {
+                Shape::Given(self.column_type, Types::of(&[self.time()]))
+            }
+            other => Shape::given(other),
+        }
+    }
+
+    fn time(self) -> Type {
+        match self.is_utc {
+            true => Type::UtcMicros,
+            false => Type::LocalMicros,
+        }
+    }
+
+    /// Whether the type keeps the `written` value, which is no null. Unlike a `--type`, it takes no code such as `007`.
+    pub fn fits(self, written: Written<'_>) -> bool {
+        let text = written.text().trim_ascii();
+        let is_number = || match written {
+            Written::Field(_) => Types::OF_COLUMN.fitting(&value::with_signed_exponent(text)),
+            other => other.types(),
+        };
+        match self.column_type {
+            ColumnType::Json => true,
+            ColumnType::Text => matches!(written, Written::Field(_) | Written::String(_)),
+            ColumnType::Boolean => written.types().has(Type::Boolean),
+            _ if written.is_vacant() => true,
+            ColumnType::Date => written.types().has(Type::Date),
+            ColumnType::Timestamp | ColumnType::TimestampMicros => written.types().has(self.time()),
+            ColumnType::Double => is_number().has(Type::Double) && self.has_room(text),
+            ColumnType::Int64 | ColumnType::Decimal { .. } => {
+                is_number().has(Type::Decimal) && self.has_room(text)
+            }
+        }
+    }
+
+    /// Whether the type has the digits for the number that is written as `text`.
+    pub fn has_room(self, text: &[u8]) -> bool {
+        given::number(self.column_type, text).is_some_and(|number| match self.column_type {
+            _ if !self.is_narrow => true,
+            ColumnType::Double => {
+                let from = Meaning::Float { bytes: 8 };
+                let bits = (number as u64).to_le_bytes();
+                (Cast::Single { from }.put(&bits, Leaf::TOP_LEVEL, &mut Vec::new())).is_ok()
+            }
+            _ => i32::try_from(number).is_ok(),
+        })
+    }
+}
+
+impl std::fmt::Display for Fixed {
+    /// In Iceberg's words.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match (self.column_type, self.is_narrow) {
+            (ColumnType::Text, _) => "string",
+            (ColumnType::Int64, true) => "int",
+            (ColumnType::Int64, false) => "long",
+            (ColumnType::Double, true) => "float",
+            (ColumnType::TimestampMicros, _) if self.is_utc => "timestamptz",
+            (ColumnType::TimestampMicros, _) => "timestamp",
+            (other, _) => return other.fmt(f),
+        })
+    }
+}
+
+/// The field of the elements of `list`, if it is a list.
+pub(super) fn element_of(list: &Field) -> Option<&TypePtr> {
+    let is_list = logical(list) == Some(LogicalType::List);
+    match is_list.then(|| list.get_fields())? {
+        [repeated] if repeated.is_group() && repeated.get_fields().len() == 1 => {
+            repeated.get_fields().first()
+        }
+        _ => None,
+    }
+}

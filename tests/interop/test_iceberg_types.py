@@ -1,0 +1,253 @@
+"""A table's column is compared as it is stored, from its first week, and a value that does not fit it is a bad row."""
+
+import json
+import re
+import shlex
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from lakes import Lake, by_id
+
+NEWEST = ["--unique-by=id"]
+
+
+@pytest.fixture
+def lake(isolated, tmp_path):
+    return Lake(isolated, tmp_path)
+
+
+def column(lake, name):
+    return [row.get(name) for row in by_id(lake.load().scan().to_arrow().to_pylist())]
+
+
+def ways_on(refusal):
+    """The options after each `pass` in the first line of a message."""
+    found = re.findall(r"(?:pass|as in) ('--null=[^']*'|--null=[^\s;.]+|--type '[^']*')", refusal.splitlines()[0])
+    return [shlex.split(it) for it in found]
+
+
+def rejected(summary):
+    files = Path(summary["outputs"][0], "_rejected").glob("*.jsonl")
+    rows = [json.loads(line) for file in files for line in file.read_text().splitlines()]
+    return sorted((Path(it["file"]).name, it["line"]) for it in rows)
+
+
+def put_values(lake, name, values, first_id=1):
+    if name.endswith(".csv"):
+        lake.put(name, "id,v\n" + "".join(f"{id},{it}\n" for id, it in enumerate(values, first_id)))
+    else:
+        lake.put(name, [{"id": id, "v": it} for id, it in enumerate(values, first_id)])
+
+
+@pytest.mark.parametrize(
+    ("name", "first"),
+    [
+        ("1.csv", "id,revision,state\n1,,new\n"),
+        ("1.csv", '"id","revision","state"\n"1","","new"\n'),
+        ("1.jsonl", [{"id": 1, "revision": None, "state": "new"}]),
+        ("1.parquet", pa.table({"id": [1], "revision": pa.nulls(1), "state": ["new"]})),
+    ],
+    ids=range(4),
+)
+@pytest.mark.parametrize("by", ["id,revision:desc", "id"])
+def test_a_column_without_values_gets_no_type_yet(lake, name, first, by):
+    lake.put(name, first)
+    assert lake.append(*NEWEST, by=by)["new_column_types"] == {"id": "long", "state": "string"}
+    lake.put("2.csv", "id,revision,state\n7,9,open\n7,10,paid\n")
+    assert lake.append(*NEWEST, by="id,revision:desc")["new_column_types"] == {"revision": "long"}
+    assert lake.rows() == [{"id": 1, "state": "new", "revision": None}, {"id": 7, "state": "paid", "revision": 10}]
+
+
+def test_nor_does_a_member_or_an_object_of_nulls(lake):
+    lake.put("1.jsonl", [{"id": 1, "before": None, "geo": {"lat": None}, "user": {"id": 1, "age": None}, "tags": []}])
+    assert lake.append()["new_columns"] == ["id", "user", "user.id", "tags", "tags.element"]
+    row = {"id": 2, "before": {"qty": 1}, "geo": {"lat": 1.5}, "user": {"id": 2, "age": 30}, "tags": ["a"]}
+    lake.put("2.jsonl", [row])
+    lake.append()
+    assert lake.rows() == [{"id": 1, "before": None, "geo": None, "user": {"id": 1, "age": None}, "tags": []}, row]
+
+
+def test_a_partition_without_values_needs_a_type(lake):
+    put_values(lake, "1.csv", [""])
+    assert "--type" in lake.refusal("--partition-by=v")
+    assert lake.append("--partition-by=v", "--type=v=int64")["records"] == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("1.csv", [900, "-", 1000]),
+        ("1.csv", [900, "oops", 1000]),
+        ("1.csv", ["true", "maybe", "false"]),
+        ("1.csv", ["2026-03-01T10:00:00Z", "2026-03-01T11:00:00", "2026-03-02T10:00:00Z"]),
+        ("1.jsonl", ["abc", 123, "def"]),
+        ("1.jsonl", [1, "NA", 2]),
+        ("1.jsonl", ["2026-03-01", "", "2026-03-02"]),
+        ("1.jsonl", [{"a": 1}, "none", {"a": 2}]),
+        ("1.jsonl", [[1], ["x"], [2, 3]]),
+    ],
+    ids=str,
+)
+def test_a_new_column_with_an_odd_value_takes_the_type_of_the_rest(isolated, tmp_path, name, values):
+    def fresh(folder):
+        put_values(lake := Lake(isolated, tmp_path / folder), name, values)
+        return lake
+
+    line, clean = 2 + name.endswith(".csv"), Lake(isolated, tmp_path / "clean")
+    put_values(clean, name, values[::2])
+    said = (lake := fresh("bad")).refusal()
+    assert f"{name}, line {line}: `v" in said
+    summary = lake.append("--max-bad-rows=1")
+    assert summary["new_column_types"] == clean.append()["new_column_types"]
+    assert (summary["rejected"], rejected(summary)) == (1, [(name, line)])
+    assert column(lake, "v") == column(clean, "v")
+    assert len(ways_on(said)) == 2
+    for number, way in enumerate(ways_on(said)):
+        assert fresh(str(number)).append(*way)["records"] == 3
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "stored"),
+    [
+        ("1.csv", ["10115", "01234"], "string"),
+        ("1.csv", ["4.9", "4.10"], "string"),
+        ("1.csv", ["shoes", "2024", "socks"], "string"),
+        ("1.csv", ["38", "40", "XL", "M"], "string"),
+        ("1.csv", ["-", "-"], "string"),
+        ("1.csv", ["1", "NA", "2.5"], "double"),
+        ("1.jsonl", [1, 2, "a", "b", True], "string of JSON"),
+        ("1.jsonl", [{str(it): it for it in range(300)} | {"": 1}], "string of JSON"),
+    ],
+    ids=range(8),
+)
+def test_ordinary_new_columns_need_no_option(lake, name, values, stored):
+    put_values(lake, name, values)
+    assert lake.append()["new_column_types"]["v"] == stored
+
+
+@pytest.mark.parametrize("name", ["csv", "jsonl"])
+def test_rows_after_the_sample_widen_a_new_column_or_are_bad(lake, name):
+    for file in range(9):
+        put_values(lake, f"{file}.{name}", [1] * 500 + [2.5, "x", 3] if file == 1 else [1], first_id=1000 * file)
+    summary = lake.append("--max-bad-rows=1")
+    assert summary["new_column_types"]["v"] == "double"
+    assert rejected(summary) == [(f"1.{name}", 502 + (name == "csv"))]
+
+
+@pytest.mark.parametrize(
+    ("name", "usual", "late"),
+    [
+        ("csv", "", ["-", 900]),
+        ("csv", "-", [900, 95]),
+        ("jsonl", None, ["abc", 123]),
+        ("csv", "NA", ["NA"]),
+        ("csv", "", [1, "NA"]),
+    ],
+)
+def test_a_new_column_whose_type_stays_in_doubt_stops_the_job(lake, name, usual, late):
+    for file in range(9):
+        put_values(lake, f"{file}.{name}", late if file == 1 else [usual])
+    said = lake.refusal()
+    assert "the new column `v`" in said
+    assert lake.append(*ways_on(said)[-1])["new_column_types"]["v"] == "string"
+
+
+@pytest.mark.parametrize(
+    ("values", "options", "by"),
+    [
+        (["2026-03-02T08:15:00.204817391Z", "0001-01-01T00:00:00Z"], [], "v"),
+        (["2026-03-01T10:00:00Z", "2026-03-01T11:00:00"], [], "v"),
+        (["2026-03-01T10:00:00Z", "2026-03-01T11:00:00"], ["--where", "v >= '2026-03-01T00:00:00Z'"], "id"),
+        (["9", "010"], [], "v:number"),
+        (["9", "010"], ["--where", "v > 5"], "id"),
+        (["4.9", "4.10"], [], "v"),
+    ],
+    ids=range(6),
+)
+def test_a_column_is_stored_as_it_was_compared_or_the_job_stops(lake, values, options, by):
+    put_values(lake, "1.csv", values)
+    summary = lake.append(*options, *ways_on(lake.refusal(*options, by=by))[0], by=by)
+    assert summary["records"] == 2 and summary["new_column_types"]["v"] in ("long", "double", "timestamptz")
+
+
+def test_a_key_of_codes_is_sorted_and_stored_as_text(lake):
+    put_values(lake, "1.csv", ["10115", "01234"])
+    assert lake.append(by="v")["new_column_types"]["v"] == "string"
+    assert len(lake.load().sort_order().fields) == 1
+
+
+@pytest.mark.parametrize("name", ["csv", "jsonl"])
+@pytest.mark.parametrize(
+    ("stored", "sound", "misfits"),
+    [
+        (pa.array([1]), 7, ["x", 2.5, 2**63, True]),
+        (pa.array([1], pa.int32()), 7, [2**31]),
+        (pa.array([1.0]), 123456789012345, [2**53 + 1, "x"]),
+        (pa.array([1], pa.float32()), 0.5, [0.123456789]),
+        (pa.array([Decimal("1.50")]), 2.25, [2.255, 10]),
+        (pa.array([True]), False, [1]),
+        (pa.array([0], pa.date32()), "2026-01-05", ["2026-01-05 09:30:00"]),
+        (
+            pa.array([0], pa.timestamp("us")),
+            "2026-01-05 09:30:00.123456000",
+            ["2026-01-05 09:30:00.123456789", "2026-01-05 09:30:00Z"],
+        ),
+        (pa.array([0], pa.timestamp("us", "UTC")), "2026-01-05 09:30:00Z", ["2026-01-05 09:30:00", 5]),
+    ],
+    ids=range(9),
+)
+def test_a_value_that_does_not_fit_the_table_is_a_bad_row(lake, name, stored, sound, misfits):
+    lake.put("0.parquet", pa.table({"id": [0], "v": stored}))
+    lake.append()
+    schema = lake.load().schema()
+    put_values(lake, f"1.{name}", [sound] * 50 + misfits + [sound] * 50)
+    line = 51 + (name == "csv")
+    assert f"1.{name}, line {line}: `v` is" in lake.refusal()
+    summary = lake.append("--max-bad-rows=9")
+    assert rejected(summary) == [(f"1.{name}", line + it) for it in range(len(misfits))]
+    assert len(set(column(lake, "v")[1:])) == 1 and summary["records"] == 100 and lake.load().schema() == schema
+
+
+def test_a_bad_row_adds_no_column_at_any_depth(lake):
+    sound = {"id": 1, "user": {"name": "a"}, "items": [{"n": 1}]}
+    lake.put("1.jsonl", [sound])
+    lake.append()
+    odd = [
+        {"user": {"name": 5}},
+        {"user": "a"},
+        {"items": [{"n": "x"}]},
+        {"items": {"n": 1}},
+        {"user": {"": 2}},
+        {"": 1},
+    ]
+    lake.put("2.jsonl", [sound] + [{"new": 1, "id": 2} | it for it in odd])
+    summary = lake.append("--max-bad-rows=9")
+    assert (summary["rejected"], summary["new_columns"]) == (len(odd), [])
+    assert lake.rows() == [sound] * 2
+
+
+def test_parquet_adds_no_field_with_an_empty_name(lake):
+    lake.put("1.parquet", pa.table({"id": [1], "p": [{"a": 1, "": 2}]}))
+    assert "empty name" in lake.refusal()
+    lake.append("--select=id,p.a")
+    assert lake.rows() == [{"id": 1, "p": {"a": 1}}]
+
+
+def test_a_tables_numbers_take_every_spelling_of_null(lake):
+    put_values(lake, "1.csv", [7])
+    lake.append()
+    put_values(lake, "2.csv", ["NA", "", '""', "\\N", 8], first_id=2)
+    lake.append()
+    assert column(lake, "v") == [7, None, None, None, None, 8]
+
+
+def test_append_names_the_new_types_and_counts_what_it_left_out(lake, skysort, isolated):
+    options = ["--unique", "--max-bad-rows=5", "--where=id < 9"]
+    lake.put("1.jsonl", '{"id":1}\n{"id":1}\n{"id":2\n{"id":9}\n{"id":9}\n{"id":3}\n')
+    summary = lake.append(*options)
+    assert [summary[it] for it in ("records", "dropped", "filtered", "rejected")] == [2, 1, 2, 1]
+    lake.put("2.csv", "id,at,sku\n4,2026-01-05,a\n")
+    said = skysort(isolated, "append", lake.raw, lake.location, "--by=id", *options).stdout
+    assert "New columns: at (date), sku (string)" in said

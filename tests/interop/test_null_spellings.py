@@ -1,0 +1,47 @@
+"""A conversion never makes one null of two different values."""
+
+import pytest
+
+CONVERT = "--by id --to parquet"
+
+
+def values(place, options=CONVERT, **places):
+    return place.table(options, **places)["x"].to_pylist()
+
+
+@pytest.mark.parametrize("word", ["NA", "NULL", "N/A", "\\N"])
+def test_a_word_is_null_if_nothing_else_in_its_column_is(place, word):
+    place.put("a.csv", f"id,x,y\n1,7,\n2,{word},1\n")
+    assert values(place) == [7, None]
+
+
+@pytest.mark.parametrize("usual", ["7", "2.5", "2026-01-05"])
+@pytest.mark.parametrize(("other", "stored"), [("", None), ('""', ""), ("NULL", "NULL")])
+@pytest.mark.parametrize("files", [1, 3])
+def test_beside_another_null_it_makes_text_in_whichever_file(place, usual, other, stored, files):
+    rows = [f"1,{usual}\n", f"2,{other}\n", "3,NA\n"]
+    for number, text in enumerate(rows if files == 3 else ["".join(rows)]):
+        place.put(f"{number}.csv", f"id,x\n{text}")
+    assert values(place) == [usual, stored, "NA"]
+    assert files == 3 or "`NA` beside another spelling of null in" in place.said
+
+
+@pytest.mark.parametrize("option", ["--null NA", "--type x=int64", "--by x:number,id"])
+def test_the_user_can_say_that_they_are_all_nulls(place, option):
+    place.put("a.csv", "id,x\n1,7\n2,\n3,NA\n")
+    assert values(place, f"{'' if '--by' in option else '--by id'} --to parquet {option}") == [7, None, None]
+
+
+@pytest.mark.parametrize(("usual", "stored"), [(7, ["7", '"NA"']), ("2026-01-05", ["2026-01-05", "NA"])])
+def test_a_string_of_json_is_no_null(place, usual, stored):
+    place.put("a.jsonl", [{"id": 1, "x": usual, "in": {"x": usual}}, {"id": 2, "x": "NA", "in": {"x": "NA"}}])
+    table = place.table(CONVERT)
+    assert table["x"].to_pylist() == [it["x"] for it in table["in"].to_pylist()] == stored
+    assert values(place, f"{CONVERT} --null NA", output="told")[1] is None
+
+
+def test_parquet_beside_the_text_declares_its_own_columns(place):
+    place.put("a.parquet", {"id": [0], "x": [5]})
+    place.put("b.csv", "id,x,y\n1,7,7\n2,,\n3,NA,NA\n")
+    stored = place.table(CONVERT).to_pydict()
+    assert (stored["x"], stored["y"]) == ([5, 7, None, None], [None, "7", None, "NA"])
