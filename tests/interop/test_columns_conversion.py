@@ -149,20 +149,6 @@ def convert_weeks(place, *weeks):
         place.sort("--by id --to parquet", inputs=[f"in/{number}"], output=f"week{number}")
 
 
-@pytest.mark.parametrize("first", ["week0", "in/0"])
-@pytest.mark.parametrize("last", ["week2", "in/2"])
-def test_a_merge_takes_no_version_for_another(place, first, last):
-    convert_weeks(place, ["3.10", "2.7"], ["2.5"], ["3.1"])
-    place.sort("--by id --to parquet", inputs=[first, "week1"], output="earlier")
-    said = place.refusal("--by x --unique --to parquet", inputs=["earlier", last])
-    assert "`3.10`" in said and "`3.1`" in said and "x=text" in said
-    amounts = place.table("--by x --unique --to parquet --type x=double --restart", inputs=["earlier", last])
-    assert amounts["x"].to_pylist() == [2.5, 2.7, 3.1]
-    # The user has said it once.
-    assert len(place.table("--by x --to parquet", inputs=["out", "week0"], output="later")) == 5
-    assert len(place.table("--by id --to parquet --drop x", inputs=["earlier", last], output="without")) == 4
-
-
 @pytest.mark.parametrize("weeks", [(["3.10", "12.50"], ["3.10", "7.00", "4"]), (["3.10", "12.50"], ["3.9", "2.25"])])
 def test_prices_merge_with_no_option(place, weeks):
     convert_weeks(place, *weeks)

@@ -6,15 +6,6 @@ from support import expect, known_issue
 
 
 @known_issue
-@pytest.mark.parametrize(
-    ("name", "text"), [("a.csv", "id,x\n1,7\n2,NA\n3,\n"), ("a.jsonl", [{"id": 1, "x": it} for it in (7, "NA", None)])]
-)
-def test_a_conversion_keeps_a_code_that_is_also_a_word_for_null(place, name, text):
-    place.put(name, text)
-    expect(place.table("--by id --to parquet")["x"].null_count == 1)
-
-
-@known_issue
 def test_a_category_keeps_its_order(place):
     sizes = pa.DictionaryArray.from_arrays([2, 0], ["small", "medium", "large"], ordered=True)
     place.put("a.parquet", {"id": [1, 2], "size": sizes})

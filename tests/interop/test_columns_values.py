@@ -308,7 +308,7 @@ def test_a_partition_of_fractions_is_not_put_out_of_order_for_its_spelling(place
     assert place.ids(options, inputs=["out", "in"], output="merged") == [0, 0, 1, 1, 2, 2]
 
 
-@pytest.mark.parametrize("declared", [pa.float64(), pa.int32(), pa.bool_()])
+@pytest.mark.parametrize("declared", [pa.float64(), pa.int32(), pa.date32()])
 def test_a_key_keeps_no_type_of_sampled_nulls_if_other_files_have_strings(place, declared):
     codes = ["0042", "100", "42", "9", "NA"]
     place.put_unsampled("parquet", {"k": pa.array([None], declared)}, {"k": codes})

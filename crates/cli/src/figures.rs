@@ -231,7 +231,7 @@ pub fn reading(form: &Form, keys: &[Vec<u8>]) -> Vec<(&'static str, String)> {
         Some(table) => ("Table", human::printable(&table.to_string())),
         None => ("Layout", form.layout().to_string()),
     }];
-    for note in table.iter().flat_map(|table| &table.guesses.notes) {
+    for note in table.iter().flat_map(|table| &table.notes) {
         lines.push(("Note", human::printable(note)));
     }
     if !keys.is_empty() {

@@ -292,7 +292,7 @@ pub fn print_left_out(output: &Location, manifest: &Manifest) {
 /// The rows that the job with this `manifest` filtered, and those that it set aside under `output`.
 pub fn print_sifted(output: &Location, manifest: &Manifest) {
     if let Some(filtered) = manifest.filtered {
-        let prunes = (manifest.form.table()).is_some_and(|it| !it.guesses.pruning.is_empty());
+        let prunes = (manifest.form.table()).is_some_and(|it| !it.pruning.is_empty());
         let unread = if prunes {
             ", and any files that their folders rule out"
         } else {

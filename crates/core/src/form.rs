@@ -5,9 +5,10 @@ use std::borrow::Cow;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::facts::Census;
+use crate::formats::legacy;
 use crate::names::{JobId, PART, Series};
 use crate::records::{Fixed, Layout, RowEstimate};
-use crate::table::{Compression, Table};
+use crate::table::{Compression, Source, Table};
 
 /// How a job's records are read and written. The survey settles it once, and the job's record, each
 /// task and the manifest carry it.
@@ -106,14 +107,11 @@ impl Form {
     /// the user says so.
     #[must_use]
     pub fn with_told_keys(mut self, census: &[Census]) -> Self {
-        if let Some(table) = self.table_mut().filter(|it| !it.edition.is_first()) {
-            for (key, _) in table
-                .keys
-                .iter()
-                .zip(census)
-                .filter(|it| it.1.doubt().is_some())
-            {
-                table.guesses.key_types.retain(|name| *name != key.name);
+        if let Some(table) = self.table_mut() {
+            for (key, census) in table.keys.clone().iter().zip(census) {
+                if census.doubt().is_some() {
+                    table.set_source(&key.name, Source::Order);
+                }
             }
         }
         self
@@ -154,14 +152,9 @@ impl Form {
     pub fn difference(&self, other: &Self) -> Option<String> {
         if let (Some(own), Some(other)) = (self.table(), other.table()) {
             let resumed = self.setting_aside(other.edits.sets_aside);
-            // Versions before 0.8.0 recorded no clock.
-            let mut asked = other.clone();
-            for (level, own) in asked.partitions.iter_mut().zip(&own.partitions) {
-                level.clock = own.clock.and(level.clock);
-            }
             let is_same = resumed
                 .table()
-                .is_some_and(|it| it.as_asked().is_same_sort(&asked.as_asked()));
+                .is_some_and(|it| it.as_asked().is_same_sort(&other.as_asked()));
             return (!is_same).then(|| format!("it sorts {own}, not {other}"));
         }
         let (own_layout, layout) = (self.layout(), other.layout());
@@ -186,7 +179,11 @@ struct Stored<'a, L> {
     layout: L,
     #[serde(default, skip_serializing_if = "Compression::is_none")]
     compression: Compression,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "legacy::table::read"
+    )]
     table: Option<Cow<'a, Table>>,
 }
 

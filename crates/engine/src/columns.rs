@@ -59,7 +59,7 @@ pub(crate) fn schema(table: &Table, profile: Option<&Profile>) -> Result<Vec<Col
         column_type: "text".to_owned(),
         text_because: None,
         drift: Vec::from_iter(
-            (table.guesses.sparse_columns.contains(name)).then(|| Column::missing(name)),
+            (table.schema.sparse_columns.contains(name)).then(|| Column::missing(name)),
         ),
     };
     Ok(names.map(column).collect())

@@ -173,7 +173,7 @@ fn overturned(
     let strings = (guessed.iter().map(|it| &it.given))
         .filter(|it| it.column_type == ColumnType::Text && is_kept(job, &it.name));
     for GivenType { name, .. } in strings {
-        for binding in &mut later.guesses.bindings {
+        for binding in &mut later.bindings {
             if is_same_name(&binding.name, name) {
                 (binding.domain, binding.basis) = (Domain::Strings, Basis::Told);
             }
@@ -239,7 +239,7 @@ fn guessed_type(
     column: &FolderColumn,
 ) -> Result<Option<GivenType>> {
     let is_it = |name: &String| is_same_name(name, &column.name);
-    let is_compared = sampled.guesses.bindings.iter().any(|it| is_it(&it.name));
+    let is_compared = sampled.bindings.iter().any(|it| is_it(&it.name));
     if !is_compared || column.is_field || sampled.types.iter().any(|it| is_it(&it.name)) {
         return Ok(None);
     }

@@ -22,9 +22,7 @@ pub(crate) struct Counter {
 
 impl Counter {
     pub fn new(table: &Table) -> Self {
-        let is_counted = |key: &Key| {
-            key.key_type == KeyType::Text && table.guesses.key_types.contains(&key.name)
-        };
+        let is_counted = |key: &Key| key.key_type == KeyType::Text && table.is_guessed(&key.name);
         let census = |key| is_counted(key).then(Census::default);
         Self {
             keys: table.keys.iter().map(census).collect(),

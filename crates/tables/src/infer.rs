@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::table::{
-    Basis, ColumnType, Compression, Domain, Format, GivenType, Key, KeyRequest, KeyType, Request,
-    Table, find_columns, is_same_name,
+    ColumnType, Compression, Format, GivenType, Key, KeyRequest, KeyType, Request, Source, Table,
+    find_columns, is_same_name,
 };
 
 use crate::parquet::folders::folder_type;
@@ -105,26 +105,10 @@ pub fn infer_in(
         partitions::with_codes_as_text(request, &inferred.table, listing, infer)
     {
         inferred = infer(&typed)?;
-        inferred.table.guesses.key_types.extend(guesses);
+        (guesses.iter()).for_each(|name| inferred.table.set_source(name, Source::Sample));
     }
-    bind_unquoted(&mut inferred.table, request);
     partitions::complete_sample(&mut inferred);
     Ok(inferred)
-}
-
-/// Binds the keys of `table` whose strings lose JSON's quotes, though `request` did not ask for text.
-fn bind_unquoted(table: &mut Table, request: &Request) {
-    if (table.format, table.output) != (Format::Jsonl, Format::Parquet) {
-        return;
-    }
-    for (key, asked) in table.keys.clone().iter().zip(&request.keys) {
-        let has_type = asked.key_type.is_some()
-            || table.given_type(&key.name).is_some()
-            || table.is_key_of(&key.name, Domain::Boolean);
-        if key.key_type == KeyType::Text && !has_type {
-            table.bind_key(&key.name, Domain::Text, Basis::Sample);
-        }
-    }
 }
 
 fn infer_as_asked(
@@ -178,27 +162,22 @@ fn infer_as_asked(
         let what = "--skip-lines is for text, and the input is Parquet. Leave it out";
         return Err(Error::Input(what.to_owned()));
     }
-    inferred.table.edition = request.edition();
     inferred.table.unique_keys = request.unique_keys;
     inferred.table.target.clone_from(&request.target);
     partitions::settle(&mut inferred.table, request);
     if inferred.table.output == Format::Parquet {
-        inferred.table.guesses.tells_drift = true;
-        inferred.table.guesses.file_bytes = request.file_bytes;
-        if !request.edition().is_first() {
-            parquet::remember_fractions(&mut inferred.table, listing)?;
-        }
+        inferred.table.file_bytes = request.file_bytes;
     }
-    let mut unseen = inferred.table.guesses.unseen.clone();
-    unseen.retain(|it| !inferred.table.guesses.excused.contains(it));
+    let mut unseen = inferred.table.schema.unseen.clone();
+    unseen.retain(|it| !inferred.table.schema.excused.contains(it));
     for name in unseen {
         let note = format!(
             "the sample has no `{name}`, and unless a later row has, the job fails once it has read them all"
         );
-        inferred.table.guesses.notes.push(note);
+        inferred.table.notes.push(note);
     }
     if !request.no_folder_columns {
-        inferred.table.guesses.notes.extend(folders.root_notes());
+        inferred.table.notes.extend(folders.root_notes());
     }
     inferred.table.skip_lines = request.skip_lines;
     inferred.table.no_folder_columns = request.no_folder_columns;
@@ -242,6 +221,7 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
         is_result: false,
         keeps_partition_columns: false,
         unique_keys: request.unique_keys,
+        order_version: Table::ORDER_VERSION,
         ..own
     };
     partitions::settle(&mut table, request);
@@ -286,64 +266,33 @@ fn infer_mixed(
     let mut listing = Listing {
         beside: Some(Box::new(stored.table.clone())),
         stored_paths: parquet::paths_in_samples(&of_parquet)?,
-        stored_keys: parquet::key_domains(&stored.table, &of_parquet)?,
+        stored_types: parquet::stored_types(&stored.table, &of_parquet)?,
         ..listing.clone()
     };
     let request = &with_stored_folder_types(request, &mut listing, &stored.table)?;
     let listing = &listing;
-    let guessed = infer_text(request, listing, &of_text).ok();
-    let (mut typed, mut doubted) = (request.clone(), Vec::new());
-    for (index, (asked, key)) in typed.keys.iter_mut().zip(&stored.table.keys).enumerate() {
-        let agrees = |it: &Inferred| it.table.keys[index].key_type == key.key_type;
-        let is_boolean = |it: &Inferred| {
-            it.table
-                .is_key_of(&it.table.keys[index].name, Domain::Boolean)
-        };
-        let keeps_guess = guessed
-            .as_ref()
-            .is_some_and(|it| agrees(it) && key.key_type != KeyType::Text || is_boolean(it));
-        let is_guess = stored.table.guesses.key_types.contains(&key.name);
-        // Stored strings are text whoever chose their type. If a conversion did, the census may stop the job.
-        if is_guess && listing.stored_keys[index].is_some() && !listing.folders.has(&key.name) {
-            asked.key_type = Some(KeyType::Text);
-            doubted.push(index);
-        }
-        let is_known = !stored.table.guesses.unseen.contains(&key.name)
-            && !is_guess
-            && !stored.table.guesses.keys_of_nulls.contains(&index);
-        let is_typed = |it: &GivenType| {
-            is_same_name(&it.name, &key.name) && it.column_type == ColumnType::Boolean
-        };
-        if is_known && !keeps_guess && !request.types.iter().any(is_typed) {
-            asked.key_type.get_or_insert(key.key_type);
-        }
-    }
-    let mut text = infer_text(&typed, listing, &of_text)?;
+    let mut text = infer_text(request, listing, &of_text)?;
     let table = &mut text.table;
     table.has_parquet = true;
-    (table.guesses.key_types).extend(doubted.iter().map(|&it| table.keys[it].name.clone()));
     table.keeps_partition_columns = stored.table.keeps_partition_columns;
     for (own, stored) in table
-        .guesses
-        .partitions
+        .unsettled_partitions
         .iter_mut()
-        .zip(&stored.table.guesses.partitions)
+        .zip(&stored.table.unsettled_partitions)
     {
         own.clock = stored.clock.or(own.clock);
     }
 
     table
-        .guesses
+        .schema
         .unseen
-        .retain(|name| stored.table.guesses.unseen.contains(name));
+        .retain(|name| stored.table.schema.unseen.contains(name));
     table
-        .guesses
         .pruning
-        .retain(|name| stored.table.guesses.pruning.contains(name));
+        .retain(|name| stored.table.pruning.contains(name));
 
-    table.guesses.strings = stored.table.guesses.strings;
-    table.guesses.dropped_from_strings = stored.table.guesses.dropped_from_strings;
-    table.guesses.keys_of_nulls = stored.table.guesses.keys_of_nulls;
+    table.schema.strings = stored.table.schema.strings;
+    table.schema.dropped_from_strings = stored.table.schema.dropped_from_strings;
     let [text_bytes, stored_bytes] =
         [&of_text, &of_parquet].map(|it| it.iter().map(|it| it.file_bytes as f64).sum::<f64>());
     text.expansion = (text.expansion * text_bytes + stored.expansion * stored_bytes)

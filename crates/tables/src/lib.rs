@@ -20,6 +20,7 @@ mod listing;
 mod parquet;
 mod partitions;
 mod print;
+mod schema;
 mod spellings;
 mod text;
 mod transform;
@@ -37,8 +38,8 @@ pub use io::{File, Rows};
 pub use listing::Listing;
 pub use parquet::folders::folder_type;
 pub use parquet::{
-    Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, columns, decimal_storage,
-    key_columns, merge_files, merge_profiles, named_as_partition, target,
+    Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, column_type, columns,
+    decimal_storage, key_columns, merge_files, merge_profiles, named_as_partition, target,
 };
 pub use partitions::expected_partitions;
 pub use print::{Reader, print};

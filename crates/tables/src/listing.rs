@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use skysort_core::input::{InputFile, Results, job_of_part};
 use skysort_core::table::key::Timestamp;
 use skysort_core::table::{
-    Column, ColumnType, Domain, FolderValues, KeyType, Profile, Request, Table, is_same_name,
+    Column, ColumnType, FolderValues, KeyType, Profile, Request, Table, is_same_name,
 };
 
 use crate::folders::{Values, are_typed, parent};
@@ -32,8 +32,8 @@ pub struct Listing {
     pub(crate) is_mixed: bool,
     /// The table of the files of the other kind, if that is known.
     pub(crate) beside: Option<Box<Table>>,
-    /// The type that each key has in those files, if it has values there.
-    pub(crate) stored_keys: Vec<Option<Domain>>,
+    /// The type that each sorted or filtered column has in those files, if it has values there.
+    pub(crate) stored_types: Vec<(String, ColumnType)>,
     /// The columns of those files, and the fields of their structs.
     pub(crate) stored_paths: Vec<Vec<String>>,
     /// The first bytes of some files besides the samples, for their headers.

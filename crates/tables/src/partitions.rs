@@ -134,7 +134,7 @@ impl Level {
 /// Gives `table`, which has its keys, the partitions of `request`.
 pub(crate) fn settle(table: &mut Table, request: &Request) {
     table.keeps_partition_columns |= request.keeps_partition_columns;
-    table.partitions = std::mem::take(&mut table.guesses.partitions);
+    table.partitions = std::mem::take(&mut table.unsettled_partitions);
     // No engine reads the folders of an Iceberg table.
     if table.partitions.is_empty() || request.target.is_some() {
         table.partitions.clone_from(&request.partitions);
@@ -160,9 +160,10 @@ pub(crate) fn complete_sample(inferred: &mut Inferred) {
 /// The places of the keys of `table` that are partitions', and are only guessed to be numbers.
 pub(crate) fn guessed_numbers(table: &Table) -> impl Iterator<Item = usize> {
     (0..table.partitions.len()).filter(|&index| {
-        table.keys.get(index).is_some_and(|key| {
-            key.key_type == KeyType::Number && table.guesses.key_types.contains(&key.name)
-        })
+        table
+            .keys
+            .get(index)
+            .is_some_and(|key| key.key_type == KeyType::Number && table.is_guessed(&key.name))
     })
 }
 

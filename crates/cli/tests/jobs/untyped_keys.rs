@@ -145,7 +145,7 @@ fn any_string_of_a_result_that_does_not_name_its_guesses_may_be_one() {
     world.run("sort 1 2 --by id:desc").ok();
     // This is how 0.6.0 wrote it.
     let mut manifest = world.manifest("2");
-    *manifest.form.table_mut().unwrap().guesses = Default::default();
+    *manifest.form.table_mut().unwrap().schema = Default::default();
     for file in &manifest.files {
         let bytes = world.get(&format!("2/{}", file.path));
         world.put(&format!("old/{}", file.path), &bytes);

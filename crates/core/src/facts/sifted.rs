@@ -16,7 +16,7 @@ pub struct Sifted {
     pub filtered: u64,
     /// Those that were set aside.
     pub rejected: Rejected,
-    /// A bit for each [unseen](crate::table::Guesses::unseen) column that one of them has.
+    /// A bit for each [unseen](crate::table::Schema::unseen) column that one of them has.
     pub found: u64,
 }
 

@@ -19,6 +19,7 @@
 //! after, but never resumed, mended or compared with its input.
 
 pub(super) mod session;
+pub(crate) mod table;
 
 use serde::Deserialize;
 

@@ -40,13 +40,9 @@ pub enum Basis {
     Sample,
     /// Nothing but the looks of a literal in quotes, or that no sampled value speaks against it.
     Assumed,
-    /// A release up to 0.7.0, which took each value for what it looked like.
-    Earlier,
 }
 
-/// A column of the condition, or a key that a Parquet result will store in a type that keeps no spelling.
-///
-/// A key has a binding of its own, since only the rows that the condition keeps are sorted and stored.
+/// A column of the condition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Binding {
     /// What the condition or the key calls it. [`Table::path`] says where it is.
@@ -58,39 +54,6 @@ pub struct Binding {
     /// Whether the same name in another case is another column.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_twin: bool,
-    /// Whether it is a key's.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_key: bool,
-}
-
-/// How releases up to 0.8.0 noted those of keys. Their manifests are read, and made again, with these.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct EarlierKeys {
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    doubles: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    rounded: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    booleans: Vec<String>,
-}
-
-/// How releases up to 0.7.0 noted those of the condition, and the one list of keys that their manifests have after those.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct EarlierBindings {
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    compared_text: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    compared_figures: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    times: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    compared_doubles: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    compared_floats: Vec<String>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    unquoted: Vec<String>,
 }
 
 impl Domain {
@@ -118,7 +81,6 @@ impl Binding {
             domain,
             basis,
             has_twin: false,
-            is_key: false,
         }
     }
 
@@ -182,73 +144,24 @@ impl Binding {
 impl Table {
     /// That of the column which its condition calls `name`.
     pub fn binding(&self, name: &String) -> Option<Binding> {
-        let earlier = &self.guesses.earlier;
-        let lists = [
-            (&earlier.compared_text, Domain::Text),
-            (&earlier.compared_doubles, Domain::Double),
-            (&earlier.compared_figures, Domain::Float),
-        ];
-        let own = self
-            .guesses
-            .bindings
-            .iter()
-            .find(|it| it.name == *name && !it.is_key);
-        own.cloned().or_else(|| {
-            let &(_, domain) = lists.iter().find(|it| it.0.contains(name))?;
-            Some(Binding::new(name, domain, Basis::Earlier))
-        })
-    }
-
-    /// The type of the key `name`, and where that is from, if it has a binding.
-    #[inline]
-    pub fn key_binding(&self, name: &str) -> Option<(Domain, Basis)> {
-        let (own, earlier) = (&self.guesses.bindings, &self.guesses.earlier_keys);
-        let own = own.iter().find(|it| it.is_key && it.name == name);
-        own.map(|it| (it.domain, it.basis)).or_else(|| {
-            let mut lists = [
-                (&earlier.booleans, (Domain::Boolean, Basis::Sample)),
-                (&earlier.rounded, (Domain::Double, Basis::Sample)),
-                (&earlier.doubles, (Domain::Double, Basis::Assumed)),
-                (
-                    &self.guesses.earlier.unquoted,
-                    (Domain::Text, Basis::Sample),
-                ),
-            ]
-            .into_iter();
-            lists.find_map(|(names, binding)| names.iter().any(|it| it == name).then_some(binding))
-        })
-    }
-
-    /// Whether the key `name` is bound to this `domain`.
-    #[inline]
-    pub fn is_key_of(&self, name: &str, domain: Domain) -> bool {
-        self.key_binding(name).is_some_and(|it| it.0 == domain)
-    }
-
-    /// Binds the key `name`.
-    pub fn bind_key(&mut self, name: &str, domain: Domain, basis: Basis) {
-        self.guesses.bindings.push(Binding {
-            is_key: true,
-            ..Binding::new(name, domain, basis)
-        });
+        self.bindings.iter().find(|it| it.name == *name).cloned()
     }
 
     /// Gives the columns of its condition these `bindings`.
-    pub fn bind_condition(&mut self, mut bindings: Vec<Binding>) {
-        bindings.extend(self.guesses.bindings.drain(..).filter(|it| it.is_key));
-        self.guesses.bindings = bindings;
+    pub fn bind_condition(&mut self, bindings: Vec<Binding>) {
+        self.bindings = bindings;
     }
 
     /// Those bindings.
     pub fn compared(&self) -> impl Iterator<Item = &Binding> {
-        self.guesses.bindings.iter().filter(|it| !it.is_key)
+        self.bindings.iter()
     }
 
     /// Fails if all the rows, which have been `sifted` so and have `shown` this, contradict one of its guesses.
     pub fn check_guesses(&self, sifted: &Sifted, shown: &Shown) -> Result<(), String> {
-        let guesses = &self.guesses;
-        for (bit, name) in guesses.unseen.iter().enumerate() {
-            if sifted.found & 1 << bit == 0 && !guesses.excused.contains(name) {
+        let schema = &self.schema;
+        for (bit, name) in schema.unseen.iter().enumerate() {
+            if sifted.found & 1 << bit == 0 && !schema.excused.contains(name) {
                 return Err(format!(
                     "no column is named `{name}` in any row that was read"
                 ));
@@ -265,7 +178,7 @@ impl Table {
         use key_signs::*;
         let (name, is_partition) = (&self.keys[index].name, index < self.partitions.len());
         let as_text = word!("{name}:text");
-        if all & (BARE | QUOTED) == BARE | QUOTED && self.is_key_of(name, Domain::Text) {
+        if all & (BARE | QUOTED) == BARE | QUOTED && self.is_unquoted_key(&self.keys[index]) {
             let advice = match is_partition {
                 true => format!("pass --partition-by {as_text}"),
                 false => format!("write {as_text} in --by"),

@@ -1,4 +1,4 @@
-//! The types that a user can give the columns of a Parquet result.
+//! The types of columns, in the words that options, text, Parquet and Iceberg tables all share.
 
 use std::fmt::{self, Display};
 use std::str::FromStr;
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::KeyType;
 
-/// A type that text can be converted to.
+/// The type of a column of single values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub enum ColumnType {
@@ -17,6 +17,8 @@ pub enum ColumnType {
     Int64,
     /// The nearest float of 64 bits.
     Double,
+    /// A float of under 64 bits. Only Parquet files and tables have it, and no option gives it.
+    Float,
     /// True or false.
     Boolean,
     /// A day.
@@ -36,7 +38,10 @@ pub enum ColumnType {
     Json,
 }
 
-/// All but decimals, with their words.
+/// The word for [`ColumnType::Float`].
+const FLOAT: &str = "float";
+
+/// The types that an option can give, other than decimals, with their words.
 const NAMED: [(&str, ColumnType); 8] = [
     ("text", ColumnType::Text),
     ("int64", ColumnType::Int64),
@@ -56,10 +61,36 @@ impl ColumnType {
     pub fn key_type(self) -> Option<KeyType> {
         match self {
             Self::Text | Self::Boolean => Some(KeyType::Text),
-            Self::Int64 | Self::Double | Self::Decimal { .. } => Some(KeyType::Number),
+            Self::Int64 | Self::Float | Self::Double | Self::Decimal { .. } => {
+                Some(KeyType::Number)
+            }
             Self::Date | Self::Timestamp | Self::TimestampMicros => Some(KeyType::Timestamp),
             Self::Json => None,
         }
+    }
+
+    /// Decimals with `scale` digits after the point, and as many before it as engines allow.
+    pub fn widest_decimal(scale: u8) -> Self {
+        Self::Decimal {
+            precision: MAX_PRECISION,
+            scale: scale.min(MAX_PRECISION),
+        }
+    }
+
+    /// The type that values of both this one and the `other` take in one column, if there is one. No value changes: one
+    /// that the wider type has no room for, such as 2^60 + 1 among doubles, stops the job.
+    pub fn widen(self, other: Self) -> Option<Self> {
+        use ColumnType::{Date, Decimal, Double, Float, Int64, Timestamp, TimestampMicros};
+        Some(match (self, other) {
+            _ if self == other => self,
+            (Int64 | Float | Double, Int64 | Float | Double) => Double,
+            (Decimal { scale: a, .. }, Decimal { scale: b, .. }) => Self::widest_decimal(a.max(b)),
+            (Decimal { scale, .. }, Int64) | (Int64, Decimal { scale, .. }) => {
+                Self::widest_decimal(scale)
+            }
+            (Date | Timestamp | TimestampMicros, Date | Timestamp | TimestampMicros) => Timestamp,
+            _ => return None,
+        })
     }
 
     fn decimal(written: &str) -> Option<Self> {
@@ -94,7 +125,7 @@ impl Display for ColumnType {
             return write!(f, "decimal({precision},{scale})");
         }
         let named = NAMED.iter().find(|(_, named)| named == self);
-        f.write_str(named.expect("the others have names").0)
+        f.write_str(named.map_or(FLOAT, |it| it.0))
     }
 }
 
@@ -108,7 +139,10 @@ impl TryFrom<String> for ColumnType {
     type Error = String;
 
     fn try_from(written: String) -> Result<Self, String> {
-        written.parse()
+        match written == FLOAT {
+            true => Ok(Self::Float),
+            false => written.parse(),
+        }
     }
 }
 

@@ -7,11 +7,13 @@
 mod binding;
 mod column_type;
 mod dialect;
+mod doubts;
 mod edits;
 mod folders;
 pub mod key;
 mod kind;
 mod partition;
+mod schema;
 mod words;
 
 use std::borrow::Cow;
@@ -20,13 +22,15 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::binding::{Basis, Binding, Domain, EarlierBindings, EarlierKeys};
+pub use self::binding::{Basis, Binding, Domain};
 pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
+pub use self::doubts::Doubts;
 pub use self::edits::{BadRowLimit, Edits};
 pub use self::folders::{FolderColumn, FolderValues};
 pub use self::kind::ValueKind;
 pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
+pub use self::schema::{Evidence, Pin, Schema, Source};
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,39 +231,41 @@ pub struct Table {
     /// The Iceberg table whose columns the result is to have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target: Option<Box<Target>>,
-    /// What a sample suggested, and the user did not say.
-    #[serde(default, skip_serializing_if = "Guesses::is_empty")]
-    pub guesses: Box<Guesses>,
+    /// The types of its sorted and filtered columns, and what else the sample showed of its columns.
+    #[serde(default, skip_serializing_if = "Schema::is_empty")]
+    pub schema: Box<Schema>,
+    /// What the sample left open about its dialect.
+    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
+    pub doubts: Box<Doubts>,
+    /// The columns of the condition, in the order in which it names them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bindings: Vec<Binding>,
+    /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
+    /// not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pruning: Vec<String>,
+    /// What a user might not expect: the lines that are left out as a title, and the values for
+    /// which a key may need a type.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
+    /// For JSON that goes to Parquet, the text that stood before values, such as `,"id":`, and a number
+    /// for where. Rows refer to these by their places. They affect no result.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leads: Vec<(u16, String)>,
+    /// The size that the files of a Parquet result are to have. A sample cannot tell how many sorted rows make
+    /// that, so sorters encode [specimens](crate::facts::Specimen).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_bytes: Option<u64>,
+    /// The partitions that the table is to have. Until the sample has been read, only advice knows of them.
+    #[serde(skip)]
+    pub unsettled_partitions: Vec<Partition>,
     /// Whether the files are [a result](Self::of_result). Its rows were accepted when they were
     /// sorted, so none is refused for looking like a mistake.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_result: bool,
-    /// The rules by which its rows are read.
-    #[serde(default, skip_serializing_if = "Edition::is_first")]
-    pub edition: Edition,
-}
-
-/// A version of the rules for reading rows. `verify` must read a result's input as its own job did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edition(u32);
-
-impl Edition {
-    /// That of a new job.
-    pub const LATEST: Self = Self(2);
-
-    /// Whether it is that of releases up to 0.8.0. They ordered any text against a timestamp by its bytes, found no
-    /// `NA` among figures, stored one that they kept as a null, replaced every half of a surrogate pair,
-    /// joined `fee` and `Fee` unasked, and doubted neither a header that has the keys nor the line below it.
-    pub fn is_first(&self) -> bool {
-        self.0 == 0
-    }
-
-    /// Whether it is later than that of 0.9.0, which overlooked some of what a result among the input tells: its words
-    /// for null, which of its nested strings were guessed, which columns had no values, and which strings hide fields.
-    /// That release also let any Parquet's nulls decide a key's type.
-    pub fn heeds_results(&self) -> bool {
-        self.0 > 1
-    }
+    /// The [version](Self::ORDER_VERSION) of the order that its keys give.
+    #[serde(default)]
+    pub order_version: u32,
 }
 
 /// The columns of an Iceberg table, with their field ids. Only the `tables` crate can read them.
@@ -296,126 +302,6 @@ pub struct Parts {
     /// Their quoting, if it is not the table's. A row that this matters to fails the job.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quote: Option<Quote>,
-}
-
-/// What a sample of text suggested. A row that casts doubt on it fails the job.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Guesses {
-    /// The names of the keys whose types were guessed.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub key_types: Vec<String>,
-    /// The places of the keys that the sampled Parquet files have with only nulls, and that nobody has given a type.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub keys_of_nulls: Vec<usize>,
-    /// The bindings of the keys of a job of an earlier release.
-    #[serde(flatten)]
-    pub earlier_keys: EarlierKeys,
-    /// The names of the given types that are paths into JSON objects, since no column had them.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub nested_types: Vec<String>,
-    /// The columns that options name and that it lacked. The job fails unless some row has each.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub unseen: Vec<String>,
-    /// Those of them that no row need have, since they are only to be [dropped again](Target::dropped).
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub excused: Vec<String>,
-    /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
-    /// not read.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub pruning: Vec<String>,
-    /// The columns of the condition, in the order in which it names them, and then the keys that need a binding.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub bindings: Vec<Binding>,
-    /// Those of a job of an earlier release.
-    #[serde(flatten)]
-    pub earlier: EarlierBindings,
-    /// The columns and nested fields of a Parquet input that are strings only because an earlier job found no other
-    /// type for them.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub strings: Vec<String>,
-    /// The fields to drop that a result in the input has dropped from objects before it stored those as strings, under the
-    /// job in its parts' names.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub dropped_from_strings: BTreeMap<String, Vec<String>>,
-    /// How the text behind the results in the input spelt the short fractions of each column that they store as
-    /// numbers, with spaces between. A merge must not take `3.10` for `3.1`.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub fractions: BTreeMap<String, String>,
-    /// Whether the user has said where the header is, so that nothing casts doubt on it.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_header_told: bool,
-    /// The size that the files of a Parquet result are to have. A sample cannot tell how many sorted rows make
-    /// that, so sorters encode [specimens](crate::facts::Specimen).
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub file_bytes: Option<u64>,
-    /// The columns of delimited text that some of its files lack.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub sparse_columns: Vec<String>,
-    /// Whether the manifest's columns say how files [drift](Column::drift). That of a job which an earlier
-    /// release committed must be made again as it was.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub tells_drift: bool,
-    /// Whether a struct stays one in a file that has none of its kept fields. Earlier releases made a null of it.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub keeps_structs: bool,
-    /// Whether the `strings` are all such columns. A release that did not say may have passed any on.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub has_all_strings: bool,
-    /// Whether fields are taken to have no quoting only because the sample showed none.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub no_quoting: bool,
-    /// Whether they are taken to have quoting, though the sample could also be read without.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub quoting: bool,
-    /// The same, if all the sample's text was in quotes. Then needless ones cast no doubt.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub quoting_of_all_text: bool,
-    /// Whether only an empty string showed that `quoting`. Its writers leave a comma bare.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub quoting_of_empty_text: bool,
-    /// Whether the sample had a `#` outside quotes, so that its writer needs none for that.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub bare_hash: bool,
-    /// Whether one started a line. Spark quotes only those.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub bare_leading_hash: bool,
-    /// Whether a backslash between quotes is taken for itself, though the sample did not show that.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub no_escapes: bool,
-    /// Whether files are taken to have no header, and no column had only numbers or timestamps.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub only_text: bool,
-    /// If files are taken to have no header, the columns, from 0, that had only numbers or
-    /// timestamps. Words in those, at the start of a file, look like a header.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub typed_columns: Vec<usize>,
-    /// What a user might not expect: the lines that are left out as a title, and the values for
-    /// which a key may need a type.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub notes: Vec<String>,
-    /// For JSON that goes to Parquet, the text that stood before values, such as `,"id":`, and a number
-    /// for where. Rows refer to these by their places. They affect no result.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub leads: Vec<(u16, String)>,
-    /// The kind of value that each column takes which is new to the target, by its path in lower case. One without a kind
-    /// takes any.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub kinds: BTreeMap<String, Option<ValueKind>>,
-    /// The partitions that the table is to have. Until the sample has been read, only advice knows of them.
-    #[serde(skip)]
-    pub partitions: Vec<Partition>,
-}
-
-impl Guesses {
-    /// Whether fields are taken to have quoting, but might have none.
-    pub fn assume_quotes(&self) -> bool {
-        self.quoting || self.quoting_of_all_text
-    }
-
-    fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
 /// One column of a result, for those who read its manifest.
@@ -524,11 +410,6 @@ impl Request {
     /// The name of the one column of [`Format::Lines`].
     pub const LINE: &str = "line";
 
-    /// The rules to read by.
-    pub fn edition(&self) -> Edition {
-        Edition::LATEST
-    }
-
     /// The columns to sort by. Unless the user says otherwise, lines are sorted as text.
     pub fn keys_or_line(&self) -> Vec<KeyRequest> {
         if self.keys.is_empty() && self.format == Some(Format::Lines) {
@@ -576,6 +457,10 @@ impl Request {
 }
 
 impl Table {
+    /// The version of the order in which a new job puts keys. Results of different versions may not be merged as they are.
+    /// In version 0, which ended with release 0.9.1, `""` in a text key of CSV was a null.
+    pub const ORDER_VERSION: u32 = 1;
+
     /// Plain files of `format` that have no keys, and whose result is like them.
     pub fn new(format: Format) -> Self {
         Self {
@@ -601,36 +486,55 @@ impl Table {
             compression: Compression::None,
             types: Vec::new(),
             columns_of_no_rows: Vec::new(),
-            guesses: Box::default(),
+            schema: Box::default(),
+            doubts: Box::default(),
+            bindings: Vec::new(),
+            pruning: Vec::new(),
+            notes: Vec::new(),
+            leads: Vec::new(),
+            file_bytes: None,
+            unsettled_partitions: Vec::new(),
             is_result: false,
             target: None,
-            edition: Edition::default(),
+            order_version: Self::ORDER_VERSION,
+        }
+    }
+
+    /// It without anything that only its sample showed.
+    fn unsampled(&self) -> Self {
+        Self {
+            schema: Box::default(),
+            doubts: Box::default(),
+            bindings: Vec::new(),
+            pruning: Vec::new(),
+            notes: Vec::new(),
+            leads: Vec::new(),
+            file_bytes: None,
+            parts: BTreeMap::new(),
+            ..self.clone()
         }
     }
 
     /// Whether `other` gives the same result, whichever of its parts were guessed.
     pub fn is_same_sort(&self, other: &Self) -> bool {
-        let guesses = self.guesses.clone();
         let reads_alike = |(a, b): (&FolderColumn, &FolderColumn)| a.reads_as(b);
-        // Releases up to 0.7.0 noted no clock.
+        // A level's clock comes from the sample.
         let levels =
             |it: &Self| Vec::from_iter(it.partitions.iter().map(|it| (it.name.clone(), it.period)));
         self.folders.len() == other.folders.len()
             && self.folders.iter().zip(&other.folders).all(reads_alike)
             && levels(self) == levels(other)
-            && *self
+            && self.unsampled()
                 == Self {
-                    guesses,
                     partitions: self.partitions.clone(),
-                    edition: self.edition,
+                    order_version: self.order_version,
                     folders: self.folders.clone(),
                     is_quoted: self.is_quoted,
                     no_folder_columns: self.no_folder_columns,
                     folder_values: self.folder_values.clone(),
                     has_all_notes: self.has_all_notes,
-                    parts: self.parts.clone(),
                     columns_of_no_rows: self.columns_of_no_rows.clone(),
-                    ..other.clone()
+                    ..other.unsampled()
                 }
     }
 
@@ -653,7 +557,7 @@ impl Table {
 
     /// Whether a header that looks like a row is refused, and so is a first row that looks like more of it.
     pub fn doubts_header(&self) -> bool {
-        !self.guesses.is_header_told
+        !self.doubts.is_header_told
     }
 
     /// The keys that tell whether a row is a duplicate.
@@ -698,9 +602,7 @@ impl Table {
                 Format::Lines => self.folders.clone(),
                 _ => Vec::new(),
             },
-            parts: BTreeMap::new(),
             nulls_of_parts: BTreeMap::new(),
-            guesses: Box::default(),
             skip_lines: None,
             input_dialect: None,
             has_parquet: false,
@@ -710,8 +612,7 @@ impl Table {
                 ..Edits::default()
             }),
             is_result: true,
-            edition: Edition::LATEST,
-            ..self.clone()
+            ..self.unsampled()
         }
     }
 

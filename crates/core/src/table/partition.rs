@@ -258,7 +258,7 @@ impl Table {
 
     /// Its partitions, even while its sample is being read.
     pub fn asked_partitions(&self) -> impl Iterator<Item = &Partition> {
-        self.partitions.iter().chain(&self.guesses.partitions)
+        self.partitions.iter().chain(&self.unsettled_partitions)
     }
 
     /// Its partitions, as a user would ask for them.

@@ -187,7 +187,7 @@ impl<'a> Stages<'a> {
     /// to hold, if there are any.
     fn plan(&self, decide: impl FnOnce(StagePlanner<'_>) -> Stage) -> Stage {
         let planner = self.shape.planner(self.streams);
-        let Some(wanted_bytes) = self.job.form.table().and_then(|it| it.guesses.file_bytes) else {
+        let Some(wanted_bytes) = self.job.form.table().and_then(|it| it.file_bytes) else {
             return decide(planner);
         };
         let specimens = (0..self.shape.split_count()).filter_map(|it| self.facts_of(it)?.specimen);

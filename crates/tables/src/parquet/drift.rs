@@ -23,7 +23,7 @@ impl Drift {
         let mut all = vec![Self::default(); result.columns().len()];
         for (drift, column) in all.iter_mut().zip(result.columns()) {
             if table
-                .guesses
+                .schema
                 .sparse_columns
                 .iter()
                 .any(|it| it == column.name())

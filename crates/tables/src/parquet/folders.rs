@@ -115,7 +115,7 @@ pub(super) fn columns<'a>(
         .unwrap_or_default();
     let columns = listing.folders.all.iter().map(|folder| {
         let Folder { name, values, .. } = folder;
-        let is_open = request.edition().heeds_results() && has_no_strings(listing, name)?;
+        let is_open = has_no_strings(listing, name)?;
         let own = files.clone().find_map(|(schema, hints)| {
             let is_stopgap = |field: &Type| {
                 let leaf = schema.find(std::slice::from_ref(name)).map(|it| it.leaf);

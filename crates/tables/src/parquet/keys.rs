@@ -3,7 +3,7 @@
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
-use skysort_core::table::{Column, ColumnType, Domain, Key, KeyType, Table, key};
+use skysort_core::table::{Column, ColumnType, Domain, Key, KeyType, Pin, Table, key};
 use skysort_core::word;
 
 use super::datum::{Entry, Leaf, leading_number};
@@ -83,18 +83,16 @@ fn is_compared_as_double(table: &Table, name: &String) -> bool {
         || table.given_type(name) == Some(ColumnType::Double)
 }
 
-/// Refuses a file with this `hollow` schema if it has strings for a key of `table` that got another type for want of them.
-pub(super) fn check_keys_of_nulls(table: &Table, hollow: &Schema) -> Result<()> {
-    for &index in &table.guesses.keys_of_nulls {
-        let Some(Key { name, key_type, .. }) = table.keys.get(index) else {
-            continue;
-        };
+/// Refuses a file with this `hollow` schema if it has strings for a key of `table` that was guessed to be of another type.
+pub(super) fn check_unsampled_strings(table: &Table, hollow: &Schema) -> Result<()> {
+    let keys = table.keys.iter().enumerate();
+    for (index, Key { name, key_type, .. }) in keys.filter(|it| table.is_guessed(&it.1.name)) {
         let has_strings = (hollow.find(table.path(name)))
             .is_some_and(|it| Meaning::of(it.field) == Meaning::Bytes);
         if *key_type != KeyType::Text && has_strings {
             return Err(Fault::Refused(format!(
-                "`{name}` has strings here, but it was sorted as a {key_type}, since the sampled Parquet files have only \
-                 nulls there. Pass {}, or {} to read the strings so",
+                "`{name}` has strings here, but it was sorted as a {key_type}, since no sampled Parquet file has a value \
+                 there. Pass {}, or {} to read the strings so",
                 table.option_with(index, KeyType::Text),
                 table.option_with(index, *key_type)
             )));
@@ -143,10 +141,10 @@ pub(super) fn check_widened(table: &Table, own: &Schema, result: &Schema) -> Res
 impl KeyColumn {
     pub fn all(table: &Table, schema: &Schema) -> Vec<Self> {
         let keys = table.keys.iter().map(|key| {
-            // A result is read back without its guesses.
+            // A result is read back without its pins.
             let is_told = table.given_type(&key.name) == Some(ColumnType::Double);
             Self {
-                is_double: is_told || table.is_key_of(&key.name, Domain::Double),
+                is_double: is_told || table.pin(&key.name).is_some_and(Pin::widens_floats),
                 ..Self::new(table, key, schema)
             }
         });

@@ -1,9 +1,10 @@
 //! What the stored values of a leaf stand for, in whichever way its writer said so.
 
-use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical};
+use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::schema::types::Type;
+use skysort_core::table::ColumnType;
 
-use super::schema::physical;
+use super::schema::{physical, repetition};
 
 /// The Julian day of 1970-01-01.
 const EPOCH_DAY: i128 = 2_440_588;
@@ -41,6 +42,27 @@ pub(super) fn logical(field: &Type) -> Option<LogicalType> {
     };
     let is_plain = matches!(&logical, LogicalType::Integer(i) if i.is_signed && i.bit_width >= 32);
     (!is_plain).then_some(logical)
+}
+
+/// The type of the values of `field`, unless it has none, or they have no order.
+pub fn column_type(field: &Type) -> Option<ColumnType> {
+    Some(match (Meaning::of(field), logical(field)) {
+        _ if repetition(field) == Repetition::REPEATED => return None,
+        (Meaning::Null | Meaning::Unordered, _) => return None,
+        (_, Some(LogicalType::Json)) => ColumnType::Json,
+        (Meaning::Bytes, _) => ColumnType::Text,
+        _ if physical(field) == Some(Physical::BOOLEAN) => ColumnType::Boolean,
+        (Meaning::Date, _) => ColumnType::Date,
+        (Meaning::Timestamp { .. } | Meaning::Int96, _) => ColumnType::Timestamp,
+        (_, Some(LogicalType::Decimal(it))) => {
+            (format!("decimal({},{})", it.precision, it.scale).parse()).unwrap_or(
+                ColumnType::widest_decimal(it.scale.clamp(0, u8::MAX.into()) as u8),
+            )
+        }
+        (Meaning::Float { bytes: ..8 }, _) => ColumnType::Float,
+        (Meaning::Float { .. }, _) => ColumnType::Double,
+        _ => ColumnType::Int64,
+    })
 }
 
 /// What a leaf's values are, as far as ordering them goes.

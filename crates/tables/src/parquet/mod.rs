@@ -33,7 +33,6 @@ mod target;
 mod trim;
 mod twins;
 mod union;
-mod versions;
 mod widen;
 mod write;
 
@@ -43,14 +42,14 @@ pub use from_text::Profiler;
 pub(crate) use from_text::pin_new_columns;
 pub use julian::Calendar;
 pub use key_columns::key_columns;
+pub use meaning::column_type;
 pub(crate) use meaning::int96_nanos;
 pub use profile::{columns, merge_files, merge_profiles};
 pub(crate) use read::{
-    Decoder, align, bounding_seconds, domain_in_target, infer, key_domains, paths_in_samples,
+    Decoder, align, bounding_seconds, domain_in_target, infer, paths_in_samples, stored_types,
     wanted_tail_bytes,
 };
 pub use target::{Fitted, decimal_storage, named_as_partition, target};
-pub(crate) use target::{check_new_name, has_local_times, paths_in_target};
+pub(crate) use target::{check_new_name, has_local_times, paths_in_target, type_in_target};
 pub(crate) use twins::check_twins;
-pub(crate) use versions::remember_fractions;
 pub(crate) use write::Encoder;

@@ -12,7 +12,7 @@ use super::drift::Drift;
 use super::fault::{self, Fault};
 use super::from_text::{self, Causes, Fields};
 use super::hints::Hints;
-use super::keys::{check_keys_of_nulls, check_widened};
+use super::keys::{check_unsampled_strings, check_widened};
 use super::layouts::Layouts;
 use super::meaning::logical;
 use super::notes::{arrow_fields, for_file};
@@ -21,7 +21,6 @@ use super::projection::arranged;
 use super::schema::Schema;
 use super::target::{check_doubles, fit};
 use super::union::{self, Member, Union};
-use super::versions::check_fractions;
 use crate::Error;
 use crate::transform::Projection;
 
@@ -230,7 +229,6 @@ fn merge_mixed_files(
         fields.conform(union.needed.get_fields());
         fields.widen_keys(table, &union.schema);
     }
-    check_fractions(table, &text)?;
     kinds.push(Kind {
         file: (telling.last()).map_or("the files of text".to_owned(), |it| it.file.clone()),
         schema: text.schema()?.to_text().map_err(of_input)?,
@@ -377,11 +375,8 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
         return Ok(Seen::Schemas(Vec::new()));
     };
     let mut union = Union::of(kinds.iter().map(Kind::member))?;
-    for kind in kinds
-        .iter()
-        .filter(|it| !it.is_text && !table.guesses.keys_of_nulls.is_empty())
-    {
-        check_keys_of_nulls(table, &kind.hollow()?).map_err(|fault| fault.at(&kind.file))?;
+    for kind in kinds.iter().filter(|it| !it.is_text) {
+        check_unsampled_strings(table, &kind.hollow()?).map_err(|fault| fault.at(&kind.file))?;
     }
     if let Some(target) = &table.target {
         union.schema = fit(table, target, &union)?;
@@ -462,11 +457,7 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
 pub fn columns(table: &Table, profile: &Profile) -> Result<Vec<Column>, Error> {
     let seen = Seen::of(table, profile)?;
     let schema = seen.schema()?;
-    let layouts = if table.guesses.tells_drift {
-        seen.layouts()?
-    } else {
-        Layouts::default()
-    };
+    let layouts = seen.layouts()?;
     let drift = Drift::new(table, &layouts, &schema).map_err(of_input)?;
     let (fields, causes) = (arrow_fields(&schema).map_err(of_input)?, causes(profile)?);
     let columns = fields

@@ -80,22 +80,23 @@ pub(super) fn check_parents(
     table: &Table,
     (schema, hints): (&Schema, &Hints),
     earlier: Option<(&str, &Table)>,
+    is_sample: bool,
 ) -> Result<()> {
     if table.paths.is_empty() {
         return Ok(());
     }
     let schema = Schema::new(hints.hollow(schema)?.get_fields().to_vec(), Vec::new())?;
     let is_settled = |name: &String| earlier.is_some_and(|it| it.1.edits.drop.contains(name));
-    let dropped = earlier.and_then(|it| table.guesses.dropped_from_strings.get(it.0));
+    let dropped = earlier.and_then(|it| table.schema.dropped_from_strings.get(it.0));
     for (name, path) in &table.paths {
-        let is_unseen = table.guesses.unseen.contains(name);
-        // The table has no edition while it is inferred, when an unseen name may yet be a column of the text beside the file.
-        let spares_strings = match table.edition.heeds_results() {
-            true => {
-                is_unseen && table.guesses.excused.contains(name)
+        let is_unseen = table.schema.unseen.contains(name);
+        let spares_strings = match is_sample {
+            // An unseen name may yet be a column of the text beside the file.
+            true => is_unseen || is_settled(name),
+            false => {
+                is_unseen && table.schema.excused.contains(name)
                     || dropped.is_some_and(|it| it.contains(name))
             }
-            false => is_unseen || is_settled(name),
         };
         for parent in (1..path.len()).map(|depth| &path[..depth]) {
             if let Some(field) = schema.find(parent).map(|it| it.field)
@@ -139,7 +140,7 @@ pub(super) fn note_dropped(table: &mut Table, listing: &Listing) -> std::result:
             parents.any(|it| logical(it.field) == Some(LogicalType::String))
         });
         if !names.is_empty() {
-            (table.guesses.dropped_from_strings).insert(earlier.job.clone(), names);
+            (table.schema.dropped_from_strings).insert(earlier.job.clone(), names);
         }
     }
     Ok(())
@@ -174,6 +175,7 @@ pub(super) fn check_parents_in_results(
             table,
             (&schema, &hints),
             Some((&earlier.job, &earlier.table)),
+            true,
         )
         .map_err(|fault| of_input(fault.at(&earlier.name)))?;
     }

@@ -9,7 +9,9 @@ use arrow_schema::{DataType, Field};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::file::metadata::KeyValue;
 use parquet::schema::types::{Type, TypePtr};
-use skysort_core::table::{KeyType, Partition, Period, Profile, Table, Target, is_same_name};
+use skysort_core::table::{
+    ColumnType, KeyType, Partition, Period, Profile, Table, Target, is_same_name,
+};
 use skysort_core::word;
 
 use super::by_id::is_dropped;
@@ -17,7 +19,7 @@ use super::cast::{Cast, is_utc};
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
 use super::keys::natural_type;
-use super::meaning::{Meaning, describe, logical};
+use super::meaning::{Meaning, column_type, describe, logical};
 use super::notes::{arrow_fields, has_legacy_calendar, interval, is_rebased};
 use super::profile::{Seen, of_input};
 use super::projection::project;
@@ -153,6 +155,19 @@ pub(crate) fn paths_in_target(
 ) -> std::result::Result<Vec<Vec<String>>, Error> {
     let columns = target.map(columns_of).transpose().map_err(of_input)?;
     Ok(paths_in(&columns.unwrap_or_default()))
+}
+
+/// The type that the table which `table` joins has at `path`, if any.
+pub(crate) fn type_in_target(
+    table: &Table,
+    path: &[String],
+) -> std::result::Result<Option<ColumnType>, Error> {
+    let columns = table.target.as_ref().and_then(|it| it.columns.as_deref());
+    let schema = columns
+        .map(Schema::from_text)
+        .transpose()
+        .map_err(of_input)?;
+    Ok(schema.and_then(|it| column_type(it.find(path)?.field)))
 }
 
 /// Whether `target` has a column `name` of times without a zone.

@@ -135,7 +135,7 @@ pub(super) fn check_guesses(table: &Table, seen: &Seen, whole: &Schema) -> Resul
 fn is_misjudged(table: &Table, key: &Key, whole: &Schema) -> bool {
     let found = whole.find(table.path(&key.name));
     key.key_type == KeyType::Number
-        && table.guesses.key_types.contains(&key.name)
+        && table.is_guessed(&key.name)
         && found.is_some_and(|it| Meaning::of(it.field) == Meaning::Bytes)
 }
 

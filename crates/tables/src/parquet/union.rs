@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use parquet::basic::{LogicalType, Repetition, Type as Physical};
+use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
-use skysort_core::table::{ColumnType, is_same_name};
+use skysort_core::table::{ColumnType, KeyType, is_same_name};
 use skysort_core::word;
 
 use super::cast::{is_utc, wider};
@@ -14,12 +14,11 @@ use super::fault::{Fault, Result};
 use super::field_ids::{FieldIds, field_id};
 use super::hints::Hints;
 use super::layouts::Layouts;
-use super::meaning::{Meaning, describe, logical};
+use super::meaning::{Meaning, column_type, describe, logical};
 use super::notes::{Notes, are_alike};
-use super::schema::{Schema, physical, repetition};
+use super::schema::{Schema, repetition};
 use super::twins::Spellings;
 use crate::listing::job_of;
-use crate::types::DECIMAL_DIGITS;
 
 /// One file's share in a union.
 #[derive(Clone)]
@@ -172,31 +171,19 @@ fn way_on(a: &Type, b: &Type) -> Option<String> {
     };
     let [ours, theirs] = a.get_fields().iter().find_map(both)?;
     let name = ours.name().replace('\'', r"'\''");
-    let given = |field: &Type| match (Meaning::of(field), physical(field)) {
-        (_, Some(Physical::BOOLEAN)) => ColumnType::Boolean,
-        (Meaning::Signed { scale: 0, .. }, _) => ColumnType::Int64,
-        (Meaning::Decimal { scale }, _) => ColumnType::Decimal {
-            precision: DECIMAL_DIGITS,
-            scale: scale.clamp(0, DECIMAL_DIGITS.into()) as u8,
-        },
-        (Meaning::Float { .. }, _) => ColumnType::Double,
-        (Meaning::Date, _) => ColumnType::Date,
-        (Meaning::Timestamp { .. }, _) => ColumnType::Timestamp,
-        _ => ColumnType::Text,
-    };
-    let shared = {
-        use ColumnType::{Date, Decimal, Double, Int64, Text, Timestamp};
-        match (given(&ours), given(&theirs)) {
-            (Text, other) | (other, Text) => other,
-            (Decimal { precision, scale }, Decimal { scale: other, .. }) => Decimal {
-                precision,
-                scale: scale.max(other),
-            },
-            (decimal @ Decimal { .. }, Int64) | (Int64, decimal @ Decimal { .. }) => decimal,
-            (Int64 | Double | Decimal { .. }, Int64 | Double | Decimal { .. }) => Double,
-            (Date | Timestamp, Date | Timestamp) => Timestamp,
-            _ => Text,
+    let shared = match [&ours, &theirs]
+        .map(|it| column_type(it).filter(|it| !matches!(it, ColumnType::Text | ColumnType::Json)))
+    {
+        // An option cannot ask for floats, and doubles come nearest to any two kinds of number.
+        [Some(ColumnType::Float), None] | [None, Some(ColumnType::Float)] => ColumnType::Double,
+        [Some(one), None] | [None, Some(one)] => one,
+        [Some(a), Some(b)] if [a, b].map(ColumnType::key_type) == [Some(KeyType::Number); 2] => {
+            ColumnType::Double
         }
+        [a, b] => a
+            .zip(b)
+            .and_then(|(a, b)| a.widen(b))
+            .unwrap_or(ColumnType::Text),
     };
     // Only its values give a column of timestamps a zone.
     let how = match is_utc(&ours) || is_utc(&theirs) {

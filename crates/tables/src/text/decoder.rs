@@ -162,7 +162,7 @@ impl Decoder {
             }
             if let Some((own, start)) = top(table, path, window.text(), window.is_last)? {
                 *notes = title::notes(&own, window.text(), window.is_last);
-                notes.retain(|note| !table.guesses.notes.contains(note));
+                notes.retain(|note| !table.notes.contains(note));
                 second_line::check(
                     table,
                     (path, &own),

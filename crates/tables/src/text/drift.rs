@@ -104,7 +104,7 @@ pub fn add_columns(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) -> 
     let names = table.dialect.iter().flat_map(|it| &it.names);
     let is_sparse =
         |name: &&String| !listing.folders.has(name) && each.iter().any(|own| !own.contains(name));
-    table.guesses.sparse_columns = names.filter(is_sparse).cloned().collect();
+    table.schema.sparse_columns = names.filter(is_sparse).cloned().collect();
     Ok(())
 }
 

@@ -49,7 +49,7 @@ impl Duplicates {
                 domain_in_target(table, table.path(&key.name)),
                 Ok(Some(Domain::Text))
             );
-            (is_json || table.guesses.key_types.contains(&key.name))
+            (is_json || table.is_guessed(&key.name))
                 && match key.key_type {
                     KeyType::Number | KeyType::Timestamp => true,
                     KeyType::Text => table.format == Format::Jsonl,
@@ -59,7 +59,7 @@ impl Duplicates {
             .filter(is_watched)
             .collect();
         Ok(
-            (!watched.is_empty() || table.guesses.assume_quotes()).then(|| Self {
+            (!watched.is_empty() || table.doubts.assume_quotes()).then(|| Self {
                 table: table.clone(),
                 scanner: Scanner::new(table),
                 typer: (table.output == Format::Parquet).then(|| Typer::new(table)),
@@ -137,7 +137,7 @@ impl Duplicates {
                 )
             {
                 clash.get_or_insert_with(|| refusal(&self.table, index, kept, written));
-            } else if self.table.guesses.assume_quotes()
+            } else if self.table.doubts.assume_quotes()
                 && index < self.table.identifying_keys().len()
                 && let Some(quoted) = only_quoted(written, kept)
             {
@@ -205,7 +205,7 @@ fn refusal(table: &Table, index: usize, kept: &[u8], dropped: &[u8]) -> Error {
     let (kept, dropped) = (shown(kept), shown(dropped));
     let by = |key_type| table.option_with(index, key_type);
     let advice = match key.key_type {
-        _ if !table.guesses.key_types.contains(&key.name) => {
+        _ if !table.is_guessed(&key.name) => {
             "as text. Correct one, or leave out --unique".to_owned()
         }
         KeyType::Text => format!(

@@ -92,16 +92,16 @@ pub fn delimited_table(
     if is_open {
         quoting::guess(&mut table, heads);
     } else if request.quote.is_none() && table.quote() == Quote::Standard {
-        table.guesses.quoting = results.iter().any(|it| it.table.guesses.quoting);
-        table.guesses.quoting_of_empty_text =
-            (results.iter()).any(|it| it.table.guesses.quoting_of_empty_text);
-        table.guesses.quoting_of_all_text =
-            (results.iter()).any(|it| it.table.guesses.quoting_of_all_text);
+        table.doubts.quoting = results.iter().any(|it| it.table.doubts.quoting);
+        table.doubts.quoting_of_empty_text =
+            (results.iter()).any(|it| it.table.doubts.quoting_of_empty_text);
+        table.doubts.quoting_of_all_text =
+            (results.iter()).any(|it| it.table.doubts.quoting_of_all_text);
     }
     // Beside no other file, the option can only be meant to correct the result's own guess.
     let is_corrected = request.quote == Some(Quote::Backslash)
         && !listing.has_new_files
-        && matches!(results[..], [only] if only.table.guesses.no_escapes);
+        && matches!(results[..], [only] if only.table.doubts.no_escapes);
     for result in results.into_iter().filter(|_| !is_corrected) {
         if let Some(quote) = known_quote(&result.table).filter(|&it| it != table.quote()) {
             let (width, quote) = (names(&result.table).len(), Some(quote));
@@ -190,5 +190,5 @@ fn names(table: &Table) -> Vec<String> {
 
 /// The quoting of `table`, unless its rows could be read with or without.
 fn known_quote(table: &Table) -> Option<Quote> {
-    (!table.guesses.no_quoting).then(|| table.quote())
+    (!table.doubts.no_quoting).then(|| table.quote())
 }

@@ -87,11 +87,11 @@ pub struct Place {
 impl Place {
     /// That of the column `name` in the records of `table`, as they are read.
     pub fn new(table: &Table, name: &String) -> Self {
-        let path =
-            match table.guesses.nested_types.contains(name) && !table.paths.contains_key(name) {
-                true => name.split('.').map(str::to_owned).collect(),
-                false => table.path(name).to_vec(),
-            };
+        let path = match table.schema.nested_types.contains(name) && !table.paths.contains_key(name)
+        {
+            true => name.split('.').map(str::to_owned).collect(),
+            false => table.path(name).to_vec(),
+        };
         let names =
             (table.dialect.as_ref()).map_or_else(|| lines::names(table), |it| it.names.clone());
         let index = names
@@ -153,7 +153,7 @@ impl Editor {
         let converts = table.output == Format::Parquet;
         let own_nulls = job_of(path).and_then(|job| table.nulls_of_parts.get(job));
         let is_asked =
-            !table.edits.is_empty() || !table.guesses.unseen.is_empty() || own_nulls.is_some();
+            !table.edits.is_empty() || !table.schema.unseen.is_empty() || own_nulls.is_some();
         let may_have_half_pairs = converts && table.format == Format::Jsonl;
         let own_values = OwnValues::of_file(table, own, path)?;
         if !is_asked && !may_have_half_pairs && own_values.is_empty() {
@@ -184,7 +184,7 @@ impl Editor {
                 .flat_map(|it| &it.names)
                 .any(|it| is_same_name(it, name))
         };
-        let lacking = table.guesses.excused.iter().filter(|it| !is_flat(it));
+        let lacking = table.schema.excused.iter().filter(|it| !is_flat(it));
         let outers = lacking.flat_map(|name| {
             let is_outer = |it: &&String| {
                 let inner = name.to_lowercase();

@@ -5,7 +5,9 @@
 
 use skysort_core::facts::Census;
 use skysort_core::table::key::Timestamp;
-use skysort_core::table::{Clock, Format, Key, KeyRequest, KeyType, Table};
+use skysort_core::table::{
+    Clock, ColumnType, Evidence, Format, Key, KeyRequest, KeyType, Request, Source, Table,
+};
 
 use super::csv::header::repeats_header;
 use super::folders::is_own_column;
@@ -13,17 +15,22 @@ use super::head::Head;
 use super::infer::unfiltered;
 use super::keys::Value;
 use super::scanner::Record;
-use super::stored::stored_domain;
 use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::Typed;
-use crate::types::{Types, lookalike};
-use crate::{Error, Listing, doubt_about};
+use crate::types::fractions::Fractions;
+use crate::types::{Type, Types, lookalike, value};
+use crate::{Error, Listing, doubt_about, schema};
 
 /// What the values of one key have shown.
 #[derive(Clone, Default)]
 struct Column {
     /// The types that they all fit, apart from placeholders such as `-`, if there are any others.
     types: Option<Types>,
+    /// The types that could store them all, if there are any.
+    stored: Option<Types>,
+    fractions: Fractions,
+    /// Whether one is a [long double](value::long_double) in other than its shortest digits.
+    has_rounded: bool,
     has_placeholder: bool,
     has_null_word: bool,
     /// That of its timestamps, unless they are all dates.
@@ -39,6 +46,7 @@ impl Column {
                 time.offset_seconds.map_or(Clock::Local, |_| Clock::Utc),
             ));
         }
+        self.add_stored(value);
         match value {
             Value::Null | Value::Nested => {}
             _ if value.is_null_word() => self.has_null_word = true,
@@ -51,19 +59,51 @@ impl Column {
         }
     }
 
-    /// A placeholder does not make text of numbers. It is refused in whichever file it is. Words for a null are
-    /// text if these are the `whole` input's values, and there is no other.
-    fn key_type(&self, is_whole: bool) -> KeyType {
-        match self.types {
-            None if self.has_placeholder || self.has_null_word && is_whole => KeyType::Text,
-            types => types.unwrap_or(Types::OF_KEY).key_type(),
-        }
+    fn add_stored(&mut self, value: &Value<'_>) {
+        let all = self.stored.unwrap_or(Types::OF_COLUMN);
+        self.stored = match value {
+            Value::Null | Value::Nested => self.stored,
+            Value::String(_) => Some(value.fitting(all)),
+            Value::Untyped(text) => {
+                let text = text.trim_ascii();
+                let all = all.fitting_among(text, &mut self.fractions);
+                let is_respelt = all.has(Type::Double) && value::is_other_spelling(text);
+                let is_exact = is_respelt && value::long_double(text).is_none();
+                self.has_rounded |= is_respelt && !is_exact;
+                Some(if is_exact {
+                    all.without(Type::Double)
+                } else {
+                    all
+                })
+            }
+        };
+    }
+
+    /// The type of its values, if it has any. A placeholder does not make text of numbers. It is refused in whichever
+    /// file it is. Words for a null are text if these are the `whole` input's values, and there is no other.
+    fn column_type(&self, is_whole: bool) -> Option<ColumnType> {
+        let Some(types) = self.types else {
+            return (self.has_placeholder || self.has_null_word && is_whole)
+                .then_some(ColumnType::Text);
+        };
+        let stored = self.stored.unwrap_or(Types::OF_COLUMN);
+        Some(match types.key_type() {
+            KeyType::Text if stored.best() == Type::Boolean && self.stored.is_some() => {
+                ColumnType::Boolean
+            }
+            KeyType::Text => ColumnType::Text,
+            KeyType::Timestamp => ColumnType::Timestamp,
+            KeyType::Number if stored.has(Type::Signed) => ColumnType::Int64,
+            KeyType::Number if stored.has(Type::Double) => ColumnType::Double,
+            KeyType::Number => ColumnType::widest_decimal(stored.scale().unwrap_or(0)),
+        })
     }
 }
 
-/// Gives a type to each key of `table` that was `asked` for without one.
+/// Pins each key of `table`, and gives its pin's order to each that was `asked` for without one.
 pub fn guess_types(
     table: &mut Table,
+    request: &Request,
     asked: &[KeyRequest],
     listing: &Listing,
     heads: &[Head<'_>],
@@ -75,12 +115,13 @@ pub fn guess_types(
             .iter_mut()
             .zip(sample_keys(&unfiltered(table), heads)?)
         {
-            column.types = column.types.or(of_all.types);
+            if column.types.is_none() {
+                (column.types, column.stored) = (of_all.types, of_all.stored);
+            }
         }
     }
     let clocks = Vec::from_iter(columns.iter().map(|it| it.clock));
-    let untyped = columns.into_iter().enumerate();
-    for (index, mut column) in untyped.filter(|(index, _)| asked[*index].key_type.is_none()) {
+    for (index, mut column) in columns.into_iter().enumerate() {
         let name = table.keys[index].name.clone();
         if let Some(folder) = listing.folders.get(&name)
             && let Some(stored) = table.folders.iter().find(|it| it.name == name)
@@ -100,28 +141,27 @@ pub fn guess_types(
         for earlier in listing.results.iter().filter(|it| found_text(it, &name)) {
             was_text |= may_have_values(earlier, table, index, listing, heads)?;
         }
-        table.keys[index].key_type = match was_text {
-            true => KeyType::Text,
-            false
-                if column.types.is_none()
-                    && let Some(stored) = stored_domain(table, listing, index)? =>
-            {
-                stored.key_type()
-            }
-            false
-                if column.types.is_none()
-                    && let Some(stored) = &listing.beside
-                    && stored.guesses.keys_of_nulls.contains(&index) =>
-            {
-                stored.keys[index].key_type
-            }
-            false => column.key_type(is_whole(listing, heads)),
+        let shown = Evidence {
+            sampled: match column.column_type(is_whole(listing, heads)) {
+                own @ Some(ColumnType::Boolean) => own,
+                own => was_text.then_some(ColumnType::Text).or(own),
+            },
+            assumed: Some(assumed(table, listing, &name)),
+            has_rounded: column.has_rounded,
+            ..Evidence::default()
         };
-        table.guesses.key_types.push(name);
+        // The condition has been judged by its own pin.
+        if table
+            .pin(&name)
+            .is_none_or(|it| it.source == Source::Assumed)
+        {
+            schema::pin(table, request, listing, &name, shown)?;
+        }
+        let pinned = table.pin(&name).expect("a type was assumed").key_type();
+        table.keys[index].key_type = asked[index].key_type.unwrap_or(pinned);
     }
     for ((level, key), clock) in table
-        .guesses
-        .partitions
+        .unsettled_partitions
         .iter_mut()
         .zip(&table.keys)
         .zip(clocks)
@@ -130,6 +170,24 @@ pub fn guess_types(
             clock.filter(|_| level.period.is_none() && key.key_type == KeyType::Timestamp);
     }
     Ok(())
+}
+
+/// The type of the key `name` of `table` if no sampled row has a value in it.
+fn assumed(table: &Table, listing: &Listing, name: &String) -> ColumnType {
+    // A conversion stores nulls as strings for want of a type.
+    let beside = listing
+        .beside
+        .as_ref()
+        .filter(|it| !it.schema.strings.contains(name));
+    match beside
+        .and_then(|it| it.pin(name))
+        .filter(|it| it.source == Source::Assumed)
+    {
+        Some(declared) if declared.key_type() != KeyType::Number => declared.column_type,
+        // Text that lacks the column widens no floats.
+        _ if table.dialect.iter().any(|it| !it.names.contains(name)) => ColumnType::Float,
+        _ => ColumnType::Int64,
+    }
 }
 
 /// What the records that `table` keeps of `heads` show of each key.
@@ -171,7 +229,9 @@ fn may_have_values(
     heads: &[Head<'_>],
 ) -> Result<bool, Error> {
     if earlier.table.output == Format::Parquet {
-        return Ok(listing.stored_keys.get(index) != Some(&None));
+        return Ok(
+            listing.beside.is_none() || listing.stored_type(&table.keys[index].name).is_some()
+        );
     }
     let own = Vec::from_iter(
         heads
@@ -185,10 +245,9 @@ fn may_have_values(
 
 /// Whether the result `earlier` guessed that its key `name` is text. Then a value of it is, though in
 /// sorted order that may come after all the numbers.
-fn found_text(earlier: &Earlier, name: &str) -> bool {
-    let Table { keys, guesses, .. } = &earlier.table;
-    let is_text = |key: &Key| key.name == name && key.key_type == KeyType::Text;
-    keys.iter().any(is_text) && guesses.key_types.iter().any(|it| it == name)
+fn found_text(earlier: &Earlier, name: &String) -> bool {
+    let is_text = |key: &Key| key.name == *name && key.key_type == KeyType::Text;
+    earlier.table.keys.iter().any(is_text) && earlier.table.is_guessed(name)
 }
 
 /// Refuses `table` if the `census` of its `heads` shows that a key needs a type, and they are the
@@ -207,6 +266,6 @@ pub fn judge_sample(
     }
     let note =
         format!("{doubt}. If most rows are like the sample, the job stops once it has read them");
-    table.guesses.notes.push(note);
+    table.notes.push(note);
     Ok(())
 }

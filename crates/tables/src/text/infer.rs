@@ -18,7 +18,6 @@ use super::names::{
     check_spellings, key_type, known_columns, name_edits, name_types, nested_types, unnumbered,
 };
 use super::scanner::Record;
-use super::stored::guess_stored_keys;
 use super::{earlier, evidence, json};
 use crate::census::Counter;
 use crate::parquet::{check_new_name, pin_new_columns};
@@ -86,8 +85,8 @@ pub fn infer(
         .flat_map(|head| head.title_notes(&table))
         .collect();
     for note in titles {
-        if !table.guesses.notes.contains(&note) {
-            table.guesses.notes.push(note);
+        if !table.notes.contains(&note) {
+            table.notes.push(note);
         }
     }
     if request.to_parquet {
@@ -102,8 +101,8 @@ pub fn infer(
         header::check_trimmed_names(&table).map_err(in_file)?;
     }
     table.types = name_types(&table, &request.types, &known).map_err(in_file)?;
-    table.guesses.nested_types = nested_types(&table, &known);
-    table.guesses.partitions.clone_from(&request.partitions);
+    table.schema.nested_types = nested_types(&table, &known);
+    table.unsettled_partitions.clone_from(&request.partitions);
     for (index, key) in asked.iter_mut().enumerate() {
         key.name = unnumbered(&table, &key.name).map_err(in_file)?;
         key.name = known.name_key(&mut table, key).map_err(in_file)?;
@@ -117,7 +116,7 @@ pub fn infer(
         });
     }
     check_spellings(&table).map_err(in_file)?;
-    table.guesses.pruning = Pruner::before_sampling(listing).into_folders();
+    table.pruning = Pruner::before_sampling(listing).into_folders();
     name_edits(&mut table, request, &known, heads)?;
     table.target.clone_from(&request.target);
     evidence::bind(&mut table, listing, heads, &Default::default())?;
@@ -126,18 +125,17 @@ pub fn infer(
         // The rows that fail a condition still show the types of the others.
         table = unfiltered(&table);
     }
-    guess_types(&mut table, &asked, listing, heads)?;
+    guess_types(&mut table, request, &asked, listing, heads)?;
     pin_new_columns(&mut table, listing, heads);
-    guess_stored_keys(&mut table, listing, heads)?;
     if table.edits.sets_aside && table.edits.condition.is_some() {
         // Such rows leave no trace in the types.
         let bad = evidence::bad_rows(&table, heads)?;
         evidence::bind(&mut table, listing, heads, &bad)?;
     }
     if (table.format, table.output) == (Format::Jsonl, Format::Parquet) {
-        table.guesses.leads = sample_leads(&table, heads);
+        table.leads = sample_leads(&table, heads);
     }
-    table.guesses.is_header_told = request.header == Some(true);
+    table.doubts.is_header_told = request.header == Some(true);
     let asked_table = Table {
         edits: request.edits.clone(),
         ..table.clone()

@@ -30,7 +30,6 @@ mod resume;
 mod scanner;
 mod shortcut;
 mod source;
-mod stored;
 mod window;
 
 pub(crate) use align::align;

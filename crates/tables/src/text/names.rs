@@ -139,7 +139,7 @@ pub fn name_edits(
             && !dialect.names.contains(column)
         {
             add_column(table, column)?;
-            table.guesses.sparse_columns.push(column.clone());
+            table.schema.sparse_columns.push(column.clone());
         }
     }
     project_dialect(table);

@@ -35,7 +35,7 @@ impl Shortcut {
             ..*table.edits.clone()
         };
         let is_plain =
-            edits.is_empty() && table.guesses.unseen.is_empty() && table.nulls_of_parts.is_empty();
+            edits.is_empty() && table.schema.unseen.is_empty() && table.nulls_of_parts.is_empty();
         (is_plain && (table.format, table.output) == (Format::Jsonl, Format::Parquet))
             .then_some(())?;
         let leads = Leads::new(table);

@@ -58,7 +58,7 @@ impl Account {
     /// Notes which of the unseen columns of `table` a file or a row `has`, by their paths.
     #[inline]
     pub fn look_for_unseen(&mut self, table: &Table, has: impl Fn(&[String]) -> bool) {
-        for (bit, name) in table.guesses.unseen.iter().enumerate() {
+        for (bit, name) in table.schema.unseen.iter().enumerate() {
             if self.sifted.found & 1 << bit == 0 && has(table.path(name)) {
                 self.sifted.found |= 1 << bit;
             }

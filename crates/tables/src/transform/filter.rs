@@ -3,9 +3,10 @@
 use skysort_core::facts::{Shown, signs};
 use skysort_core::table::{Basis, Binding, ColumnType, Domain, Table};
 
-use super::binding::{assumed, domain_of, given_type};
+use super::binding::{assumed, domain_of};
 use super::written::figure;
 use super::{Cell, Condition, Kind, Written};
+use crate::schema::given_type;
 use crate::types::{Types, value};
 
 /// A condition whose columns are bound.
@@ -197,7 +198,7 @@ impl Column {
             *own == bound
                 || bound.is_number() && (own.is_number() || is_sure && *own == Kind::Boolean)
         };
-        let takes_any = domain.is_text() || basis == Basis::Earlier;
+        let takes_any = domain.is_text();
         let Some(own) = figure(types).filter(|own| takes_any || is_bound(own)) else {
             // A column that is known to be text needs no sign.
             if !domain.is_text() || basis == Basis::Assumed {
@@ -226,7 +227,7 @@ impl Column {
         }
         self.other = may_matter.then_some(as_text);
         match own {
-            Kind::Double if domain == Domain::Decimal || basis == Basis::Earlier => {
+            Kind::Double if domain == Domain::Decimal => {
                 return Kind::Number;
             }
             Kind::Double if self.meets_long_literal || !value::is_short(written.text()) => {

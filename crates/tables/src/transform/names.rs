@@ -1,6 +1,6 @@
 //! Finding the columns that options name, among those that a sample has.
 
-use skysort_core::table::{Format, KeyRequest, Request, Table, find_columns, is_same_name};
+use skysort_core::table::{KeyRequest, Request, Table, find_columns, is_same_name};
 use skysort_core::word;
 
 use super::{Condition, Projection};
@@ -56,7 +56,7 @@ impl Rival {
         let nested = table
             .paths
             .iter()
-            .filter(|(name, path)| path.len() > 1 && !table.guesses.excused.contains(name));
+            .filter(|(name, path)| path.len() > 1 && !table.schema.excused.contains(name));
         let periods = table
             .asked_partitions()
             .filter(|it| it.period.is_some() && kept.member(it.name.as_bytes()).is_some());
@@ -114,7 +114,7 @@ impl Known {
                 .iter()
                 .map(|it| it.name.clone())
                 .chain(edited(request)?);
-            let seen = named.filter(|name| !table.guesses.unseen.contains(name));
+            let seen = named.filter(|name| !table.schema.unseen.contains(name));
             others.extend(seen.map(|name| table.path(&name).to_vec()));
         }
         for path in others {
@@ -184,12 +184,9 @@ impl Known {
         let names = edited(request)?;
         let dropped = request.target.iter().flat_map(|it| &it.dropped);
         let has_one_use = |name: &&String| names.iter().filter(|it| it == name).count() == 1;
-        table.guesses.excused = dropped.filter(has_one_use).cloned().collect();
+        table.schema.excused = dropped.filter(has_one_use).cloned().collect();
         names.iter().try_for_each(|name| self.pin(table, name))?;
         table.edits.clone_from(&request.edits);
-        table.guesses.keeps_structs = table.output == Format::Parquet
-            && request.edits.projects()
-            && table.paths.values().any(|it| it.len() > 1);
         let kept = Projection::of(table);
         for key in &table.keys {
             let mut path = table.path(&key.name).iter();
@@ -228,15 +225,15 @@ impl Known {
     fn pin(&self, table: &mut Table, name: &String) -> Result<(), String> {
         let path = match self.find(name)? {
             Some(path) => path.clone(),
-            None if self.is_whole && !table.guesses.excused.contains(name)
-                || table.guesses.unseen.len() == MAX_UNSEEN =>
+            None if self.is_whole && !table.schema.excused.contains(name)
+                || table.schema.unseen.len() == MAX_UNSEEN =>
             {
                 return Err(self.missing(name));
             }
             None => {
                 // Without a record to look at, the user's word stands.
-                if !self.paths.is_empty() && !table.guesses.unseen.contains(name) {
-                    table.guesses.unseen.push(name.clone());
+                if !self.paths.is_empty() && !table.schema.unseen.contains(name) {
+                    table.schema.unseen.push(name.clone());
                 }
                 match table.dialect {
                     Some(_) => vec![name.clone()],

@@ -30,10 +30,10 @@ impl Projection {
         (table.edits.drop.iter()).for_each(|name| root.leave_out(table.path(name)));
         // No row has told whether these are nested.
         let unseen = table
-            .guesses
+            .schema
             .excused
             .iter()
-            .filter(|it| table.guesses.unseen.contains(it));
+            .filter(|it| table.schema.unseen.contains(it));
         unseen.for_each(|name| root.leave_out(std::slice::from_ref(name)));
         root
     }

@@ -91,7 +91,7 @@ impl Lead {
 
 impl Leads {
     pub fn new(table: &Table) -> Self {
-        let pinned = &table.guesses.leads;
+        let pinned = &table.leads;
         let mut numbers = vec![HashMap::default(); container_after(pinned.len()).into()];
         let (mut firsts, mut alike) = (HashMap::default(), HashMap::default());
         let mut all = Vec::new();

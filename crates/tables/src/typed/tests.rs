@@ -74,7 +74,7 @@ fn typer_of_sample(records: impl Iterator<Item = String>) -> Typer {
     let mut table = Table::new(Format::Jsonl);
     let mut learner = Learner::new(&table);
     records.for_each(|record| learner.add(record.as_bytes()));
-    table.guesses.leads = learner.finish();
+    table.leads = learner.finish();
     Typer::new(&table)
 }
 

@@ -1,14 +1,12 @@
 //! Telling a column of amounts from one of versions, which no number keeps: `4.10` is not `4.1`.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 use super::value::Printed;
 use super::{Types, VERSION_PLACES, paddings};
 
 /// The most fractions that are kept, for each column. Any more are taken to clash.
-pub const MAX_FRACTIONS: usize = 500;
+const MAX_FRACTIONS: usize = 500;
 
 /// The fractions of one column that are short enough to be versions.
 ///
@@ -35,15 +33,6 @@ impl Fraction {
         Some(Self(number.significand()?.checked_mul(scale)?, places))
     }
 
-    /// The one that is `written` as it is displayed.
-    pub fn parse(written: &str) -> Option<Self> {
-        Self::new(&Printed::parse(written.as_bytes()).filter(Printed::has_short_fraction)?)
-    }
-
-    pub fn thousandths(self) -> u64 {
-        self.0
-    }
-
     /// Whether it is like `4.10`, and the `other` is one of `4.1` to `4.9`.
     fn follows(self, other: Self) -> bool {
         let (whole, thousandths) = (self.0 / 1000, self.0 % 1000);
@@ -52,18 +41,6 @@ impl Fraction {
 
     fn clashes_with(self, other: Self) -> bool {
         self.0 == other.0 || self.follows(other) || other.follows(self)
-    }
-}
-
-impl fmt::Display for Fraction {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let digits = format!("{:03}", self.0 % 1000);
-        write!(
-            f,
-            "{}.{}",
-            self.0 / 1000,
-            &digits[..self.1.min(VERSION_PLACES)]
-        )
     }
 }
 
@@ -81,11 +58,6 @@ impl Fractions {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.distinct.as_ref().is_some_and(Vec::is_empty)
-    }
-
-    /// The different ones, unless they clash or are too many.
-    pub fn distinct(&self) -> Option<&[Fraction]> {
-        self.distinct.as_deref()
     }
 
     /// Adds `number`, which is no code, if it is such a fraction.

@@ -18,7 +18,7 @@ pub fn types(given: ColumnType) -> Types {
     Types::of(match given {
         ColumnType::Text => &[Type::Text],
         ColumnType::Int64 | ColumnType::Decimal { .. } => &[Type::Signed],
-        ColumnType::Double => &[Type::Double],
+        ColumnType::Float | ColumnType::Double => &[Type::Double],
         ColumnType::Boolean => &[Type::Boolean],
         ColumnType::Date => &[Type::Date],
         ColumnType::Timestamp => &[LocalMicros, LocalNanos, UtcMicros, UtcNanos],
@@ -74,7 +74,7 @@ pub fn number(given: ColumnType, written: &[u8]) -> Option<i128> {
         ColumnType::Int64 => value::unscaled(written, 0).filter(|&n| i64::try_from(n).is_ok()),
         ColumnType::Decimal { precision, scale } => value::unscaled(written, scale)
             .filter(|digits| digits.unsigned_abs() < 10u128.pow(precision.into())),
-        ColumnType::Double => Some(double(written)?.to_bits().into()),
+        ColumnType::Float | ColumnType::Double => Some(double(written)?.to_bits().into()),
         ColumnType::Boolean => match &written.trim_ascii().to_ascii_lowercase()[..] {
             b"true" | b"t" | b"yes" | b"y" | b"1" => Some(1),
             b"false" | b"f" | b"no" | b"n" | b"0" => Some(0),

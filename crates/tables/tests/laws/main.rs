@@ -196,15 +196,6 @@ fn an_order_is_the_same_before_and_after_weeks_are_converted() {
 }
 
 #[test]
-fn versions_sort_alike_before_and_after_weeks_are_converted() {
-    let cases = (0..3000).map(|seed| Case::new(&mut StdRng::seed_from_u64(seed)));
-    for case in cases.filter(|it| it.weeks.concat().contains(&Some("3.10"))) {
-        let given = Vec::from_iter(orders(&case).into_iter().flatten());
-        assert!(given.iter().all(|it| *it == given[0]), "{case:?}");
-    }
-}
-
-#[test]
 fn a_filter_is_the_same_if_ordinary_weeks_are_appended_one_by_one() {
     holds([0, 0], |case, _| {
         let appended = || {

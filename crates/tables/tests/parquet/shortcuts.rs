@@ -124,7 +124,7 @@ fn results_and_refusals_are_those_of_a_job_that_has_pinned_nothing() {
         }
         let files = [(name.to_owned(), Bytes::from(text))];
         let outcome = JOB.sort_files(&table, &files).map_err(|it| it.to_string());
-        assert!(!std::mem::take(&mut table.guesses.leads).is_empty());
+        assert!(!std::mem::take(&mut table.leads).is_empty());
         assert_eq!(
             outcome,
             JOB.sort_files(&table, &files).map_err(|it| it.to_string()),

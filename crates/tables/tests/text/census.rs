@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use skysort_core::facts::Census;
-use skysort_core::table::Format;
+use skysort_core::table::{ColumnType, Evidence, Format};
 use skysort_tables::{Decoder, Rows, doubt_about};
 
 use crate::corpus::{MISLEADING, TEXT, draw};
@@ -13,7 +13,14 @@ use crate::reading::{MEMORY_BYTES, file, table};
 /// Why a key with the values of these `splits` needs a type, if it does.
 fn doubt<'a>(splits: impl IntoIterator<Item = &'a [String]>) -> Option<String> {
     let mut table = table(Format::Jsonl, "a:text");
-    table.guesses.key_types.push("a".to_owned());
+    let evidence = Evidence {
+        sampled: Some(ColumnType::Text),
+        ..Evidence::default()
+    };
+    table
+        .schema
+        .pins
+        .extend(evidence.resolve(&["a".to_owned()]));
     let (mut decoder, mut sum) = (Decoder::new(&table, MEMORY_BYTES), Vec::new());
     let mut discard = |_: &mut Vec<u8>| Ok(());
     for values in splits {

@@ -81,7 +81,7 @@ fn skipped_lines_are_left_out_wherever_the_file_is_divided() {
         assert_eq!(keys(&skipping(by), &text).unwrap(), ["x", "z"], "{rest}");
     }
     let table = inferred(&skipping("a"), "7,\n8,\na,b\nx,1\n").unwrap();
-    assert_eq!(table.guesses.notes, [""; 0]);
+    assert_eq!(table.notes, [""; 0]);
     assert_eq!(keys_of(&table, "7,\n8,\n").unwrap(), [""; 0]);
     assert_says(&keys_of(&table, "7,\n").unwrap_err(), "the whole file");
     let faulty = "7,\n8,\na,b\nx,1\ny\n";
@@ -101,7 +101,7 @@ fn the_lines_of_a_title_are_named() {
     let text = title.join("\n") + "\n\nid,name,age\n2,cy,30\n";
     let table = inferred(&request("id"), &text).unwrap();
     assert_eq!(
-        table.guesses.notes,
+        table.notes,
         title.map(|line| format!("`{line}` is left out as a title"))
     );
     assert_eq!(keys_of(&table, &text).unwrap(), ["2"]);
@@ -111,10 +111,7 @@ fn the_lines_of_a_title_are_named() {
 fn comments_may_stand_above_rows_that_have_no_header() {
     let text = "#Format: 2\n#Columns: id path\n10\t/x\n9\t/y\n";
     assert_eq!(keys(&request("1"), text).unwrap(), ["9", "10"]);
-    assert_eq!(
-        inferred(&request("1"), text).unwrap().guesses.notes.len(),
-        2
-    );
+    assert_eq!(inferred(&request("1"), text).unwrap().notes.len(), 2);
     assert_eq!(keys(&request("1"), "#f00\nred\n").unwrap(), ["#f00", "red"]);
     assert_eq!(
         keys(&request("1"), "#f00,1\nred,2\n").unwrap(),

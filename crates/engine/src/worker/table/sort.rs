@@ -49,7 +49,7 @@ pub(in crate::worker) async fn sort(
     let mut writer = SplitWriter::new(target, pool);
     let table = invocation.task.context.form.table();
     let makes_parquet = table.is_some_and(|table| table.output == Format::Parquet);
-    let sized = table.and_then(|table| Some((table.clone(), table.guesses.file_bytes?)));
+    let sized = table.and_then(|table| Some((table.clone(), table.file_bytes?)));
     let cells = invocation.task.cells.clone();
     compute(move || {
         for cell in cells {

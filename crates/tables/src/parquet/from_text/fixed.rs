@@ -80,7 +80,9 @@ impl Fixed {
             _ if written.is_vacant() => true,
             ColumnType::Date => written.types().has(Type::Date),
             ColumnType::Timestamp | ColumnType::TimestampMicros => written.types().has(self.time()),
-            ColumnType::Double => is_number().has(Type::Double) && self.has_room(text),
+            ColumnType::Float | ColumnType::Double => {
+                is_number().has(Type::Double) && self.has_room(text)
+            }
             ColumnType::Int64 | ColumnType::Decimal { .. } => {
                 is_number().has(Type::Decimal) && self.has_room(text)
             }

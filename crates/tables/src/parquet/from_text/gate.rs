@@ -267,7 +267,7 @@ impl Gate {
                 (fixed.map_or(Rule::Any, Rule::Fixed), Vec::new())
             }
             None => {
-                let pinned = table.guesses.kinds.get(&path.to_lowercase());
+                let pinned = table.schema.kinds.get(&path.to_lowercase());
                 let rule = pinned.map_or(Rule::Open, |it| it.map_or(Rule::Any, Rule::Pinned));
                 (rule, Vec::new())
             }

@@ -2,7 +2,7 @@
 
 use parquet::basic::{LogicalType, Type as Physical};
 use parquet::schema::types::{Type as Field, TypePtr};
-use skysort_core::table::{ColumnType, Domain, Table, find_columns};
+use skysort_core::table::{ColumnType, Pin, Table, find_columns};
 
 use super::fixed::element_of;
 use super::shape::{Fields, Shape};
@@ -36,7 +36,7 @@ impl Fields {
         let doubles = table
             .keys
             .iter()
-            .filter(|it| table.is_key_of(&it.name, Domain::Double));
+            .filter(|it| table.pin(&it.name).is_some_and(Pin::widens_floats));
         for path in doubles.map(|it| table.path(&it.name)) {
             let meaning = stored.find(path).map(|it| Meaning::of(it.field));
             if let (Some(Meaning::Float { .. }), Some(shape @ (Shape::Null | Shape::Untyped))) =

@@ -18,7 +18,7 @@ mod shape;
 mod shredder;
 mod signs;
 
-use skysort_core::table::{Binding, Domain, Format, GivenType, Key, KeyType, Table, is_same_name};
+use skysort_core::table::{Binding, Format, GivenType, Key, KeyType, Table, is_same_name};
 use skysort_core::word;
 
 pub(super) use self::causes::Causes;
@@ -78,7 +78,7 @@ fn is_at(table: &Table, name: &String, path: &str) -> bool {
 
 /// Whether the column at `path` is a key whose type the user has given.
 fn is_declared_key(table: &Table, path: &str) -> bool {
-    let is_told = |it: &&Key| !table.guesses.key_types.contains(&it.name);
+    let is_told = |it: &&Key| !table.is_guessed(&it.name);
     (table.keys.iter().filter(is_told)).any(|it| is_at(table, &it.name, path))
 }
 
@@ -95,7 +95,7 @@ fn takes_null_words(table: &Table, path: &str) -> bool {
 fn add_named(table: &Table, fields: &mut Fields) {
     let kept = Projection::of(table);
     let is_column = |given: &&GivenType| {
-        !table.guesses.nested_types.contains(&given.name)
+        !table.schema.nested_types.contains(&given.name)
             && kept.member(given.name.as_bytes()).is_some()
     };
     for given in (table.types.iter().filter(is_column)).filter(|_| table.dialect.is_none()) {
@@ -108,8 +108,7 @@ fn add_named(table: &Table, fields: &mut Fields) {
         let Some(shape) = fields.reach(table.path(&key.name)) else {
             continue;
         };
-        let has_type =
-            table.given_type(&key.name).is_some() || table.is_key_of(&key.name, Domain::Boolean);
+        let has_type = table.given_type(&key.name).is_some() || table.is_boolean_key(&key.name);
         if key.key_type == KeyType::Text && !has_type {
             *shape = Shape::Scalar(Types::TEXT);
         }
@@ -157,7 +156,7 @@ pub(super) fn check_keys(table: &Table, fields: &mut Fields) -> Result<()> {
 
 /// Refuses `fields`, which are those of all the records of `table`, if a nested `--type` names none.
 pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
-    let mut paths = table.guesses.nested_types.iter();
+    let mut paths = table.schema.nested_types.iter();
     let known = Vec::from_iter(
         paths_in_target(table.target.as_deref())?
             .iter()

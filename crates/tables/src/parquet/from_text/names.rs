@@ -153,7 +153,7 @@ fn join_inside(shape: &mut Shape, path: &str, joined: &mut Vec<[String; 2]>) {
 
 /// Fails unless the user, or the target of `table`, says that each of these `joined` pairs is one field.
 pub(in crate::parquet) fn check_joined(table: &Table, joined: &[[String; 2]]) -> Result<()> {
-    if joined.is_empty() || table.edits.joins_spellings || table.edition.is_first() {
+    if joined.is_empty() || table.edits.joins_spellings {
         return Ok(());
     }
     let columns = table

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use skysort_core::table::{Format, KeyType, Table, ValueKind, is_same_name};
+use skysort_core::table::{ColumnType, Evidence, Format, KeyType, Table, ValueKind, is_same_name};
 
 use super::gate::{Gate, Node, Rule};
 use super::signs::{KINDS, Sign, Signs};
@@ -19,7 +19,7 @@ const ONE_IN: u32 = 10;
 
 /// Pins the kinds of the columns that the text of `table` adds to its target, by the records of `heads`.
 pub(crate) fn pin_new_columns(table: &mut Table, listing: &Listing, heads: &[Head<'_>]) {
-    table.guesses.kinds.clear();
+    table.schema.kinds.clear();
     let Some(mut gate) = Gate::new(table) else {
         return;
     };
@@ -55,21 +55,29 @@ pub(crate) fn pin_new_columns(table: &mut Table, listing: &Listing, heads: &[Hea
         let inner = node.members.iter().map(|it| it.1).chain(node.element);
         waiting.extend(inner.map(|it| &gate.nodes[it]));
     }
-    table.guesses.kinds = kinds;
+    table.schema.kinds = kinds;
 }
 
 /// Corrects the guessed type of any key at `node`, so that the key is sorted as it will be stored. Only strings keep
 /// codes, and a column of only `""` gets no type, so those are nulls.
 fn correct_key(table: &mut Table, node: &Node) {
     let signs = Signs::of(&node.counts);
-    for index in table.guesses.partitions.len()..table.keys.len() {
+    for index in table.unsettled_partitions.len()..table.keys.len() {
         let key = &table.keys[index];
         if is_at(table, &key.name, &node.path) && !is_declared_key(table, &node.path) {
-            table.keys[index].key_type = match key.key_type {
-                KeyType::Number if signs.has(Sign::Code) => KeyType::Text,
-                KeyType::Text if signs == Sign::Empty.into() => KeyType::Number,
-                other => other,
-            };
+            let sampled = Some(match key.key_type {
+                KeyType::Number if signs.has(Sign::Code) => ColumnType::Text,
+                KeyType::Text if signs == Sign::Empty.into() => ColumnType::Int64,
+                _ => continue,
+            });
+            let pin = Evidence {
+                sampled,
+                ..Evidence::default()
+            }
+            .resolve(table.path(&key.name));
+            let pin = pin.expect("it has a sampled type");
+            table.keys[index].key_type = pin.key_type();
+            table.schema.insert(pin);
         }
     }
 }

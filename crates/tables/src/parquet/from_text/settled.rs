@@ -42,7 +42,7 @@ impl Settled {
         let fields = table.dialect.as_ref().map(|dialect| dialect.names.len());
         let fields = fields.filter(|&count| count <= Token::COLUMNS.into());
         let columns = match is_json {
-            true => table.guesses.leads.len(),
+            true => table.leads.len(),
             false => fields.unwrap_or(0),
         };
         Self {

@@ -12,7 +12,7 @@ use skysort_core::table::ColumnType;
 use super::scalar::Scalar;
 use super::signs::Signs;
 use crate::types::Type::{Boolean, Double};
-use crate::types::fractions::{Fraction, Fractions};
+use crate::types::fractions::Fractions;
 use crate::types::{Types, given};
 
 /// What stands for a list's elements in a path, as in Parquet.
@@ -251,14 +251,6 @@ impl Shape {
         }
     }
 
-    fn fractions(&self) -> Option<&[Fraction]> {
-        match self {
-            Self::Rounded(shape) => shape.fractions(),
-            Self::Fractions(types, fractions) if types.best() == Double => fractions.distinct(),
-            _ => None,
-        }
-    }
-
     fn leaf_count(&self) -> usize {
         match self {
             Self::List(element) => element.leaf_count(),
@@ -364,13 +356,6 @@ impl Fields {
             Shape::Scalar(types) => types.are_null_words(),
             ref shape => *shape == Shape::Null,
         })
-    }
-
-    /// The name and the short fractions of each that is stored as doubles, if those are all known.
-    pub fn fractions(&self) -> impl Iterator<Item = (&String, &[Fraction])> {
-        self.0
-            .iter()
-            .filter_map(|(name, shape)| Some((name, shape.fractions()?)))
     }
 
     /// Whether the result has a value of a given type at this `path`, such as `cart.price`.

@@ -254,7 +254,7 @@ impl GroupReader<'_> {
         }
         for (key, column) in self.layout.keys.iter().enumerate() {
             let is_folder = column.index >= Some(batches.len() - self.constants.len());
-            let is_guess = is_folder || self.table.guesses.strings.contains(&column.key.name);
+            let is_guess = is_folder || self.table.schema.strings.contains(&column.key.name);
             if !is_guess || !counter.counts(key) {
                 continue;
             }

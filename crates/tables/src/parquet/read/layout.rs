@@ -33,13 +33,7 @@ impl Layout {
         let own = renamed(own, table.target.as_deref())?;
         Rival::check(table, own.columns().iter().map(|it| it.name())).map_err(Fault::Refused)?;
         let (projection, mut sources) = (Projection::of(table), Vec::new());
-        let columns = project(
-            own.columns(),
-            0,
-            &projection,
-            table.guesses.keeps_structs,
-            &mut sources,
-        )?;
+        let columns = project(own.columns(), 0, &projection, true, &mut sources)?;
         let kept = if projection.is_whole() && columns.len() == own.columns().len() {
             own.clone()
         } else if let ([], [first, ..]) = (&columns[..], own.columns())

@@ -23,7 +23,7 @@ impl Screen {
     pub fn new(table: &Table) -> Result<Self> {
         Ok(Self {
             condition: Condition::of(table).map_err(Fault::Refused)?,
-            folders: table.guesses.pruning.clone(),
+            folders: table.pruning.clone(),
         })
     }
 

@@ -20,7 +20,7 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
     fits(table, heads, |record| {
         is_shown |= record.contains(&b'"') && syntax.fields(record).any(|it| shows_none(&it));
     });
-    table.guesses.no_escapes = !is_shown;
+    table.doubts.no_escapes = !is_shown;
 }
 
 /// Why Spark may have meant other values in `record`, if that would change a column that `is_parsed`.

@@ -166,8 +166,8 @@ pub fn check_files<'a>(table: &mut Table, heads: &'a [Head<'a>]) -> Result<(), E
             *is_typed = is_typed.or(has_type(&value).then_some(true));
         }
     }
-    table.guesses.typed_columns = (0..width).filter(|&at| columns[at] == Some(true)).collect();
-    table.guesses.only_text = table.guesses.typed_columns.is_empty();
+    table.doubts.typed_columns = (0..width).filter(|&at| columns[at] == Some(true)).collect();
+    table.doubts.only_text = table.doubts.typed_columns.is_empty();
     starts.into_iter().try_for_each(|(head, start, record)| {
         check_start(table, &record)
             .and_then(|()| check_names(syntax, width, &record, &rows))
@@ -195,7 +195,7 @@ fn check_names(syntax: Syntax, width: usize, first: &[u8], rows: &[Vec<u8>]) -> 
 /// rows of `table` have numbers or timestamps. Years, and numbers that count its columns, may be names.
 /// If there are no such columns, it must not be made of the usual names of columns.
 pub fn check_start(table: &Table, record: &[u8]) -> Result<(), String> {
-    let (columns, only_text) = (&table.guesses.typed_columns, table.guesses.only_text);
+    let (columns, only_text) = (&table.doubts.typed_columns, table.doubts.only_text);
     let Some(syntax) = Syntax::of(table).filter(|_| only_text || !columns.is_empty()) else {
         return Ok(());
     };

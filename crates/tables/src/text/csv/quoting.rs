@@ -58,15 +58,15 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
     let shows_quoting = has_doubled_quote || has_empty_text && (!has_null || quotes_all_text);
     if fits_quoted && (shows_quoting || !fits_plain || quotes_all_text && is_named_csv) {
         *table = quoted;
-        table.guesses.quoting = fits_plain && !quotes_all_text;
-        table.guesses.quoting_of_empty_text = table.guesses.quoting && !has_doubled_quote;
-        table.guesses.bare_hash = table.guesses.quoting && has_bare_hash;
-        table.guesses.bare_leading_hash = table.guesses.quoting && has_leading_hash;
+        table.doubts.quoting = fits_plain && !quotes_all_text;
+        table.doubts.quoting_of_empty_text = table.doubts.quoting && !has_doubled_quote;
+        table.doubts.bare_hash = table.doubts.quoting && has_bare_hash;
+        table.doubts.bare_leading_hash = table.doubts.quoting && has_leading_hash;
         // In one column, every line break in quotes would be a doubt.
         let is_sure = quotes_most_rows && *widths(table).start() == 1;
-        table.guesses.quoting_of_all_text = fits_plain && quotes_all_text && !is_sure;
+        table.doubts.quoting_of_all_text = fits_plain && quotes_all_text && !is_sure;
     } else {
-        table.guesses.no_quoting = fits_quoted || fits(&with(Quote::Backslash), heads, |_| ());
+        table.doubts.no_quoting = fits_quoted || fits(&with(Quote::Backslash), heads, |_| ());
     }
 }
 
@@ -110,7 +110,7 @@ fn doubt(
         ));
     }
     let mut fields = syntax.fields(record).zip(&table.dialect.as_ref()?.names);
-    let shown = if table.guesses.no_quoting {
+    let shown = if table.doubts.no_quoting {
         let (field, _) = fields.find(|(field, name)| match is_closed(&field.text) {
             Some(true) => is_parsed(name),
             // It would take in the next field or line.
@@ -118,18 +118,18 @@ fn doubt(
             None => false,
         })?;
         excerpt(&field.text)
-    } else if table.guesses.assume_quotes() {
+    } else if table.doubts.assume_quotes() {
         let joins_rows = is_several_rows(table, syntax, record);
         // Spreadsheets write an empty string bare. DuckDB quotes every `#`, and Spark a line's first byte.
-        let may_be_sparks = record.starts_with(b"\"#") && !table.guesses.bare_leading_hash;
+        let may_be_sparks = record.starts_with(b"\"#") && !table.doubts.bare_leading_hash;
         let is_ruled_out = |byte: &u8| match byte {
-            b',' => table.guesses.quoting_of_empty_text,
-            b'#' => table.guesses.bare_hash,
+            b',' => table.doubts.quoting_of_empty_text,
+            b'#' => table.doubts.bare_hash,
             _ => false,
         };
         let is_special = |byte: &u8| SPECIAL.contains(byte) && !is_ruled_out(byte);
         let (_, (field, _)) = fields.enumerate().find(|(index, (field, name))| {
-            table.guesses.quoting
+            table.doubts.quoting
                 && !(may_be_sparks && *index == 0)
                 && is_parsed(name)
                 && is_needlessly_quoted(syntax, field, is_special)
@@ -150,14 +150,14 @@ pub fn any_doubt(
     record: &[u8],
     is_parsed: impl Fn(&String) -> bool,
 ) -> Option<String> {
-    let guesses = &table.guesses;
-    if (guesses.no_quoting || guesses.assume_quotes() || own.is_some())
+    let doubts = &table.doubts;
+    if (doubts.no_quoting || doubts.assume_quotes() || own.is_some())
         && memchr::memchr(b'"', record).is_some()
         && let Some(what) = doubt(table, own, record, &is_parsed)
     {
         return Some(what);
     }
-    (guesses.no_escapes && memchr::memchr(b'\\', record).is_some())
+    (doubts.no_escapes && memchr::memchr(b'\\', record).is_some())
         .then(|| escapes::doubt(table, record, is_parsed))?
 }
 
