@@ -111,3 +111,9 @@ All were reasoned, not built.
 | keep a vacated name taken by an empty object | A reader of `part-*.parquet` fails on it. |
 | store under `_work/`, and copy | It takes two writes, but each worker waits for a whole copy, and one that is under way cannot be stopped. |
 | wait until no worker can be running | That is 15 minutes after a kill, and a store can finish a write later still. |
+
+## No way round them
+
+0.9 went on without the right to abort, or without multipart uploads, and warned. A part could then land after `cancel` had exited 0, which broke a promise.
+Now a driver lists the uploads, and aborts one that does not exist, before it begins or resumes a job. That costs two requests, and it stops if either is refused.
+The plain write and the [emptied piece](bugs/late-part-where-aborts-are-denied.md) are gone.

@@ -14,3 +14,4 @@
 - **Tests:** `test_a_late_part_does_not_land_where_it_cannot_be_aborted` and `test_nor_does_one_whose_piece_was_slow_if_uploads_cannot_be_listed_either` in `tests/interop/test_late_writes.py`. All seven cases fail with 0.9.0.
   `test_a_late_part_does_not_land_on_a_store_that_has_no_uploads` is expected to fail.
 - **Cost:** On MinIO, or where uploads cannot be listed, two more reads for each file. One write for each upload that cannot be aborted. Nothing changes on S3 with the documented rights.
+- **Since then:** Such a store or user is [refused](../uploads-that-can-be-revoked.md#no-way-round-them), and this fix and its tests have been replaced.

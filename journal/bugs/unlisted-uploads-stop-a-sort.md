@@ -10,3 +10,4 @@
   Overwriting the piece does not end an upload, since the worker's own may come later. Completing it with other bytes would plant a false part (both reasoned). 0.9.1 [overwrites it even so](late-part-where-aborts-are-denied.md).
 - **Tests:** `test_nor_does_a_part_where_uploads_cannot_be_listed`, `test_a_cancel_that_may_not_abort_an_upload_says_so` and `test_a_store_that_cannot_revoke_uploads_still_takes_a_result` in `tests/interop/test_late_writes.py`.
 - **Cost:** On such a store, a write and a deletion for each file. Under a lasting 500, about 10 s for each command (reasoned).
+- **Since then:** Such a store or user is [refused](../uploads-that-can-be-revoked.md#no-way-round-them), and this fix and its tests have been replaced.

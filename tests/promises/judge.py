@@ -94,7 +94,7 @@ def _peek_bytes(record: Record) -> int:
 
 
 def _holds_records(record: Record, key: str) -> bool:
-    return bool(key.startswith(record.input) or PART.search(key) or re.search(r"/(runs|merged)-", key))
+    return bool(key.startswith(record.input) or PART.search(key) or re.search(r"/(runs-|merged-|pieces/)", key))
 
 
 @rule
@@ -211,12 +211,12 @@ def report_is_true(record: Record, history: History) -> Iterator[str]:
 
 @rule
 def passes_are_those_that_ran(record: Record, history: History) -> Iterator[str]:
-    """One pass writes the result, one before it the runs, and each between them a level of merged cells."""
+    """One pass writes the result, one before it the runs, and each between them a level of merged cells or pieces."""
     for command in record.successes if history.complete and history.requests else ():
         report = json.loads(command.stdout.splitlines()[-1])
         files = (file for snapshot in record.snapshots for file in snapshot.files)
         if "passes" in report and (part := next(files, None)):
-            folder = rf"/_work/{_job_of_part(part)}/(runs|merged-\d+)-"
+            folder = rf"/_work/{_job_of_part(part)}/(runs-|merged-\d+-|pieces/)"
             levels = {match[1] for change in history.stored(CELL) if (match := re.search(folder, change.key))}
             if report["passes"] != len(levels) + 1:
                 yield f"--json gives {report['passes']} passes, but {len(levels) + 1} ran"

@@ -132,7 +132,7 @@ pub fn data(records: u64, bytes: u64) -> String {
 pub fn plan_headline(plan: &Plan) -> String {
     format!(
         "{} on {} of {}{}",
-        human::count(plan.passes(), "pass"),
+        human::count(plan.passes() + usize::from(plan.joins()), "pass"),
         human::count(plan.workers, "worker"),
         if has_one_size(plan) { "" } else { "up to " },
         human::memory(plan.most_memory_bytes())
@@ -144,11 +144,15 @@ pub fn input_passes(plan: &Plan, input_bytes: u64, form: &Form) -> Vec<String> {
     let mut plan = plan.clone();
     // A plan counts rows, and the result's files are smaller.
     if let (Form::Rows { rows, table }, Some(last)) = (form, plan.merges.last_mut()) {
-        last.cell_bytes = (last.cell_bytes as f64 / Encoding::of_result(table, *rows).ratio) as u64;
+        let shrink = |bytes| (bytes as f64 / Encoding::of_result(table, *rows).ratio) as u64;
+        (last.cell_bytes, last.file_bytes) = (shrink(last.cell_bytes), last.file_bytes.map(shrink));
     }
     let mut passes = plan_passes(&plan, form.layout().decoded_bytes(input_bytes));
     let compression = form.compression();
-    if let Some(last) = passes.last_mut().filter(|_| !compression.is_none()) {
+    if let Some(last) = passes
+        .get_mut(plan.merges.len())
+        .filter(|_| !compression.is_none())
+    {
         *last += &format!(", and shrink those with {compression}");
     }
     passes
@@ -172,7 +176,8 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
         runs = runs.div_ceil(merge.fan_in.max(1));
         passes.push(match passes.len() == plan.merges.len() {
             true => format!(
-                "merge {sources} into files of about {}",
+                "merge {sources} into {} of about {}",
+                if plan.joins() { "pieces" } else { "files" },
                 human::bytes(merge.cell_bytes)
             ),
             false => format!("merge {sources} at a time into {}", made(runs, "run")),
@@ -190,6 +195,8 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
             *words += &format!(", on workers of {}", human::memory(plan.memory_of(number)));
         }
     }
+    let joined = plan.merges.last().and_then(|it| it.file_bytes);
+    passes.extend(joined.map(|it| format!("join those into files of about {}", human::bytes(it))));
     passes
 }
 

@@ -377,7 +377,7 @@ pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, jso
             figures: Figures {
                 records,
                 bytes: preview.bytes,
-                passes: plan.passes(),
+                passes: plan.passes() + usize::from(plan.joins()),
                 seconds: preview.forecast.seconds,
                 bill,
             },

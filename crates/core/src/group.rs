@@ -8,6 +8,7 @@ use crate::names::{GroupId, JobId, Series};
 use crate::plan::Blocks;
 use crate::records::{Reach, Ties, Totals};
 use crate::table::Profile;
+use crate::task::Pieces;
 
 /// One merge, of neighbouring runs or of neighbouring groups of the pass before.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +44,9 @@ pub struct Group {
     pub cuts_per_shard: u32,
     /// Where its cells go.
     pub target: Target,
+    /// How they make up files, if they are [pieces](crate::pieces).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pieces: Option<Pieces>,
     /// What it does about equal keys. Only the last merge does anything.
     #[serde(default, skip_serializing_if = "Ties::are_ignored")]
     pub ties: Ties,
@@ -149,6 +153,16 @@ impl Group {
         }
     }
 
+    /// Whether it is the last merge, whose cells have the form of the result.
+    pub fn is_last(&self) -> bool {
+        self.target.blocks.is_none()
+    }
+
+    /// The cells that make these `parts` of the result, if it is the last merge.
+    pub fn cells_of(&self, parts: Range<u32>) -> Range<u32> {
+        self.pieces.map_or(parts.clone(), |pieces| pieces.of(parts))
+    }
+
     /// How many shards its cuts take.
     pub fn shards(&self) -> u32 {
         (self.cells + 1).div_ceil(self.cuts_per_shard)
@@ -204,6 +218,7 @@ mod tests {
             longest_bytes: 0,
             ties: Ties::default(),
             reach: Reach::default(),
+            pieces: None,
             profile: None,
             source_index_bytes: 1,
             long_index_bytes: 0,

@@ -43,6 +43,8 @@ pub const RELAYS: &str = "_job/relay-";
 pub const WORK: &str = "_work/";
 /// The folder of flags, within a job's.
 pub const FLAGS: &str = "flags/";
+/// The folder of the pieces of a result's files, after a job's.
+const PIECES: &str = "/pieces/";
 /// What a second worker with the same task adds to the name of its record.
 pub const DUPLICATE_SUFFIX: &str = "-again";
 /// What follows the size of the records in the name of a file of test data.
@@ -289,6 +291,8 @@ pub enum Series {
     Merged(GroupId),
     /// The digest of that output.
     Digest(GroupId),
+    /// The cells of the last group, if several make one file of the result.
+    Pieces,
     /// The files of the result.
     Parts,
     /// What stands for each file of the result that came out with no records. In a partitioned result,
@@ -343,6 +347,7 @@ impl Series {
             Self::Cuts(group) => folder("cuts", group),
             Self::Merged(group) => folder("merged", group),
             Self::Digest(group) => folder("digest", group),
+            Self::Pieces => format!("{WORK}{job}{PIECES}"),
             Self::Parts => format!("{PART}{job}-"),
             Self::Blanks => format!("{WORK}{job}/blanks/"),
             Self::Generated => format!("data-{job}-"),
@@ -401,6 +406,12 @@ impl Series {
     pub fn is_intermediate(self) -> bool {
         !matches!(self, Self::Parts | Self::Generated)
     }
+}
+
+/// The cell that has made the piece at `url`, if that is a piece's.
+pub fn cell_of_piece(url: &str) -> Option<u32> {
+    let (_, name) = url.rsplit_once(PIECES).filter(|it| !it.1.contains('/'))?;
+    name.get(..8)?.parse().ok()
 }
 
 /// The folders such as `dt=2026-12-21/` that `name` starts with, and the rest of it.

@@ -58,6 +58,12 @@ pub struct MergePass {
     pub blocks: Blocks,
     /// The size that its cells are cut to.
     pub cell_bytes: u64,
+    /// The size of the records in a file of the result, if its cells are only [pieces](crate::pieces) of those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_bytes: Option<u64>,
+    /// How fast a worker is expected to join them, in percent of its link's speed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub join_speed: Option<u32>,
     /// How many cells the workers share evenly, if the size of the records is only an estimate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub even_cells: Option<u64>,
@@ -98,6 +104,11 @@ impl Plan {
         (self.merges.first()).is_some_and(|merge| merge.blocks.codec == Codec::Packed)
     }
 
+    /// Whether the files of the result are to be joined from pieces.
+    pub fn joins(&self) -> bool {
+        self.merges.last().is_some_and(|it| it.file_bytes.is_some())
+    }
+
     /// The memory that the workers of `pass` need. Passes count from 0.
     pub fn memory_of(&self, pass: usize) -> u64 {
         let merge = pass
@@ -113,6 +124,12 @@ impl Plan {
     pub fn speedup(&self, pass: usize) -> f64 {
         let percent = self.speeds.get(pass).or(self.speeds.last());
         percent.map_or(1.0, |&percent| f64::from(percent.max(1)) / 100.0)
+    }
+
+    /// The same for a worker that joins pieces.
+    pub fn join_speedup(&self) -> f64 {
+        let percent = self.merges.last().and_then(|it| it.join_speed);
+        percent.map_or(1.0, |percent| f64::from(percent.max(1)) / 100.0)
     }
 
     /// The edges of the spans of `pass`.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! sort ┄▶ cut ─▶ merge ─▶ digest ─┐
-//! sort ┄▶ cut ─▶ merge ─▶ digest ─┼─▶ cut ─▶ merge
+//! sort ┄▶ cut ─▶ merge ─▶ digest ─┼─▶ cut ─▶ merge ─▶ join, if cells are pieces
 //! sort ┄▶ cut ─▶ merge ─▶ digest ─┘
 //! ```
 //!
@@ -31,6 +31,9 @@ use crate::task::Work;
 
 /// Lambda's largest worker. An estimate from above is no reason to ask for more.
 const MOST_FORESEEN_MEMORY_BYTES: u64 = 10 << 30;
+
+/// The most that the label of a joined file takes, and so its summary in a worker's report.
+const LABEL_BYTES: u64 = 2 << 10;
 
 /// The steps of a sort, as far as its stages have been decided.
 #[derive(Clone, Debug)]
@@ -129,12 +132,13 @@ impl Shape {
         self.batches.is_empty() || self.plan.merges.is_empty() || self.last_stage().is_some()
     }
 
-    /// How many times every record is read and written, as far as is known.
+    /// How many times every record is read and written, as far as is known. A join of pieces counts as one.
     pub fn passes(&self) -> usize {
         let decided = self.stages.last_key_value().map_or(0, |(id, stage)| {
             usize::from(id.pass) + if stage.is_last() { 1 } else { 2 }
         });
-        decided.max(self.plan.passes())
+        let joins = self.last_merge().is_some_and(|it| it.pieces.is_some());
+        decided.max(self.plan.passes()) + usize::from(joins)
     }
 
     /// How many files the result has, or before its stage is decided, is expected to have.
@@ -143,7 +147,12 @@ impl Shape {
             .steps
             .iter()
             .rfind(|step| step.series == Some(Series::Parts));
-        let expected = || self.outlook().last().map_or(0, |pass| pass.cells as u32);
+        let expected = || {
+            let file_bytes = self.plan.merges.last().and_then(|it| it.file_bytes);
+            let files =
+                |pass: PassOutlook| file_bytes.map_or(pass.cells, |it| pass.bytes.div_ceil(it));
+            self.outlook().pop().map_or(0, files) as u32
+        };
         last.map_or_else(expected, |step| step.cells)
     }
 
@@ -354,6 +363,7 @@ impl Shape {
             group.fan_in() > 0
                 && group.cells > 0
                 && group.cuts_per_shard > 0
+                && (group.pieces).is_none_or(|it| group.cells.is_multiple_of(it.per_file))
                 && group.block_bytes > 0
         };
         !stage.groups.is_empty()
@@ -471,7 +481,19 @@ impl Shape {
         };
         self.push(audit, work);
 
-        if group.target.blocks.is_none() {
+        if let Some(pieces) = group.pieces {
+            let files = group.cells / pieces.per_file;
+            let join = Step {
+                pass: group.id.pass + 1,
+                opens: pieces.per_file,
+                speedup: self.plan.join_speedup(),
+                needs: vec![merge],
+                ..step(Kind::Join, Series::Parts, files, group.bytes)
+            };
+            let join = join.spanning(budget.span_cells(LABEL_BYTES, 0));
+            self.push(join, Work::Join(pieces));
+        }
+        if group.is_last() {
             return;
         }
         let groups = self.plan.sources_made(group.id.pass.into());

@@ -26,6 +26,8 @@ pub enum Kind {
     Merge,
     /// Gather the indexes of a merged group.
     Digest,
+    /// Put the files of the result together from their pieces.
+    Join,
     /// Find which of a group's objects are lost. It runs only once one has been.
     Audit,
     /// Check that every file of the result is there.

@@ -176,6 +176,8 @@ pub enum Work {
         /// Those of its merge.
         spans: Spans,
     },
+    /// Each cell is a file of the result, joined from cells of the last merge.
+    Join(Pieces),
     /// The one cell is to find which of a group's objects are lost.
     Audit {
         /// The group.
@@ -198,6 +200,20 @@ pub enum Work {
     },
     /// Each cell is a split of records, summarized.
     Scan(ScanTask),
+}
+
+/// How the cells of a last merge make up files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pieces {
+    /// How many cells each file has.
+    pub per_file: u32,
+}
+
+impl Pieces {
+    /// The cells that make `files`.
+    pub fn of(self, files: Range<u32>) -> Range<u32> {
+        files.start * self.per_file..files.end * self.per_file
+    }
 }
 
 /// Splits to summarize.
@@ -286,6 +302,7 @@ impl Work {
             Self::List(_)
             | Self::Probe
             | Self::Footers(_)
+            | Self::Join(_)
             | Self::Sort { .. }
             | Self::Generate { .. } => None,
         }
@@ -297,6 +314,7 @@ impl Work {
             Self::Sort { target, .. } | Self::Merge(Group { target, .. }) => Some(target.series),
             Self::Cut { group, .. } => Some(Series::Cuts(group.id)),
             Self::Digest { group, .. } => Some(Series::Digest(group.id)),
+            Self::Join(_) => Some(Series::Parts),
             Self::Generate { .. } => Some(Series::Generated),
             Self::List(_)
             | Self::Probe

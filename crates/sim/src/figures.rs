@@ -65,6 +65,7 @@ impl Timeline {
         let pass = match &task.work {
             Work::Sort { .. } => 0,
             Work::Merge(group) => group.id.pass.into(),
+            Work::Join(_) => task.heartbeat.as_ref()?.launch?.pass.into(),
             _ => return None,
         };
         let series = task.work.series()?;

@@ -9,6 +9,7 @@ use std::ops::{BitOr, Range};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use skysort_core::input::CrcKind;
 use skysort_engine::store::Payload;
 
 /// A range beyond the end of any object. It stands for whichever records a worker wants.
@@ -33,6 +34,11 @@ impl Flaws {
     pub const FOREIGN: Self = Self(2);
     /// Some changed on their way from the input, before they were counted.
     pub const MISREAD: Self = Self(4);
+
+    /// Every set of flaws.
+    pub fn combinations() -> impl Iterator<Item = Self> {
+        (0..2 * Self::MISREAD.0).map(Self)
+    }
 
     pub fn has(self, flaw: Self) -> bool {
         self.0 & flaw.0 != 0
@@ -61,6 +67,9 @@ pub struct Marker {
 }
 
 impl Marker {
+    /// The `version` of a file that has been joined from pieces.
+    pub const JOINED: u8 = u8::MAX;
+
     pub fn of_input(version: u8) -> Self {
         Self {
             flaws: Flaws::NONE,
@@ -118,6 +127,30 @@ pub fn payload(bytes: u64, flaws: Flaws, memory: impl Send + 'static) -> Payload
     Payload::new(chunks, crc32fast::hash(&marker.stand_in()))
 }
 
+/// What a read of so many `bytes` of a piece gives. Its CRC-32 is [`crc32_of_zeros`].
+pub fn zeros(bytes: u64) -> Bytes {
+    PADDING.slice(..bytes as usize)
+}
+
+pub fn crc32_of_zeros(bytes: u64) -> u32 {
+    !(CrcKind::Crc32.shift(u32::MAX.into(), bytes) as u32)
+}
+
+/// `bytes`, and if their CRC-32 is not `crc32`, four more that make it so.
+pub fn with_crc32(bytes: Bytes, crc32: u32) -> Bytes {
+    const POLYNOMIAL: u32 = 0xedb8_8320;
+    let found = crc32fast::hash(&bytes);
+    if found == crc32 {
+        return bytes;
+    }
+    let step_back = |state: u32, _| match state >> 31 {
+        1 => (state ^ POLYNOMIAL) << 1 | 1,
+        _ => state << 1,
+    };
+    let last = (0..32).fold(!crc32, step_back) ^ !found;
+    [&bytes[..], &last.to_le_bytes()].concat().into()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -136,6 +169,15 @@ mod tests {
             bytes[(bit / 8) ^ 1] ^= 1 << (bit % 8);
             assert_eq!(Marker::decode(&bytes), None, "in its neighbour too");
         }
+    }
+
+    #[test]
+    fn bytes_that_stand_for_pieces_and_files_have_their_checksums() {
+        assert_eq!(crc32_of_zeros(1000), crc32fast::hash(&zeros(1000)));
+        assert_eq!(
+            crc32fast::hash(&with_crc32(zeros(9), 0xdead_beef)),
+            0xdead_beef
+        );
     }
 
     #[test]

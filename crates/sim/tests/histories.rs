@@ -26,6 +26,11 @@ fn every_promise_holds_and_every_job_ends() {
     assert_all_pass(Family::Plain);
 }
 
+#[test]
+fn the_promises_hold_for_files_that_are_joined() {
+    assert_all_pass(Family::Joined);
+}
+
 /// A cut finds a merged cell lost, and the only slot is needed to make that again.
 #[test]
 fn a_cut_waits_for_the_repair_of_a_merged_cell() {

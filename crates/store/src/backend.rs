@@ -8,7 +8,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::PartCopy;
 use super::object::{
-    Composite, Condition, Crc, Head, OpenUpload, Page, Part, Payload, Query, Version,
+    Composite, Condition, Copied, Crc, Head, OpenUpload, Page, Part, Payload, Query, SentPiece,
+    Version,
 };
 use crate::http::Arrivals;
 
@@ -100,25 +101,26 @@ pub trait Backend: Send + Sync {
         Err(no_uploads())
     }
 
-    /// Makes an object of the one `part` of the upload `id`, given by its ETag and its payload, if
+    /// Makes the object that is `payload` from all the `pieces` of the upload `id`, if
     /// `condition` holds. Returns the new ETag, or [`Fault::Missing`] if the upload is of no more use.
     async fn complete_upload(
         &self,
         _name: &str,
         _id: &str,
-        _part: (&str, &Payload),
+        _pieces: &[SentPiece],
+        _payload: &Payload,
         _condition: &Condition,
     ) -> Result<String, Fault> {
         Err(no_uploads())
     }
 
-    /// Copies an object into a part of the upload `id`, and returns the part's CRC if it has one.
+    /// Copies an object into a piece of the upload `id`.
     async fn copy_part(
         &self,
         _name: &str,
         _id: &str,
         _part: PartCopy<'_>,
-    ) -> Result<Option<Crc>, Fault> {
+    ) -> Result<Copied, Fault> {
         Err(no_uploads())
     }
 

@@ -26,6 +26,13 @@ impl Store {
         }
     }
 
+    /// Replaces the local file `name` if it has `etag`. No other file ever has that, so this takes no claim.
+    pub async fn replace_file(&self, name: &str, payload: &Payload, etag: &str) -> Result<Written> {
+        Claim(self.open_pending(name, payload).await?)
+            .replace(etag)
+            .await
+    }
+
     /// Ends every [`Claim`] of the object `name`, so that if it is then read and found sound, it stays so.
     pub async fn fence(&self, name: &str) -> Result<()> {
         if self.is_local() {

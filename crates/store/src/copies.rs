@@ -46,7 +46,7 @@ impl Copies {
         let home = self.store.stripes.home(&self.name, 0);
         let copy = || home.stripe.backend.copy_part(&home.name, &self.id, part);
         let url = || part.source.to_string();
-        self.store.policy().run(Op::Put, url, copy).await
+        Ok(self.store.policy().run(Op::Put, url, copy).await?.crc)
     }
 
     /// Deletes the upload with all its copies.

@@ -37,8 +37,8 @@ pub use files::{TEMPORARY, is_companion};
 pub use folder::Store;
 pub use location::Location;
 pub use object::{
-    Composite, Condition, Crc, Head, Object, OpenUpload, Page, Part, Payload, Progress, Query,
-    Version, Written,
+    Composite, Condition, Copied, Crc, Extent, Head, Object, OpenUpload, Page, Part, Payload,
+    Progress, Query, SentPiece, Slot, Version, Written,
 };
 pub use policy::{Notify, Traffic};
 pub use reader::Reader;

@@ -1,5 +1,6 @@
 //! What requests carry, and what their answers say of objects.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -122,9 +123,11 @@ pub struct OpenUpload {
 /// repeated.
 #[derive(Clone, Debug)]
 pub struct Payload {
-    /// The bytes, in order.
+    /// Its first bytes, if those lie in the store already. Only an [upload](super::Store::create_revocably) takes any.
+    pub extents: Vec<Extent>,
+    /// The rest of its bytes, in order.
     pub chunks: Vec<Bytes>,
-    /// Of all the chunks, for the store to check.
+    /// Of all the bytes, for the store to check.
     pub crc32: u32,
     /// Their CRC-64/NVME, if a [copy](super::Copier) is to check them. It is never sent, so only a
     /// store that has read the bytes can give it.
@@ -138,6 +141,55 @@ pub struct Payload {
     pub abandon: CancellationToken,
     /// For the backend to add to as it sends the bytes. Each try is given a new one.
     pub progress: Progress,
+}
+
+/// Some bytes of an intermediate, which are to become part of another object.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    /// The intermediate's name.
+    pub name: String,
+    /// Its ETag.
+    pub etag: String,
+    /// Which of its bytes.
+    pub range: Range<u64>,
+    /// The CRC-32 that they must have.
+    pub crc32: u32,
+}
+
+impl Extent {
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
+/// The place of one piece in an open upload.
+#[derive(Clone, Debug)]
+pub struct Slot {
+    /// The upload's id.
+    pub upload: String,
+    /// The piece's number, from 1.
+    pub number: u16,
+    /// How many bytes come before the piece.
+    pub offset: u64,
+}
+
+/// A piece that an open upload has taken.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SentPiece {
+    /// What the completion must name it by.
+    pub etag: String,
+    /// The CRC-32 of its bytes.
+    pub crc32: u32,
+}
+
+/// What the store says of a piece that it has copied.
+#[derive(Clone, Debug, Default)]
+pub struct Copied {
+    /// The piece's ETag.
+    pub etag: Option<String>,
+    /// The CRC of its bytes, of the kind that its upload was opened with.
+    pub crc: Option<Crc>,
 }
 
 /// A count of the bytes that an upload has sent. Clones share it.
@@ -160,6 +212,7 @@ impl Payload {
     /// A durable object with no label.
     pub fn new(chunks: Vec<Bytes>, crc32: u32) -> Self {
         Self {
+            extents: Vec::new(),
             chunks,
             crc32,
             crc64: None,
@@ -172,7 +225,8 @@ impl Payload {
 
     /// Its size.
     pub fn bytes(&self) -> u64 {
-        self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+        let chunks = self.chunks.iter().map(|chunk| chunk.len() as u64);
+        self.extents.iter().map(Extent::bytes).chain(chunks).sum()
     }
 }
 
@@ -190,8 +244,8 @@ pub enum Condition {
     Absent,
     /// It exists, and has this ETag.
     Matches(String),
-    /// This upload of it is open. The bytes become its only part, and not yet the object.
-    InUpload(String),
+    /// This upload of it is open. The bytes become one of its pieces, and not yet the object.
+    InUpload(Slot),
     /// Nothing.
     Any,
 }

@@ -8,8 +8,10 @@
 //! No other write can be revoked, so a store or a user that cannot list and abort uploads is [refused](Store::check_uploads).
 
 mod notes;
+mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -21,7 +23,8 @@ use tokio::time::timeout;
 use super::policy::{Backoff, Op};
 use super::stripes::Stripe;
 use super::{
-    Condition, DENIED, Fault, NO_BUCKET, OpenUpload, Payload, Result, Store, StoreError, Written,
+    Condition, DENIED, Fault, NO_BUCKET, OpenUpload, Payload, Result, SentPiece, Store, StoreError,
+    Written,
 };
 
 const ABORTS_AT_ONCE: usize = 32;
@@ -35,6 +38,10 @@ pub(super) const NO_UPLOAD: &str = "none";
 pub(super) struct Uploads {
     /// How many of each name it may have left open. Each try to open one counts.
     unclosed: Mutex<BTreeMap<String, u32>>,
+    /// Whether the store has shown that it copies no piece into one, or gives no checksum of it.
+    cannot_copy: AtomicBool,
+    /// Held while a large object crosses the client's link, for which it has memory only once.
+    relay: tokio::sync::Mutex<()>,
 }
 
 /// An open upload, which is to become one object.
@@ -97,11 +104,11 @@ impl Store {
                 payload.abandon.cancel();
             }
         });
-        let (part, is_wanted) = futures::join!(Box::pin(upload.send()), Box::pin(is_wanted));
-        let written = match (part, is_wanted) {
+        let (pieces, is_wanted) = futures::join!(Box::pin(upload.send()), Box::pin(is_wanted));
+        let written = match (pieces, is_wanted) {
             (_, Ok(false)) => Ok(None),
             (_, Err(error)) | (Err(error), _) => Err(error),
-            (Ok(part), Ok(true)) => upload.complete(part, &Condition::Absent).await.map(Some),
+            (Ok(pieces), Ok(true)) => upload.complete(pieces, &Condition::Absent).await.map(Some),
         };
         let is_closed = matches!(written, Ok(Some(Written::Stored { .. })))
             || timeout(ABORT_PATIENCE, Box::pin(upload.abort()))
@@ -257,28 +264,25 @@ impl Store {
 }
 
 impl Pending<'_> {
-    /// Sends the bytes, and gives their ETag unless the upload has been aborted.
-    pub async fn send(&self) -> Result<Option<String>> {
-        let condition = Condition::InUpload(self.id.clone());
-        match self.store.write(self.name, self.payload, &condition).await {
-            Ok(Written::Stored { etag }) => Ok(Some(etag)),
-            Ok(_) | Err(StoreError::Missing(_)) => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Makes the object of the `part` that was sent, if `condition` holds. It is [`Written::Missing`]
+    /// Makes the object of the `pieces` that were sent, if `condition` holds. It is [`Written::Missing`]
     /// too if the upload is no longer open.
-    pub async fn complete(&self, part: Option<String>, condition: &Condition) -> Result<Written> {
-        let Some(part) = part else {
+    pub async fn complete(
+        &self,
+        pieces: Option<Vec<SentPiece>>,
+        condition: &Condition,
+    ) -> Result<Written> {
+        let Some(pieces) = pieces else {
             return Ok(Written::Missing);
         };
-        let Self { store, name, .. } = *self;
-        let (part, condition) = (
-            (part.as_str(), self.payload),
-            condition.unless_removed(name),
-        );
-        let complete = || (store.backend()).complete_upload(name, &self.id, part, condition);
+        let Self {
+            store,
+            name,
+            payload,
+            ..
+        } = *self;
+        let condition = condition.unless_removed(name);
+        let complete =
+            || (store.backend()).complete_upload(name, &self.id, &pieces, payload, condition);
         let completed = store
             .policy()
             .run(store.step(), || store.url(name), complete);

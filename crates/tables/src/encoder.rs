@@ -1,7 +1,9 @@
 //! Turning rows into a file of the result, whatever its format.
 
 use std::io::Write;
+use std::ops::Range;
 
+use bytes::Bytes;
 use skysort_core::table::{FileProfile, Format, Profile, Table};
 
 use crate::{Error, parquet, text};
@@ -94,9 +96,48 @@ impl<W: Write + Send> Encoder<W> {
 
     /// Ends the file, which is a valid one even if it has no rows.
     pub fn finish(self) -> Result<W, Error> {
+        Ok(self.finish_piece()?.0)
+    }
+
+    /// Makes the file a [piece](skysort_core::pieces) of a larger one. It must have no rows yet.
+    pub fn make_piece(&mut self) {
+        if let Kind::Text(encoder) = &mut self.0 {
+            encoder.make_piece();
+        }
+    }
+
+    /// Ends a piece, and gives where its body lies. That may reach past its end.
+    pub fn finish_piece(self) -> Result<(W, Range<u64>), Error> {
         match self.0 {
             Kind::Text(encoder) => encoder.finish(),
             Kind::Parquet(encoder) => encoder.finish(),
         }
     }
+}
+
+/// What must stand before and after the bytes in `range` of a joined file of `table`, which are whole pieces, for them
+/// to be a file. `tail` is what follows the last piece of that file.
+pub fn around_pieces(table: &Table, range: Range<u64>, tail: Tail) -> Result<[Vec<u8>; 2], Error> {
+    let (head, footer) = match table.output {
+        Format::Parquet => {
+            let footer = parquet::footer_of(&[(tail, range.clone())])?;
+            (b"PAR1".to_vec(), footer)
+        }
+        _ => (text::head(table)?, Vec::new()),
+    };
+    Ok([if range.start == 0 { Vec::new() } else { head }, footer])
+}
+
+/// The indexes and the footer of the Parquet file that is joined from the pieces with these `tails`.
+pub fn joined_footer(tails: Vec<Tail>) -> Result<Vec<u8>, Error> {
+    let sources = Vec::from_iter(tails.into_iter().map(|it| (it, 0..u64::MAX)));
+    parquet::footer_of(&sources)
+}
+
+/// What follows the last row group of a Parquet file.
+pub struct Tail {
+    /// The indexes and the footer.
+    pub bytes: Bytes,
+    /// The size of the whole file.
+    pub file_bytes: u64,
 }

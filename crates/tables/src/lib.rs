@@ -30,7 +30,7 @@ mod types;
 pub use census::doubt_about;
 pub use compressor::Compressor;
 pub use decoder::{Decoder, align};
-pub use encoder::{Converter, Encoder};
+pub use encoder::{Converter, Encoder, Tail, around_pieces, joined_footer};
 pub use error::Error;
 pub use generate::{clicks_profile, clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer, infer_empty, infer_in};

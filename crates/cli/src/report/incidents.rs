@@ -107,6 +107,7 @@ fn circumstances(invocation: &Invocation) -> String {
         Kind::Merge => "merging",
         Kind::Cut => "dividing the keys into ranges",
         Kind::Digest => "gathering indexes",
+        Kind::Join => "joining files",
         Kind::Audit => "looking for lost intermediates",
         Kind::Tally => "checking the result",
         Kind::Generate | Kind::Scan => "reading or writing records",

@@ -158,7 +158,7 @@ fn locations_and_limits_that_cannot_work() {
                 &["--passes auto"],
             ),
             (
-                "sort @in/ @out/ --memory 32MiB --file-size 1GB",
+                "sort @in/ @out/ --memory 32MiB --file-size 1GB --keep-together",
                 1,
                 &["--file-size"],
             ),

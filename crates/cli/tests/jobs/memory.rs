@@ -120,7 +120,7 @@ fn passes_and_a_file_size_that_are_both_in_the_way_are_both_named() {
     world.input(300_000);
     let sort = |options: &str| {
         world.run(&format!(
-            "sort in out --memory 32MiB --dry-run --json {options}"
+            "sort in out --memory 32MiB --keep-together --dry-run --json {options}"
         ))
     };
     let [passes, bytes] =

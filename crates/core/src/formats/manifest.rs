@@ -14,6 +14,7 @@ use crate::commit::{LaterEditions, Renamed, superseded};
 use crate::facts::Rejected;
 use crate::form::Form;
 use crate::names::{JobId, edition_of};
+use crate::pieces::ListedPiece;
 use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
 use crate::table::{Column, Profile, Table};
 
@@ -25,7 +26,7 @@ const ENCODED_FORMAT: u64 = 2;
 /// The version of compressed fixed-width records, which a reader of the others would take for
 /// plain ones.
 const COMPRESSED_FORMAT: u64 = 3;
-/// The version of a table. Releases up to 0.9.1 gave one 2, or 4 to 8.
+/// The version of a table, and of any result whose files list their pieces. Releases up to 0.9.1 gave a table 2, or 4 to 8.
 pub(super) const TABLE_FORMAT: u64 = 9;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;
@@ -106,6 +107,9 @@ pub struct File {
     /// The CRC-32 of its bytes. In format 1, versions before 0.5.0 left it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crc32: Option<u32>,
+    /// The stretches that can be read by themselves, if it was joined from several. A footer may follow the last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pieces: Vec<ListedPiece>,
 }
 
 /// All that a [`Manifest`] says, with the number of its files in place of their list.
@@ -274,13 +278,15 @@ impl Manifest {
     /// Checks the fields that come before the list of a result which `has_files`, or has none.
     fn check_head(&self, has_files: bool) -> Result<(), Damage> {
         Damage::unless(
-            self.form.compression().is_none() != (self.format == COMPRESSED_FORMAT),
+            self.form.compression().is_none() != (self.format == COMPRESSED_FORMAT)
+                || self.format == TABLE_FORMAT,
             "its compression does not fit its format",
         )?;
         Damage::unless(
             match self.format {
                 PLAIN_FORMAT | COMPRESSED_FORMAT => self.form.table().is_none(),
                 ENCODED_FORMAT => self.form.partitioned().is_none(),
+                TABLE_FORMAT => true,
                 _ => self.form.table().is_some(),
             },
             "its table does not fit its format",
@@ -325,6 +331,12 @@ fn check_files(form: &Form, files: &[File]) -> Result<(), Damage> {
         Damage::unless(
             can_hold(form, file.bytes, file.records),
             "a file's count of records does not match its size",
+        )?;
+        let mut sizes = file.pieces.iter().map(|it| it.bytes);
+        Damage::unless(
+            sizes.try_fold(file.bytes, u64::checked_sub).is_some()
+                && file.pieces.is_sorted_by_key(|it| &it.first_key),
+            "a file's pieces do not lie within it, in order",
         )?;
         let mut name = &file.path[..];
         if let Some(table) = form.partitioned() {

@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Problem;
+use super::joining::Joining;
 use super::pass::{self, Pass, round_trip_s};
 use super::scale_up::ScaleUp;
 use crate::cost::Usage;
@@ -119,7 +120,13 @@ impl Forecast {
             stored_bytes += added_bytes;
         }
         let files = problem.files as f64;
-        let parts = passes[passes.len() - 1].objects;
+        let last = &passes[passes.len() - 1];
+        let joining = Joining::new(problem, platform, plan, last).filter(|_| !last.sorts);
+        let parts = joining.as_ref().map_or(last.objects, |it| it.files);
+        if let Some(joining) = joining {
+            model.ending.last_s += joining.seconds;
+            model.usage += joining.usage;
+        }
         model.usage.requests.list += 1 + (files + 3.0 * parts) as u64 / 1000;
         let seconds = model.ending.last_s + driver_s(platform, files, parts);
         // The driver writes its lease and its session in turn, one a second.

@@ -4,7 +4,7 @@
 //! every value of one or two choices while it holds the others, until no such move is a gain.
 
 use super::forecast::Forecast;
-use super::sizing::{self, ladder};
+use super::sizing::{self, COPIED_PIECE_BYTES, ladder};
 use super::{MAX_PASSES, Prefer, Problem};
 use crate::budget::Budget;
 use crate::cost::Prices;
@@ -58,6 +58,8 @@ pub(super) struct Choice {
     pub has_backups: bool,
     /// Files that are larger than the merge would like make the commit quicker.
     pub least_part_bytes: u64,
+    /// Whether a file of the size that was asked for may be joined from several cells.
+    pub joins: bool,
     /// How many times fewer workers place the cuts than would be quickest, to save their requests.
     pub shard_thrift: u32,
     /// How many times their usual size merged cells are, and files. Larger ones save requests.
@@ -74,12 +76,26 @@ pub(super) struct Choice {
 
 /// The best plan, if any fits.
 pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
+    let whole = best_that(problem, platform, false);
+    // A join takes another pass, unless the store does it.
+    let is_worth_trying = |&bytes: &u64| {
+        whole.is_none() || platform.copy_bytes_per_s.is_some() && bytes >= 2 * COPIED_PIECE_BYTES
+    };
+    let joined = (problem.joinable_bytes().filter(is_worth_trying))
+        .and_then(|_| best_that(problem, platform, true));
+    let ranked = (whole.into_iter().chain(joined)).map(|it| (rank(problem, platform, &it), it));
+    ranked.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
+}
+
+/// The best plan that `joins` files from pieces, or the best that does not.
+fn best_that(problem: &Problem, platform: &Platform, joins: bool) -> Option<Plan> {
     if platform.memory_bytes < Budget::MIN_MEMORY_BYTES {
         return None;
     }
     let search = Search {
         problem,
         platform,
+        joins,
         worker_counts: worker_counts(problem, platform),
     };
     let allows = |passes: &u8| problem.passes.is_none_or(|forced| forced == *passes);
@@ -131,6 +147,7 @@ fn worker_counts(problem: &Problem, platform: &Platform) -> Vec<u32> {
 struct Search<'a> {
     problem: &'a Problem,
     platform: &'a Platform,
+    joins: bool,
     worker_counts: Vec<u32>,
 }
 
@@ -146,6 +163,7 @@ impl Search<'_> {
             narrowing: 0,
             has_backups: false,
             least_part_bytes: 0,
+            joins: self.joins,
             shard_thrift: 1,
             cell_factor: 1.0,
             part_factor: 1.0,
@@ -326,25 +344,29 @@ impl Search<'_> {
         plan.map_or(f64::INFINITY, |plan| self.rank(&plan))
     }
 
-    /// Lower is better.
     fn rank(&self, plan: &Plan) -> f64 {
-        let Forecast { seconds, usage } = Forecast::new(self.problem, self.platform, plan);
-        let slow_platform = Platform {
-            link_bytes_per_s: self.platform.link_bytes_per_s / SLOW_LINK_FACTOR,
-            ..*self.platform
-        };
-        let slow_s = Forecast::new(self.problem, &slow_platform, plan).seconds;
-        let seconds = seconds * (slow_s / seconds).powf(SLOW_LINK_WEIGHT);
-        let thinning = f64::from(Lanes::ALL.get()) / f64::from(plan.lanes.get());
-        let seconds = seconds * ONE_LANE_FACTOR.powf((thinning - 1.0) / 2.0);
-        let dollars = Prices::lambda(self.platform.architecture).dollars(&usage);
-        match self.problem.prefer {
-            Prefer::Time => {
-                let dearness = 1.0 + dollars / DEAR_DOLLARS;
-                seconds * dollars.powf(COST_WEIGHT) * dearness.powf(DEAR_WEIGHT)
-            }
-            Prefer::Cost => dollars * seconds.powf(TIME_WEIGHT),
+        rank(self.problem, self.platform, plan)
+    }
+}
+
+/// Lower is better.
+fn rank(problem: &Problem, platform: &Platform, plan: &Plan) -> f64 {
+    let Forecast { seconds, usage } = Forecast::new(problem, platform, plan);
+    let slow_platform = Platform {
+        link_bytes_per_s: platform.link_bytes_per_s / SLOW_LINK_FACTOR,
+        ..*platform
+    };
+    let slow_s = Forecast::new(problem, &slow_platform, plan).seconds;
+    let seconds = seconds * (slow_s / seconds).powf(SLOW_LINK_WEIGHT);
+    let thinning = f64::from(Lanes::ALL.get()) / f64::from(plan.lanes.get());
+    let seconds = seconds * ONE_LANE_FACTOR.powf((thinning - 1.0) / 2.0);
+    let dollars = Prices::lambda(platform.architecture).dollars(&usage);
+    match problem.prefer {
+        Prefer::Time => {
+            let dearness = 1.0 + dollars / DEAR_DOLLARS;
+            seconds * dollars.powf(COST_WEIGHT) * dearness.powf(DEAR_WEIGHT)
         }
+        Prefer::Cost => dollars * seconds.powf(TIME_WEIGHT),
     }
 }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::framing::{Framing, RowFraming};
 use super::{Edges, Layout};
 use crate::formats::Damage;
+use crate::pieces::ListedPiece;
 
 /// valsort's checksum: the sum of every record's CRC-32. It does not depend on the records' order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +46,7 @@ pub struct Summary {
 }
 
 /// A file as it is stored, and the records that were left out of it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Encoded {
     /// Its size.
     pub bytes: u64,
@@ -62,6 +63,9 @@ pub struct Encoded {
     /// the text.
     #[serde(skip)]
     pub edges: Edges,
+    /// The stretches that can be read by themselves, if it has several. They end the text, after a `~`.
+    #[serde(skip)]
+    pub pieces: Vec<ListedPiece>,
 }
 
 impl Totals {
@@ -265,10 +269,14 @@ impl From<Summary> for String {
             let bytes = postcard::to_stdvec(&encoded).expect("numbers serialize");
             let bytes = hex::encode(bytes);
             let Edges { continued, begun } = encoded.edges;
-            match (encoded.dropped_nulls, continued, begun) {
+            let text = match (encoded.dropped_nulls, continued, begun) {
                 (0, 0, 0) => format!("+{bytes}"),
                 (nulls, 0, 0) => format!("+{bytes}+{nulls}"),
                 (nulls, ..) => format!("+{bytes}+{nulls}+{continued}+{begun}"),
+            };
+            match &encoded.pieces[..] {
+                [] => text,
+                pieces => format!("{text}~{}", ListedPiece::encode_all(pieces)),
             }
         });
         format!(
@@ -284,6 +292,10 @@ impl TryFrom<String> for Summary {
     fn try_from(text: String) -> Result<Self, Damage> {
         let (text, encoded) = match text.split_once('+') {
             Some((text, encoded)) => {
+                let (encoded, pieces) = match encoded.split_once('~') {
+                    Some((encoded, pieces)) => (encoded, ListedPiece::decode_all(pieces)?),
+                    None => (encoded, Vec::new()),
+                };
                 let mut fields = encoded.splitn(4, '+');
                 let bytes = hex::decode(fields.next().unwrap_or("")).map_err(Damage::new)?;
                 let mut number = || fields.next().map_or(Ok(0), str::parse).map_err(Damage::new);
@@ -293,6 +305,7 @@ impl TryFrom<String> for Summary {
                         continued: number()?,
                         begun: number()?,
                     },
+                    pieces,
                     ..postcard::from_bytes(&bytes).map_err(Damage::new)?
                 };
                 (text, Some(Box::new(encoded)))

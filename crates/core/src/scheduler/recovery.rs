@@ -12,7 +12,7 @@ use crate::attempts::Role;
 use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::names::Series;
 use crate::safeguard::Safeguard;
-use crate::step::{Span, StepId};
+use crate::step::{Kind, Span, StepId};
 use crate::task::Stop;
 
 /// The span of an attempt that will not finish it.
@@ -172,8 +172,9 @@ impl Scheduler<'_> {
                 has_died,
                 outage,
             };
-            // A worker that asks for a repair has said exactly what it stored.
-            if matches!(leftover.stop, Some(Stop::Repair { .. })) {
+            // A worker that asks for a repair has said exactly what it stored. The next to join a file
+            // looks for it, and checks it sooner than a reader could.
+            if matches!(leftover.stop, Some(Stop::Repair { .. })) || launch.kind == Kind::Join {
                 let verdict = self.recover(leftover);
                 return self.stop_on(verdict);
             }

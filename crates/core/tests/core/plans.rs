@@ -86,7 +86,9 @@ proptest! {
         while let Some(earlier) = shape.decided_pass() {
             shape.add(shape.planner(platform.streams).after_pass(&earlier)).unwrap();
         }
-        prop_assert_eq!(shape.passes(), plan.passes());
+        let joins = shape.last_merge().is_some_and(|it| it.pieces.is_some());
+        prop_assert!(plan.joins() || !joins);
+        prop_assert_eq!(shape.passes(), plan.passes() + usize::from(joins));
         prop_assert_eq!(shape.steps().iter().filter(|step| step.series == Some(Series::Parts)).count(), 1);
         for step in 0..shape.steps().len() {
             let Work::Merge(group) = shape.work("", &Span { step, cells: 0..1 }) else { continue };
@@ -215,22 +217,27 @@ fn parquet_files_are_large_unless_that_would_leave_workers_idle() {
 
 #[test]
 fn a_table_s_file_size_is_that_of_the_files_and_not_of_their_rows() {
-    let plan = |file_bytes| {
-        let problem = Problem {
-            file_bytes: Some(file_bytes),
-            ..gzip_json(100, 100_000_000).0
-        };
+    let plan = |file_bytes, keep_together| {
+        let mut problem = gzip_json(100, 100_000_000).0;
+        (problem.file_bytes, problem.ties.keep_together) = (Some(file_bytes), keep_together);
         planner::plan(&problem, &lambda())
     };
-    let last = *plan(10_000_000).unwrap().merges.last().unwrap();
-    assert_eq!(last.cell_bytes, 50_000_000);
-    let clamped = *plan(200_000_000).unwrap().merges.last().unwrap();
-    assert!((500_000_000..1_000_000_000).contains(&clamped.cell_bytes));
-    let Err(PlanError::FileSize { forced, largest }) = plan(1_500_000_000) else {
+    let last = |file_bytes, keep_together| {
+        *plan(file_bytes, keep_together)
+            .unwrap()
+            .merges
+            .last()
+            .unwrap()
+    };
+    assert_eq!(last(10_000_000, false).cell_bytes, 50_000_000);
+    assert_eq!(last(1_500_000_000, false).file_bytes, Some(7_500_000_000));
+    // A file that keeps groups together is one cell.
+    assert!((500_000_000..1_000_000_000).contains(&last(200_000_000, true).cell_bytes));
+    let Err(PlanError::FileSize { forced, largest }) = plan(1_500_000_000, true) else {
         panic!("files of 1.5 GB were planned for a worker of 2 GiB");
     };
     assert_eq!(forced, 1_500_000_000);
-    assert!(plan(largest).is_ok());
+    assert!(plan(largest, true).is_ok());
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub fn totals() -> Totals {
 pub fn job() -> Job {
     let file = |path: &str, bytes| InputFile::new(path, bytes, format!("\"etag-{bytes}\""));
     let merge = MergePass {
+        file_bytes: None,
+        join_speed: None,
         memory_bytes: None,
         shards: 0,
         fan_in: 2,

@@ -316,7 +316,11 @@ impl Parts {
             }
             (Some(_), _) => return Ok(damaged(CHANGED)),
             (None, Some(entry)) if is_plain => match entry.crc32 {
-                Some(crc) => (entry.summary().of_plain_file(entry.bytes, crc), Some(crc)),
+                Some(crc) => {
+                    let mut summary = entry.summary().of_plain_file(entry.bytes, crc);
+                    summary.encoded.get_or_insert_default().pieces = entry.pieces.clone();
+                    (summary, Some(crc))
+                }
                 None => (entry.summary(), None),
             },
             (None, _) if is_plain && self.takes_unlabelled => {

@@ -52,9 +52,8 @@ pub(crate) async fn mend(
     // A partitioned cell is made again whole, though most of its files are there.
     let looks = JobId::of_part(name).is_some() && name.contains('/') && !store.is_local();
     let written = match occupant {
-        // A local file's ETag is never that of another.
         Some(etag) if store.is_local() => {
-            (store.write(name, &payload, &Condition::Matches(etag.clone()))).await?
+            Box::pin(store.replace_file(name, &payload, etag)).await?
         }
         Some(_) => {
             let kept = rewrite_until_kept(store, context, name, &payload, false).await?;

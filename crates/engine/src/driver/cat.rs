@@ -1,4 +1,5 @@
-//! `cat`: a committed result's records, in order, each file checked before a byte of it is written.
+//! `cat`: a committed result's records, in order, each file checked before a byte of it is written. Of a file that
+//! lists its pieces, it reads and checks only those that can hold a wanted key.
 //!
 //! Tasks read and summarize chunks ahead. The chunks of one file are gathered and checked while the
 //! file before it is being written.
@@ -7,6 +8,7 @@ mod bounds;
 mod choosing;
 mod download;
 mod held;
+mod wanted;
 
 use std::io::{Read, Write};
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use tokio::sync::mpsc;
 pub use self::bounds::KeyBounds;
 use self::download::{gather, read_ahead};
 use self::held::Held;
+use self::wanted::Wanted;
 use super::Client;
 use crate::error::{ErrorKind, Result};
 use crate::store::Location;
@@ -45,16 +48,19 @@ impl Client {
             let folder = self.access(output, &[]).await?.output();
             let (bounds, manifest) = folder.within(choose).await?;
             let layout = manifest.stored_layout();
-            let (form, files) = (manifest.form_of_files(), manifest.files);
+            let (form, files) = (manifest.form_of_files(), manifest.files.into_iter());
+            let files = Vec::from_iter(files.map(|file| Wanted::within(file, &bounds)));
+            let table = form.table().cloned();
             if output.is_s3() {
-                self.announce_download(files.iter().map(|file| file.bytes).sum());
+                self.announce_download(files.iter().map(|it| it.range.end - it.range.start).sum());
             }
 
             let (checked, to_write) = mpsc::channel(1);
             let read = async move {
                 let mut chunks = read_ahead(&folder.store, layout, &files);
                 for file in &files {
-                    let held = gather(&folder.store, layout, file, &mut chunks).await;
+                    let held =
+                        gather(&folder.store, (layout, table.as_ref()), file, &mut chunks).await;
                     // An error takes its turn too, so that all the sound files before it are
                     // written.
                     let _ = checked.send(held).await;

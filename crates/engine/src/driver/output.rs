@@ -8,6 +8,7 @@ mod shortfall;
 mod strays;
 mod uploads;
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use futures::TryFutureExt;
@@ -28,6 +29,7 @@ use skysort_core::names::{
     WORK, split_partition,
 };
 use skysort_core::step::{Kind, Step, StepId};
+use skysort_core::task::Pieces;
 
 pub(super) use self::result::Whole;
 use super::observing::recorded;
@@ -372,9 +374,18 @@ impl Output {
             };
             Ok::<_, Error>(cells.into_iter().map(|cell| (id, cell)).collect::<Vec<_>>())
         };
-        Ok(try_join_all(steps.iter().enumerate().map(look))
-            .await?
-            .concat())
+        let mut stored = try_join_all(steps.iter().enumerate().map(look)).await?;
+        // Likewise, the pieces of a file that is stored have served their purpose.
+        if let Some(join) = steps.iter().position(|it| it.kind == Kind::Join) {
+            let merge = steps[join].needs[0];
+            let per_file = steps[merge].cells / steps[join].cells;
+            let files = stored[join].iter().map(|&(_, file)| file..file + 1);
+            let pieces = files.flat_map(|file| Pieces { per_file }.of(file));
+            let pieces =
+                BTreeSet::from_iter(pieces.map(|it| (merge, it)).chain(stored[merge].clone()));
+            stored[merge] = pieces.into_iter().collect();
+        }
+        Ok(stored.concat())
     }
 
     /// Where the files are of a job whose record is damaged: as a session says, or the record's

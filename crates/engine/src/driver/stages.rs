@@ -196,7 +196,8 @@ impl<'a> Stages<'a> {
         });
         let mut plan = planner.plan.clone();
         if let Some(last) = plan.merges.last_mut().filter(|_| file_bytes > 0) {
-            last.cell_bytes = (wanted_bytes as f64 * row_bytes as f64 / file_bytes as f64) as u64;
+            *last.file_bytes.as_mut().unwrap_or(&mut last.cell_bytes) =
+                (wanted_bytes as f64 * row_bytes as f64 / file_bytes as f64) as u64;
         }
         decide(StagePlanner {
             plan: &plan,

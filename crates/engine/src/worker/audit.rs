@@ -32,7 +32,7 @@ pub(super) async fn run(
         Series::Cuts(_) => cells(series, group.shards()).collect(),
         Series::Merged(_) => cells(series, group.cells).collect(),
         Series::Digest(_) => cells(series, 1).collect(),
-        Series::Parts | Series::Blanks | Series::Generated => Vec::new(),
+        Series::Pieces | Series::Parts | Series::Blanks | Series::Generated => Vec::new(),
     });
     // A store can describe an object whose bytes it has lost, so one of them is read.
     let look = |object: Intermediate| async move {

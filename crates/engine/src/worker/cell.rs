@@ -10,6 +10,7 @@ use skysort_core::formats::index::Index;
 use skysort_core::formats::packed_block::PackedBlock;
 use skysort_core::input::crc::Hasher;
 use skysort_core::input::{CrcKind, Intake};
+use skysort_core::pieces::{Checksums, PieceLabel};
 use skysort_core::plan::Blocks;
 use skysort_core::records::{Block, Layout, Merger, Packed, Point, Summary};
 use skysort_core::task::Stop;
@@ -55,6 +56,54 @@ pub(super) fn labelled(number: u32, summary: Summary, mut payload: Payload) -> C
         number,
         object: Some(payload),
         summary: Some(summary),
+    }
+}
+
+/// The piece of `cell` that follows so many `spills`. It is a head, a body and a tail, and has `summary`.
+pub(super) fn piece(cell: u32, spills: u32, summary: Summary, thirds: [Payload; 3]) -> Payload {
+    let [head, body, tail] = thirds.each_ref().map(checksums);
+    let label = PieceLabel {
+        cell,
+        spills,
+        summary,
+        head,
+        body,
+        tail,
+    };
+    let chunks = thirds.into_iter().flat_map(|it| it.chunks);
+    Payload {
+        label: Some(label.encode()),
+        ..Payload::new(chunks.collect(), head.then(body).then(tail).crc32)
+    }
+}
+
+impl Cell {
+    /// The same cell of fixed-width records, as a piece of a file and not a whole one.
+    #[must_use]
+    pub fn into_piece(self) -> Self {
+        let empty = || Payload::new(Vec::new(), 0);
+        let object = (self.summary.zip(self.object))
+            .map(|(summary, body)| piece(self.number, 0, summary, [empty(), body, empty()]));
+        Self {
+            number: self.number,
+            object,
+            summary: None,
+        }
+    }
+}
+
+/// The object that is `bytes`, with both its checksums.
+pub(super) fn checksummed(bytes: Vec<u8>) -> Payload {
+    let mut crcs = Crcs::new();
+    crcs.update(&bytes);
+    crcs.into_payload(Vec::from_iter((!bytes.is_empty()).then(|| bytes.into())))
+}
+
+pub(super) fn checksums(payload: &Payload) -> Checksums {
+    Checksums {
+        bytes: payload.bytes(),
+        crc32: payload.crc32,
+        crc64: payload.crc64.unwrap_or_default(),
     }
 }
 

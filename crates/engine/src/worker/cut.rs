@@ -61,7 +61,7 @@ fn prove(group: &Group, intake: Intake) -> Result<(), Stop> {
             group.totals, intake.totals
         )));
     }
-    if group.target.series == Series::Parts && intake.residue != 0 {
+    if group.is_last() && intake.residue != 0 {
         return Err(Stop::Abort(
             "the proof failed: the input as it was read does not match the store's checksums of it"
                 .to_owned(),

@@ -14,6 +14,7 @@ mod heartbeat;
 mod in_order;
 mod indexes;
 mod invocation;
+mod join;
 pub mod list;
 mod memory;
 mod merge;

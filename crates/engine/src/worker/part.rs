@@ -17,9 +17,10 @@ use skysort_core::task::{Group, Stop};
 use skysort_tables::{Compressor, Converter, Duplicates, Encoder};
 
 use self::folders::Folders;
-use super::cell::{PageWriter, labelled};
+pub(super) use self::folders::{BATCH_FILES, check_count};
+use super::cell::{PageWriter, labelled, piece};
 use super::invocation::Invocation;
-use super::outbox::Outbox;
+use super::outbox::{Cell, Outbox};
 use super::pool::Pool;
 use super::stop::{io_stop, table_stop};
 use crate::store::Payload;
@@ -29,6 +30,8 @@ const STEP_BYTES: usize = 64 << 10;
 
 /// Writes the files of one span.
 pub(super) struct PartWriter {
+    /// Whether they are only pieces of the result's files.
+    makes_pieces: bool,
     job: JobId,
     layout: Layout,
     form: Form,
@@ -64,7 +67,8 @@ impl PartWriter {
     ) -> Option<Self> {
         let form = &invocation.task.context.form;
         let is_plain = form.is_plain() && group.ties.are_ignored();
-        (group.target.series == Series::Parts && !is_plain).then(|| Self {
+        (group.is_last() && !is_plain).then(|| Self {
+            makes_pieces: group.pieces.is_some(),
             job: invocation.task.context.job,
             layout: invocation.layout,
             form: form.clone(),
@@ -123,14 +127,25 @@ impl PartWriter {
                 let name = Series::Parts.file_name(self.job, number, &self.form);
                 Folders::new(table, &self.outbox, number, name)
             });
+            let mut spills = 0;
             let take = |record: &[u8]| {
                 let key = layout.key(record);
                 let is_dropped = ties.unique && last_key.starts_with(self.form.identity(key));
                 if let Some(folders) = folders.as_mut().filter(|_| !is_dropped)
                     && let Some(ended) = open.take_if(|_| folders.ends_file(key))
                 {
-                    let (summary, pages) = ended.finish()?;
-                    open = Some(self.begin(folders.add(summary, pages, false)?)?);
+                    let (summary, pages, body) = ended.finish()?;
+                    let pages = if self.makes_pieces {
+                        let name = Series::Pieces.spill_name(self.job, number, spills);
+                        let piece = as_piece(number, spills, summary, pages, body);
+                        self.outbox.send_spill(number, name, piece)?;
+                        spills += 1;
+                        check_count(spills as usize, &folders.name_of(key)?)?;
+                        PageWriter::new(&self.pool)
+                    } else {
+                        folders.add(summary, pages, false)?
+                    };
+                    open = Some(self.begin(pages)?);
                 }
                 let part = open.as_mut().expect("a file is open");
                 if !is_dropped {
@@ -177,13 +192,19 @@ impl PartWriter {
                 |key| [self.form.first_column(key), self.form.identity(key)],
                 take,
             )?;
-            let (summary, pages) = open.expect("a file is open").finish()?;
+            let (summary, pages, body) = open.expect("a file is open").finish()?;
             let has_records = summary.totals.records > 0;
             if has_records {
                 last_key.clone_from(&summary.last_key);
             }
             check_seam(layout, &last_key, merger)?;
-            if let Some(mut folders) = folders.filter(|_| has_records) {
+            if self.makes_pieces {
+                self.outbox.send(Cell {
+                    number,
+                    object: Some(as_piece(number, spills, summary, pages, body)),
+                    summary: None,
+                })?;
+            } else if let Some(mut folders) = folders.filter(|_| has_records) {
                 folders.add(summary, pages, true)?;
             } else {
                 let payload = pages.into_payload();
@@ -219,7 +240,11 @@ impl PartWriter {
                     self.budget.codec_bytes(),
                     pages,
                 );
-                Sink::Table(Box::new(encoder.map_err(table_stop)?))
+                let mut encoder = Box::new(encoder.map_err(table_stop)?);
+                if self.makes_pieces {
+                    encoder.make_piece();
+                }
+                Sink::Table(encoder)
             }
             None => {
                 let file = Compressor::new(self.form.compression(), pages).map_err(io_stop)?;
@@ -243,6 +268,25 @@ fn described(mut summary: Summary, payload: &Payload) -> Summary {
     summary
 }
 
+/// The piece of `cell` that follows so many `spills`, and has its `body` there in `pages`.
+fn as_piece(
+    cell: u32,
+    spills: u32,
+    mut summary: Summary,
+    mut pages: PageWriter,
+    body: Range<u64>,
+) -> Payload {
+    summary.clip(KEY_BYTES);
+    let ends = [body.start, body.end, u64::MAX].map(|end| end.min(pages.bytes() as u64) as usize);
+    let thirds = pages.take_payloads(&ends).try_into();
+    piece(
+        cell,
+        spills,
+        summary,
+        thirds.expect("there is one for each end"),
+    )
+}
+
 /// Fails if the next record of `merger`, which starts a file, comes before `last_key`. The commit's
 /// proof has only the first [`KEY_BYTES`] of both keys, so it is here that they are compared whole.
 fn check_seam<S, B>(layout: &Layout, last_key: &[u8], merger: &mut Merger<S, B>) -> Result<(), Stop>
@@ -259,14 +303,14 @@ where
 }
 
 impl Part {
-    /// Ends the file. Gives what its records add up to, and the pages that end with it.
-    fn finish(mut self) -> Result<(Summary, PageWriter), Stop> {
-        let pages = match self.sink {
-            Sink::Records(file) => file.finish().map_err(io_stop)?,
-            Sink::Table(encoder) => encoder.finish().map_err(table_stop)?,
+    /// Ends the file. Gives what its records add up to, the pages that end with it, and where its body lies if it is a piece.
+    fn finish(mut self) -> Result<(Summary, PageWriter, Range<u64>), Stop> {
+        let (pages, body) = match self.sink {
+            Sink::Records(file) => (file.finish().map_err(io_stop)?, 0..u64::MAX),
+            Sink::Table(encoder) => encoder.finish_piece().map_err(table_stop)?,
         };
         self.summary.encoded = Some(Box::new(self.encoded));
-        Ok((self.summary, pages))
+        Ok((self.summary, pages, body))
     }
 
     /// Accounts for the record that has `key` and `payload`, and unless it is dropped, writes it as
@@ -317,6 +361,7 @@ mod tests {
         let layout = Layout::Rows { rows };
         let (uploads, _queue) = mpsc::unbounded_channel();
         let writer = PartWriter {
+            makes_pieces: false,
             job: JobId([0; 6]),
             layout,
             form: Form::default(),

@@ -1,7 +1,7 @@
 //! What a failed request means for the job, which depends on what was asked for.
 
 use skysort_core::budget::Budget;
-use skysort_core::names::Series;
+use skysort_core::names::{Series, cell_of_piece};
 use skysort_core::task::Stop;
 
 use crate::store::StoreError;
@@ -9,6 +9,10 @@ use crate::store::StoreError;
 /// What to do about a failure to read or write something whose loss this worker cannot make good.
 pub fn store_stop(error: StoreError) -> Stop {
     match error {
+        // The upload of a file has read one of its pieces.
+        StoreError::Damaged(ref url, _) if let Some(cell) = cell_of_piece(url) => {
+            intermediate_stop(Series::Pieces, cell)(error)
+        }
         StoreError::Unavailable(_) | StoreError::Dead(..) => Stop::Wait(error.to_string()),
         StoreError::Refused(..) => Stop::Halt(error.to_string()),
         StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..) => {

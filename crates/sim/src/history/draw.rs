@@ -181,6 +181,16 @@ impl Script {
         script
     }
 
+    /// One of the other scripts, with files that take several pieces each.
+    pub fn draw_joined(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(16)));
+        let draws = [Self::draw, Self::draw, Self::draw_table, Self::draw_dead];
+        let mut script = dice.pick(draws)(seed);
+        script.scenario.bytes = script.scenario.bytes.max(200_000_000);
+        script.scenario.file_bytes = Some(dice.pick([70_000_000, 150_000_000]));
+        script
+    }
+
     /// The script of [`draw`](Self::draw), with the default number of scratch buckets.
     pub fn draw_scattered(seed: u64) -> Self {
         let mut script = Self::draw(seed);

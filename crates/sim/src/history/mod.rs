@@ -65,11 +65,13 @@ pub enum Family {
     Relayed,
     /// A billed history with such drivers.
     RelayedBilled,
+    /// A plain history, or a table's or one with dead homes, whose files are larger than a worker's memory.
+    Joined,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 11] = [
+    pub const ALL: [(&str, Self); 12] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -81,6 +83,7 @@ impl Family {
         ("split", Self::Split),
         ("relayed", Self::Relayed),
         ("relayed-billed", Self::RelayedBilled),
+        ("joined", Self::Joined),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -90,7 +93,7 @@ impl Family {
             Self::Table | Self::Queued => 100,
             Self::Misread | Self::Scattered | Self::Garbled | Self::Dead | Self::Split => 400,
             Self::Billed => 40,
-            Self::Relayed => 200,
+            Self::Relayed | Self::Joined => 200,
             Self::RelayedBilled => 20,
         }
     }
@@ -109,6 +112,7 @@ impl Family {
             Self::Split => Script::draw_split(seed),
             Self::Relayed => Script::draw(seed).relayed(seed),
             Self::RelayedBilled => Script::draw_billed(seed).relayed(seed),
+            Self::Joined => Script::draw_joined(seed),
         };
         play(seed, script)
     }

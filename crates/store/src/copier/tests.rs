@@ -9,7 +9,7 @@ use skysort_core::names::{JobId, Scratch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::*;
-use crate::{Backend, Condition, Crc, Download, Head, Page, Payload, Query, Stores};
+use crate::{Backend, Condition, Copied, Download, Head, Page, Payload, Query, Stores};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -24,9 +24,9 @@ impl Backend for SlowCopies {
         Ok("id".to_owned())
     }
 
-    async fn copy_part(&self, _: &str, _: &str, _: PartCopy<'_>) -> Result<Option<Crc>, Fault> {
+    async fn copy_part(&self, _: &str, _: &str, _: PartCopy<'_>) -> Result<Copied, Fault> {
         sleep_until(self.copied_at).await;
-        Ok(None)
+        Ok(Copied::default())
     }
 
     async fn abort_upload(&self, _: &str, id: &str) -> Result<(), Fault> {

@@ -24,6 +24,7 @@ use write::{put, sync_folder};
 
 use super::{
     Backend, Body, Condition, Download, Fault, Head, Object, OpenUpload, Page, Payload, Query,
+    SentPiece,
 };
 
 const REMOVALS_AT_ONCE: usize = 8;
@@ -123,7 +124,8 @@ impl Backend for Files {
         &self,
         name: &str,
         id: &str,
-        (_, payload): (&str, &Payload),
+        _: &[SentPiece],
+        payload: &Payload,
         condition: &Condition,
     ) -> Result<String, Fault> {
         let (path, id) = (self.root.join(name), id.to_owned());

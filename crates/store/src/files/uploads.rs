@@ -1,14 +1,14 @@
 //! Uploads to a local folder. Each is a temporary file, which anyone can delete to abort it.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::path::Path;
 
 use tempfile::{NamedTempFile, TempPath};
 
-use super::write::{create_folder, fill, settle, temporary};
+use super::write::{check, create_folder, fill, settle, temporary};
 use super::{TEMPORARY, lasting_folders, unless_gone};
-use crate::{Condition, OpenUpload, Payload};
+use crate::{Condition, OpenUpload, Payload, Slot};
 
 /// Gives the id of a new upload of `path`, which is its file's name.
 pub(super) fn open(path: &Path) -> io::Result<String> {
@@ -17,8 +17,11 @@ pub(super) fn open(path: &Path) -> io::Result<String> {
     Ok(file.file_name().unwrap_or_default().display().to_string())
 }
 
-pub(super) fn send(path: &Path, id: &str, payload: &Payload) -> io::Result<()> {
-    let mut file = File::options().write(true).open(path.with_file_name(id))?;
+pub(super) fn send(path: &Path, slot: &Slot, payload: &Payload) -> io::Result<()> {
+    let mut file = File::options()
+        .write(true)
+        .open(path.with_file_name(&slot.upload))?;
+    file.seek(SeekFrom::Start(slot.offset))?;
     fill(&mut file, &payload.chunks, payload.durable)
 }
 
@@ -28,6 +31,7 @@ pub(super) fn complete(
     payload: &Payload,
     condition: &Condition,
 ) -> io::Result<String> {
+    check(path, condition)?;
     let upload = path.with_file_name(id);
     let file = NamedTempFile::from_parts(File::open(&upload)?, TempPath::try_from_path(upload)?);
     settle(file, path, payload, condition)

@@ -19,16 +19,26 @@ use crate::{Condition, Payload};
 /// Stores an object and its label, and returns its ETag.
 pub(super) fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::Result<String> {
     let folder = path.parent().expect("an object is in a folder");
+    check(path, condition)?;
     match condition {
-        Condition::Matches(etag) if *etag != etag_of(&fs::metadata(path)?) => {
-            return Err(ErrorKind::AlreadyExists.into());
-        }
         Condition::Matches(_) => {}
-        Condition::InUpload(id) => return uploads::send(path, id, payload).map(|()| id.clone()),
+        Condition::InUpload(slot) => {
+            return uploads::send(path, slot, payload).map(|()| slot.upload.clone());
+        }
         Condition::Absent | Condition::Any => create_folder(folder)?,
     }
     let file = write_temporary(path, &payload.chunks, payload.durable)?;
     settle(file, path, payload, condition)
+}
+
+/// Fails if `condition` demands another version of the file than is at `path`.
+pub(super) fn check(path: &Path, condition: &Condition) -> io::Result<()> {
+    match condition {
+        Condition::Matches(etag) if *etag != etag_of(&fs::metadata(path)?) => {
+            Err(ErrorKind::AlreadyExists.into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Gives the `file` that holds `payload` its label and its name, and returns its ETag.

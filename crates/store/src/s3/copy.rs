@@ -14,7 +14,7 @@ use super::fault::{fault, incomplete};
 use super::list::ReplyHeaders;
 use super::{LABEL, S3, checksum};
 use crate::location::Address;
-use crate::{Condition, Crc, Fault, OpenUpload, PartCopy, Payload};
+use crate::{Condition, Copied, Fault, OpenUpload, PartCopy, Payload, SentPiece};
 
 impl S3 {
     /// Opens an upload for copies, or one that is to become an object like `payload`.
@@ -63,7 +63,8 @@ impl S3 {
         &self,
         name: &str,
         id: &str,
-        (part, payload): (&str, &Payload),
+        pieces: &[SentPiece],
+        payload: &Payload,
         condition: &Condition,
     ) -> Result<String, Fault> {
         let (if_none_match, if_match) = condition.headers();
@@ -75,8 +76,13 @@ impl S3 {
             }
         };
         let crc = checksum::text(payload.crc32);
-        let part = CompletedPart::builder().part_number(1).e_tag(part);
-        let parts = CompletedMultipartUpload::builder().parts(part.checksum_crc32(&crc).build());
+        let part = |(piece, number): (&SentPiece, i32)| {
+            let part = CompletedPart::builder().part_number(number);
+            let crc = checksum::text(piece.crc32);
+            part.e_tag(&piece.etag).checksum_crc32(crc).build()
+        };
+        let parts = Vec::from_iter(pieces.iter().zip(1..).map(part));
+        let parts = CompletedMultipartUpload::builder().set_parts(Some(parts));
         let reply = self
             .client
             .complete_multipart_upload()
@@ -119,7 +125,7 @@ impl S3 {
         name: &str,
         id: &str,
         part: PartCopy<'_>,
-    ) -> Result<Option<Crc>, Fault> {
+    ) -> Result<Copied, Fault> {
         let Address::S3 { bucket, key } = &part.source.0 else {
             return Err(Fault::Refused("it is not in S3".to_owned()));
         };
@@ -142,7 +148,10 @@ impl S3 {
             .await
             .map_err(fault("s3:GetObject on the source, or s3:PutObject"))?;
         let copy = reply.copy_part_result.ok_or_else(incomplete)?;
-        Ok(checksum::parse([copy.checksum_crc64_nvme(), None, None]))
+        Ok(Copied {
+            crc: checksum::parse([copy.checksum_crc64_nvme(), copy.checksum_crc32(), None]),
+            etag: copy.e_tag,
+        })
     }
 
     pub(super) async fn list_multipart_uploads(

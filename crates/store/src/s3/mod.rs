@@ -27,8 +27,8 @@ use signed::{Address, Sender};
 use tokio::sync::OnceCell;
 
 use super::{
-    Backend, Condition, Crc, Download, Fault, Head, OpenUpload, Page, Part, PartCopy, Payload,
-    Query, Version,
+    Backend, Condition, Copied, Download, Fault, Head, OpenUpload, Page, Part, PartCopy, Payload,
+    Query, SentPiece, Version,
 };
 use crate::aws::{self, SdkConfig};
 use crate::http::Tuning;
@@ -209,19 +209,15 @@ impl Backend for S3 {
         &self,
         name: &str,
         id: &str,
-        part: (&str, &Payload),
+        pieces: &[SentPiece],
+        payload: &Payload,
         condition: &Condition,
     ) -> Result<String, Fault> {
-        self.complete_multipart_upload(name, id, part, condition)
+        self.complete_multipart_upload(name, id, pieces, payload, condition)
             .await
     }
 
-    async fn copy_part(
-        &self,
-        name: &str,
-        id: &str,
-        part: PartCopy<'_>,
-    ) -> Result<Option<Crc>, Fault> {
+    async fn copy_part(&self, name: &str, id: &str, part: PartCopy<'_>) -> Result<Copied, Fault> {
         self.upload_part_copy(name, id, part).await
     }
 

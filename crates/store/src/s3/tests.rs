@@ -213,7 +213,7 @@ async fn an_error_inside_a_200_does_not_pass_for_a_completion() {
     let answers = ["InvalidPart", "InternalError"].map(|code| (200, "", error(code)));
     let (folder, _) = serve(answers.into()).await;
     let payload = Vec::new().into();
-    let complete = || folder.complete_upload("a", "id", ("e", &payload), &Condition::Absent);
+    let complete = || folder.complete_upload("a", "id", &[], &payload, &Condition::Absent);
     assert!(matches!(complete().await, Err(Fault::Missing)));
     assert!(matches!(complete().await, Err(Fault::Unanswered(_))));
 }

@@ -13,7 +13,7 @@ use http_body_util::StreamBody;
 use super::fault::{denial, fault, incomplete};
 use super::signed::{read_refusal, text};
 use super::{LABEL, S3, checksum, encryption};
-use crate::{Condition, Fault, Payload, Version};
+use crate::{Condition, Fault, Payload, Slot, Version};
 
 /// A body is handed over in pieces of at most this size, so that its progress shows even on a slow
 /// link.
@@ -59,8 +59,11 @@ impl S3 {
         ];
         let (query, headers) = match condition {
             // The upload has the rest.
-            Condition::InUpload(id) => (
-                format!("?partNumber=1&uploadId={}", query::fmt_string(id)),
+            Condition::InUpload(Slot { upload, number, .. }) => (
+                format!(
+                    "?partNumber={number}&uploadId={}",
+                    query::fmt_string(upload)
+                ),
                 &headers[..5],
             ),
             _ => (String::new(), &headers[..]),

@@ -52,4 +52,4 @@ pub(crate) use read::{
 pub use target::{Fitted, decimal_storage, named_as_partition, target};
 pub(crate) use target::{check_new_name, has_local_times, paths_in_target, type_in_target};
 pub(crate) use twins::check_twins;
-pub(crate) use write::Encoder;
+pub(crate) use write::{Encoder, footer_of};

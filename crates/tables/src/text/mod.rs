@@ -36,7 +36,7 @@ pub(crate) use align::align;
 pub(crate) use decoder::Decoder;
 pub use duplicates::Duplicates;
 pub(crate) use earlier::are_lines;
-pub(crate) use encoder::Encoder;
+pub(crate) use encoder::{Encoder, head};
 pub(crate) use guess::is_whole;
 pub(crate) use head::Head;
 pub(crate) use infer::{ALL_EMPTY, infer};

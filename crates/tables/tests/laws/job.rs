@@ -187,6 +187,7 @@ impl Sorted {
     pub fn into_input(self, number: usize) -> Input {
         let path = format!("part-{number:012}-00000000.parquet");
         let file = manifest::File {
+            pieces: Vec::new(),
             path: path.clone(),
             partition: Vec::new(),
             bytes: 0,

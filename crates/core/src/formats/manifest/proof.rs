@@ -68,6 +68,8 @@ struct Sums {
     /// How many of the files the manifest lists, and their size.
     files: u64,
     bytes: u64,
+    /// Whether any of them lists its pieces.
+    has_pieces: bool,
 }
 
 /// Stands for some files, in the search for a group that is divided without need.
@@ -93,6 +95,7 @@ impl Sums {
         self.dropped_nulls = self.dropped_nulls.saturating_add(other.dropped_nulls);
         self.files = self.files.saturating_add(other.files);
         self.bytes = self.bytes.saturating_add(other.bytes);
+        self.has_pieces |= other.has_pieces;
         self
     }
 }
@@ -174,6 +177,7 @@ impl Expected {
             if self.is_plain() || part.totals.records > 0 {
                 let entry = self.file(name, part);
                 (own.files, own.bytes) = (1, entry.bytes);
+                own.has_pieces = !entry.pieces.is_empty();
                 entries.push(entry);
             }
             sums = sums.plus(&own);
@@ -212,7 +216,7 @@ impl Expected {
         )?;
         let head = Manifest {
             format: match self.form.compression() {
-                _ if self.form.table().is_some() => TABLE_FORMAT,
+                _ if self.form.table().is_some() || sums.has_pieces => TABLE_FORMAT,
                 Compression::None if self.is_plain() => PLAIN_FORMAT,
                 Compression::None => ENCODED_FORMAT,
                 _ => COMPRESSED_FORMAT,
@@ -345,7 +349,8 @@ impl Expected {
             checksum: part.totals.checksum,
             first_values: self.values(&part.first_key),
             last_values: self.values(&part.last_key),
-            crc32: part.encoded.map(|encoded| encoded.crc32),
+            crc32: part.encoded.as_ref().map(|encoded| encoded.crc32),
+            pieces: part.encoded.map_or(Vec::new(), |encoded| encoded.pieces),
             first_key: part.first_key,
             last_key: part.last_key,
         }

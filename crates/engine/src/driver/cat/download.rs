@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use futures::{Stream, StreamExt, stream};
-use skysort_core::formats::manifest::File;
 use skysort_core::records::{Layout, Summary};
+use skysort_core::table::Table;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::held::Held;
+use super::wanted::Wanted;
 use crate::driver::verify::{compare, compare_bytes};
 use crate::error::{ErrorKind, Result};
-use crate::store::{END, Rereads, Store};
+use crate::store::{END, Rereads, Store, StoreError};
 
 /// The size of one read. At 80 ms a round trip, one stream of these carries up to 100 MB/s.
 const CHUNK_BYTES: u64 = 8 << 20;
@@ -54,10 +55,10 @@ fn chunk_bytes(layout: Option<Layout>) -> u64 {
     layout.map_or(CHUNK_BYTES, |layout| layout.fit(CHUNK_BYTES))
 }
 
-fn ranges(layout: Option<Layout>, file: &File) -> impl Iterator<Item = Range<u64>> + use<> {
+fn ranges(layout: Option<Layout>, wanted: &Wanted) -> impl Iterator<Item = Range<u64>> + use<> {
     let step = chunk_bytes(layout);
-    let end = file.bytes;
-    let starts = (0..end).step_by(step as usize);
+    let end = wanted.range.end;
+    let starts = wanted.range.clone().step_by(step as usize);
     starts.map(move |start| start..end.min(start + step))
 }
 
@@ -65,11 +66,11 @@ fn ranges(layout: Option<Layout>, file: &File) -> impl Iterator<Item = Range<u64
 pub(super) fn read_ahead(
     store: &Store,
     layout: Option<Layout>,
-    files: &[File],
+    files: &[Wanted],
 ) -> impl Stream<Item = Result<Chunk>> + Unpin {
     let chunks = files
         .iter()
-        .flat_map(move |file| ranges(layout, file).map(|range| (file.path.clone(), range)));
+        .flat_map(move |it| ranges(layout, it).map(|range| (it.file.path.clone(), range)));
     let read = move |(name, range): (String, Range<u64>)| {
         let store = store.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
@@ -81,23 +82,39 @@ pub(super) fn read_ahead(
     joined.map(|joined| joined.map_err(|panic| ErrorKind::Io.error(panic))?)
 }
 
-/// The bytes of `file`, which are the next of the `chunks`. If they differ from the manifest they
+/// The `wanted` bytes, which are the next of the `chunks`, as a file. If they differ from the manifest they
 /// may have been damaged on the way, so the file is read again, in one request.
 pub(super) async fn gather(
     store: &Store,
-    layout: Option<Layout>,
-    file: &File,
+    (layout, table): (Option<Layout>, Option<&Table>),
+    wanted: &Wanted,
     chunks: impl Stream<Item = Result<Chunk>> + Unpin,
 ) -> Result<Held> {
+    let file = &wanted.file;
     let check = |evidence: &Evidence| {
+        let crc32 = evidence.crc.clone().finalize();
+        if let Some(listed) = wanted.crc32 {
+            let cause = "some of its pieces differ from the manifest".to_owned();
+            let damage = StoreError::Damaged(store.url(&file.path), cause);
+            return if crc32 == listed {
+                Ok(())
+            } else {
+                Err(damage.into())
+            };
+        }
         if layout.is_some() {
             compare(store, file, &evidence.summary)?;
         }
-        compare_bytes(store, file, evidence.crc.clone().finalize())
+        compare_bytes(store, file, crc32)
     };
-    let mut held = Held::new(store.url(&file.path));
+    let [head, footer] = wanted.surroundings(store, table).await?;
+    let begin = || {
+        let mut held = Held::new(store.url(&file.path));
+        held.push(head.clone()).map(|()| held)
+    };
+    let mut held = begin()?;
     let mut evidence = Evidence::default();
-    let mut chunks = chunks.take(ranges(layout, file).count());
+    let mut chunks = chunks.take(ranges(layout, wanted).count());
     while let Some(chunk) = chunks.next().await {
         chunk?.append_to(&mut held, &mut evidence)?;
     }
@@ -107,15 +124,17 @@ pub(super) async fn gather(
             return Err(error);
         }
         tracing::warn!(%error, "reading the file again");
-        held = Held::new(store.url(&file.path));
+        held = begin()?;
         evidence = Evidence::default();
-        let mut reader = store.open(&file.path, 0..END, None).await?;
+        let range = wanted.crc32.map_or(0..END, |_| wanted.range.clone());
+        let mut reader = store.open(&file.path, range, None).await?;
         while let size @ 1.. = reader.remaining().min(chunk_bytes(layout)) {
             let mut bytes = vec![0; size as usize];
             reader.read_exact(&mut bytes).await?;
             Chunk::new(layout, bytes).append_to(&mut held, &mut evidence)?;
         }
     }
+    held.push(footer)?;
     Ok(held)
 }
 

@@ -33,6 +33,9 @@ impl Held {
     }
 
     pub fn push(&mut self, chunk: Vec<u8>) -> io::Result<()> {
+        if chunk.is_empty() {
+            return Ok(());
+        }
         let start = self.end();
         self.ranges.push(start..start + chunk.len() as u64);
         if self.end() <= self.memory_bytes {

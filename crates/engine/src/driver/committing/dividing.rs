@@ -30,6 +30,8 @@ const RECEIPT_TRAFFIC_BYTES: f64 = 400.0;
 /// A generous bound on what a part takes of a worker's memory: its line of the listing, its
 /// receipt, and its entry in the manifest, each both parsed and as text.
 const PART_MEMORY_BYTES: u64 = 4000;
+/// What the list of its pieces adds to that, if it is joined.
+const PIECES_MEMORY_BYTES: u64 = 12_000;
 /// A worker's link must save this much time to make up for the invocations. Simulated, the two ways
 /// are level at a little over 1,500 parts (journal/checking-the-parts.md).
 const DELEGATION_S: f64 = 0.4;
@@ -341,7 +343,8 @@ impl Committer<'_> {
             false => KEY_BYTES,
         };
         // Two keys in hexadecimal, in the receipt and in the manifest, each parsed and as text.
-        PART_MEMORY_BYTES + 32 * key_bytes as u64
+        let listed_pieces = u64::from(self.job.plan.joins()) * PIECES_MEMORY_BYTES;
+        PART_MEMORY_BYTES + 32 * key_bytes as u64 + listed_pieces
     }
 }
 

@@ -140,7 +140,8 @@ impl Output {
             );
         }
         let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
-        parts.takes_unlabelled = true;
+        // Only labels say where the pieces of a file lie.
+        parts.takes_unlabelled = !job.plan.joins();
         parts.load_editions(stored.generation).await?;
         if !parts.load_receipts(Keep::Receipts).await? && job.form.partitioned().is_some() {
             parts.find_files().await?;

@@ -107,11 +107,12 @@ impl LastMerge<'_> {
         Ok(proofs.try_any(std::future::ready).await? || self.counts_too_few().await?)
     }
 
-    /// Whether the cuts show that one of `cells` keeps a record.
+    /// Whether the cuts show that one of `parts` keeps a record.
     ///
     /// Unless ties are ignored, a cell has the first record after its last cut. An earlier cell takes
     /// that, or makes it a duplicate, only if it is tied to the record at the first cut.
-    async fn keeps_a_record(&self, cells: Range<u32>) -> Result<bool> {
+    async fn keeps_a_record(&self, parts: Range<u32>) -> Result<bool> {
+        let cells = self.group.cells_of(parts);
         let (start, end) = tokio::try_join!(self.cut(cells.start), self.cut(cells.end))?;
         let Some((start, end)) = start.zip(end).filter(|(a, b)| a.point != b.point) else {
             return Ok(false);
@@ -134,7 +135,9 @@ impl LastMerge<'_> {
         let Some(table) = self.job.form.partitioned() else {
             return Ok(false);
         };
-        let (Some(start), Some(end)) = tokio::try_join!(self.cut(cell), self.cut(cell + 1))? else {
+        let cuts = self.group.cells_of(cell..cell + 1);
+        let (Some(start), Some(end)) = tokio::try_join!(self.cut(cuts.start), self.cut(cuts.end))?
+        else {
             return Ok(false);
         };
         let stored = BTreeSet::from_iter(

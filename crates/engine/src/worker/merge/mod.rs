@@ -104,6 +104,7 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let points = Vec::from_iter(cuts.iter().map(|cut| cut.point));
     let Group {
         target,
+        pieces,
         longest_bytes,
         ..
     } = *group;
@@ -124,9 +125,15 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
         for (number, &cut) in cells.zip(&points[1..]) {
             let advance = |bytes| outbox.advance(bytes);
             outbox.send(match &mut writer {
-                None => write_plain(layout, &pool, number, |out| {
-                    merger.fill(out, cut).inspect(|&it| advance(it as u64))
-                })?,
+                None => {
+                    let cell = write_plain(layout, &pool, number, |out| {
+                        merger.fill(out, cut).inspect(|&it| advance(it as u64))
+                    })?;
+                    match pieces {
+                        Some(_) => cell.into_piece(),
+                        None => cell,
+                    }
+                }
                 Some(writer) => {
                     let name = target.series.name(job, number);
                     let records = (&mut merger, cut);

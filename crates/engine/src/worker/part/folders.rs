@@ -10,10 +10,21 @@ use crate::worker::cell::{PageWriter, label};
 use crate::worker::outbox::{Outbox, PartFile};
 
 /// Small files share pages, and are handed over together once they are this many, or this large.
-const BATCH_FILES: usize = 64;
+pub(in crate::worker) const BATCH_FILES: usize = 64;
 const BATCH_BYTES: usize = 1 << 20;
 /// The receipt of a cell must fit in a worker's reply.
 const MOST_FILES: usize = 20_000;
+
+/// Fails if a cell that has so many `files` may have no more, such as one in `folder`.
+pub(in crate::worker) fn check_count(files: usize, folder: &str) -> Result<(), Stop> {
+    if files < MOST_FILES {
+        return Ok(());
+    }
+    Err(Stop::Abort(format!(
+        "{MOST_FILES} partitions, up to {folder}, together have no more rows than one file should. \
+         Give --partition-by a column with fewer values, or pass a smaller --file-size"
+    )))
+}
 
 pub(super) struct Folders<'a> {
     table: &'a Table,
@@ -55,6 +66,11 @@ impl<'a> Folders<'a> {
         is_open
     }
 
+    /// The folder of the row that has `key`.
+    pub fn name_of(&self, key: &[u8]) -> Result<String, Stop> {
+        self.table.folder(key).map_err(Stop::Abort)
+    }
+
     /// Takes the file that `pages` end with. Gives the pages for the next, unless it `is_last`.
     pub fn add(
         &mut self,
@@ -62,13 +78,8 @@ impl<'a> Folders<'a> {
         mut pages: PageWriter,
         is_last: bool,
     ) -> Result<PageWriter, Stop> {
-        let folder = self.table.folder(&summary.first_key).map_err(Stop::Abort)?;
-        if self.sent.len() + self.batch.len() == MOST_FILES {
-            return Err(Stop::Abort(format!(
-                "{MOST_FILES} partitions, up to {folder}, together have no more rows than one file should. \
-                 Give --partition-by a column with fewer values, or pass a smaller --file-size"
-            )));
-        }
+        let folder = self.name_of(&summary.first_key)?;
+        check_count(self.sent.len() + self.batch.len(), &folder)?;
         self.batch
             .push(((folder + &self.name, summary), pages.bytes()));
         if is_last || self.batch.len() == BATCH_FILES || pages.bytes() >= BATCH_BYTES {

@@ -8,11 +8,13 @@ mod chunk;
 mod codec;
 mod dictionary;
 mod footer;
+mod joined;
 mod page;
 mod sink;
 mod statistics;
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parquet::errors::{ParquetError, Result};
@@ -22,6 +24,7 @@ use skysort_core::table::{Profile, Table};
 
 use self::chunk::{Chunk, Tools};
 use self::codec::Codec;
+pub(crate) use self::joined::footer_of;
 use self::page::Page;
 use self::sink::Sink;
 pub(super) use self::statistics::{compare_values, has_bounds};
@@ -31,6 +34,9 @@ use super::profile::{Seen, of_input};
 use super::schema::{CREATED_BY, Schema};
 use super::trim;
 use crate::Error;
+
+/// A file starts with `PAR1`.
+const MAGIC_BYTES: u64 = 4;
 
 /// About what DuckDB writes: readers work on row groups in parallel, and skip them by statistics.
 const GROUP_ROWS: usize = 120_000;
@@ -146,12 +152,11 @@ impl<W: Write + Send> Encoder<W> {
             + pages / groups * WAITING_PAGE_BYTES
     }
 
-    pub fn finish(mut self) -> std::result::Result<W, Error> {
+    /// Also gives where the row groups lie.
+    pub fn finish(mut self) -> std::result::Result<(W, Range<u64>), Error> {
         self.end_batch(true).map_err(failure)?;
-        self.file.inner_mut().hold();
-        let unbounded = footer::partly_bounded(self.file.flushed_row_groups());
-        let sink = self.file.into_inner().map_err(failure)?;
-        sink.finish(self.columns.len(), &unbounded).map_err(failure)
+        let body = MAGIC_BYTES..self.file.bytes_written() as u64;
+        Ok((close(self.file).map_err(failure)?, body))
     }
 
     fn end_batch(&mut self, is_last: bool) -> Result<()> {
@@ -195,6 +200,14 @@ impl<W: Write + Send> Encoder<W> {
         self.group_rows = 0;
         group.close().map(drop)
     }
+}
+
+/// Writes the indexes and the footer of `file`.
+fn close<W: Write + Send>(mut file: SerializedFileWriter<Sink<W>>) -> Result<W> {
+    file.inner_mut().hold();
+    let leaves = file.schema_descr().num_columns();
+    let unbounded = footer::partly_bounded(file.flushed_row_groups());
+    file.into_inner()?.finish(leaves, &unbounded)
 }
 
 /// Rows that have been converted can always be written, so the input is never at fault.

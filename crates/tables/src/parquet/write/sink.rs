@@ -25,6 +25,10 @@ impl<W: Write> Sink<W> {
         Self { out, end: None }
     }
 
+    pub fn out(&mut self) -> &mut W {
+        &mut self.out
+    }
+
     /// Holds back all that is written from now on.
     pub fn hold(&mut self) {
         self.end = Some(Vec::new());

@@ -1,0 +1,75 @@
+# Pieces of a file
+
+A file of the result was one cell, held whole in a worker's memory. So `--file-size 1GB` needed workers of several GB, or was refused, and a table's files were silently made smaller.
+Each file also took four writes: an opening, its piece, a completion and the copy that checks it. This page is about files that are made of several cells.
+
+## The decision
+
+The last merge stores each cell as an ordinary intermediate, a *piece*. A *join* then makes the file with one multipart upload, into which the store copies the pieces.
+
+- A piece is a whole file of the result's format. Its label has its summary, and the size, CRC-32 and CRC-64 of its head, body and tail.
+  A file is the first piece's head, every body, and for Parquet a footer that is made from the pieces' own. CRCs can be joined, so the joiner knows the file's label and checksums without reading a record.
+- The joiner hands that file to the code that stores any part. Its payload names ranges of objects where another holds bytes, and only the sending differs.
+  So one worker opens and ends each upload, and editions, revocation, the check and the commit are as before.
+- A copied piece counts only if the store gives its CRC-32. Otherwise the worker reads, checks and sends the bytes itself. So it is on MinIO, on moto, in a local folder, and for pieces under 5 MiB.
+- The CRC of that copy speaks of the source. So the finished file is copied once more for its CRC-64, as every part is.
+
+## What faults do
+
+| fault | what happens |
+| --- | --- |
+| a merger dies | Its stored pieces stay. It costs the cell that was under way. |
+| a twin of a merger | A piece is created only if it is absent, and both write the same bytes. |
+| a late piece | It is an intermediate, so it cannot enter a file. The clean-up deletes it. |
+| a joiner dies | Its upload stays open until the commit aborts it. The next joiner looks for the file, and checks it by a copy if it is there. No record is merged again. |
+| a twin of a joiner | Each has an upload of its own. One completion wins by `If-None-Match`, and the other upload is aborted. |
+| a lost reply | A piece of an upload is sent again under its number. After a completion, the joiner finds the file. |
+| a lost or damaged piece | Its copy fails or has another CRC. The joiner reads it, and has that one cell merged again. |
+| a damaged file | The check finds it, and the next edition is joined from the same pieces. |
+| a resume | Pieces and files are listed as any cells are. No upload is taken over. |
+| `cancel` | The joiner asks whether its job goes on once its upload is open, and `cancel` aborts uploads after it has stored the outcome. A late copy or completion gets a 404. |
+| a mending after the commit | Pieces are kept until the job ends, so the file is joined again. A piece that has gone is merged again. |
+
+`tests/interop/test_joined_files.py`, the checker's `scenarios/pieces.py` and the simulator's `joined` histories try these.
+
+The design rests on what S3's reference says: an upload has up to 10,000 pieces, all but the last have 5 MiB, a range is copied only from a source over 5 MB,
+a copy can name its source's ETag, and its answer has the checksum of the kind that the upload was opened with. S3 itself was not tried. If it gave no such checksum, joins would be relayed: slower, and as safe.
+
+## Other options
+
+All were reasoned, not built. A file has N cells.
+
+| option | writes for a cell | verdict |
+| --- | --- | --- |
+| whole files, as before | 4 | It stays for small files. |
+| pieces as intermediates, joined by copies | 2 + 3/N, and the joiner's own | Chosen. |
+| mergers send their cells into one shared upload | 1 + 3/N | See below. |
+| the same, with a stored note for each piece | 2 + 3/N | It cures only the first trouble below, for as many writes as a copy. |
+| one worker streams a whole file into its upload | 1 + 3/N | A fault or a slow worker costs a file, and a span cannot be shorter than one. |
+
+The shared upload is the cheapest. An emulation of its requests gave $4.56 for $5.53 at 10 TB, and $64 for $87 at 100 TB (simulated). But:
+
+- A piece of an upload has no label, and cannot be read. When a merger dies, its stored pieces have no summary, so they are merged again, and a resume redoes them.
+- An upload's metadata is fixed when it is opened, before the file's summary is known. The commit relies on labels when records are lost.
+- A piece cannot be written conditionally. A twin replaces it, and under KMS that changes its ETag, so a completion can fail at any time.
+- Workers must agree on the upload's id, by one more record for each file.
+- No piece but the last may be under 5 MiB, and `--unique` or compression can make any cell that small. So it would need a second mechanism anyway.
+
+## Figures
+
+`skysort simulate --size 200GB --keys clickstream`, with no faults (simulated):
+
+| files | seconds | dollars |
+| --- | --- | --- |
+| 66 MB, the default | 14.5 | 0.33 |
+| 1 GB, joined, at first | 28.6 | 0.51 |
+| 1 GB, joined | 17.7 | 0.45 |
+
+The wrong guess in the second row was that a joined file could be checked as a part is. The joins' copies met the bucket's limit on writes, and a worker that has just been refused reads its part in place of copying it.
+For a gigabyte that takes 13 s. A joiner now tries its copy again.
+
+## What remains
+
+- The join waits for the whole last merge, so it adds about 5 s to a job (simulated).
+- `--keep-together` does not join. A group may not be divided between files, and the cuts do not know which of them end one.
+- Progress and reports call the join a merge.

@@ -1,0 +1,63 @@
+"""Files that are larger than their workers' memory, and so are joined from pieces."""
+
+from ..data import STANDARD
+from ..job import Job
+from ..steps import STEPS, alter, reaches, spoil
+from ..trial import Trial, scenario
+from . import tables  # noqa: F401 (so that these get no other forms)
+
+PIECES = "/pieces/"
+JOINED = r"part-"
+
+
+def _job(trial: Trial, faults: str = "") -> Job:
+    trial.start_cloud(f"--memory 64MiB --link 20MiB --copy-rate 10MiB {faults}")
+    dataset = trial.dataset(150, STANDARD)
+    return trial.job(dataset, "--workers 4 --passes 2 --file-size 50MB")
+
+
+def _was_joined(trial: Trial, job: Job) -> None:
+    trial.struck["joined"] += bool(job.history().stored(PIECES))
+
+
+@scenario(repeats=4, needs="joined")
+def joins_outlast_twins_and_late_writes(trial: Trial) -> None:
+    job = _job(trial, "--kill 10% --invoke-twice 30% --pause 10% --pause-for 4s")
+    late = "--stall 5% --slow-ack 10% --lost-reply 10% --error-in-200 10% --slow-down 10% --stall-time 3s"
+    trial.cloud.set_faults(f"{late} --fault-keys {(JOINED, PIECES)[trial.seed % 2]}")
+    job.finish()
+    _was_joined(trial, job)
+
+
+@scenario(repeats=6, needs="joined")
+def store_harms_pieces_and_joined_files(trial: Trial) -> None:
+    job = _job(trial, "--kill-after-put 10%")
+    job.record.damaged = True
+    harm, keys = (("corrupt", PIECES), ("lose", PIECES), ("corrupt", JOINED))[trial.seed % 3]
+    trial.cloud.set_faults(f"--kill-keys {JOINED} --{harm}-object 25% --damage-keys {keys}")
+    job.finish()
+    _was_joined(trial, job)
+
+
+@scenario(repeats=4, needs="joined")
+def driver_dies_among_pieces(trial: Trial) -> None:
+    job = _job(trial)
+    run = job.start("sort")
+    reaches(job, run, *((PIECES, 3), (JOINED, 1))[trial.seed % 2])
+    run.kill()
+    if trial.seed // 2 % 2:
+        trial.cloud.wait_for_workers()
+    job.finish(job.start("resume"))
+    _was_joined(trial, job)
+
+
+@scenario(repeats=3, needs="altered")
+def joined_file_is_mended_from_harmed_pieces(trial: Trial) -> None:
+    job = _job(trial)
+    run = job.start("sort", trap=STEPS["after-outcome"]())
+    run.trapped()
+    run.kill()
+    trial.cloud.wait_for_workers()
+    spoil(trial, job, trial.rng.sample(job.keys(PIECES), 4))
+    alter(trial, job, trial.rng.choice(job.keys(JOINED)), None)
+    job.finish(job.start("resume"))
