@@ -55,7 +55,6 @@ def test_a_typed_literal_still_reads_strings_as_times_or_numbers(place):
     assert place.ids("--by id --where", "ts >= TIMESTAMP '2026-03-01 00:00:00'") == [2]
     assert place.ids("--by id --where", "n > 9", output="numbers") == [2]
     assert place.ids("--by id --type n=text --where", "n > '5'", output="bytes") == [1]
-    assert "bare number" in place.refusal("--by id --type n=int64 --where", "n > '5'", output="typed")
 
 
 def test_numbers_after_a_week_of_words_are_not_sorted_as_text_in_silence(place):

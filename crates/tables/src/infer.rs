@@ -291,6 +291,7 @@ fn infer_mixed(
         .pruning
         .retain(|name| stored.table.pruning.contains(name));
 
+    table.schema.local_times = stored.table.schema.local_times;
     table.schema.strings = stored.table.schema.strings;
     table.schema.dropped_from_strings = stored.table.schema.dropped_from_strings;
     let [text_bytes, stored_bytes] =

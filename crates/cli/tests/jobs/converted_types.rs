@@ -194,9 +194,10 @@ fn a_week_of_fractions_as_strings_merges_with_doubles_as_the_error_says() {
             convert("strings", "--type x=text");
             convert("doubles", "");
             let merge = world.run(&format!("sort strings doubles both --by {by}"));
-            merge.fails(1, &["convert both again with --type 'x=double'"]);
-            convert("again", "--type x=double");
-            let merge = world.run(&format!("sort again doubles both --by {by}"));
+            merge.fails(1, &["--type 'x=double'"]);
+            let merge = world.run(&format!(
+                "sort strings doubles both --by {by} --to parquet --type x=double"
+            ));
             merge.ok();
             assert_eq!(type_of_x(&world, "both"), "Float64");
             assert_eq!(ids(&world, "both").len(), 4);

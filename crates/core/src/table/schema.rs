@@ -30,6 +30,10 @@ pub struct Schema {
     /// The names of the given types that are paths into JSON objects, since no column had them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub nested_types: Vec<String>,
+    /// The columns that `--type` makes timestamps of, and that a sampled Parquet file or the table has without a zone.
+    /// Strings of Parquet that join them get none either.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub local_times: Vec<String>,
     /// The columns of delimited text that some of its files lack.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sparse_columns: Vec<String>,

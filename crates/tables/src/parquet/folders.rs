@@ -313,7 +313,7 @@ fn record(value: Option<&str>) -> Vec<u8> {
 
 /// A folder column as Parquet has it.
 pub(crate) struct Typed {
-    field: TypePtr,
+    pub(super) field: TypePtr,
     /// Nothing if `field` is the files' own, which has integers of some size or floats of 32 bits.
     converter: Option<Converter>,
 }
@@ -338,7 +338,7 @@ impl Typed {
         matches!(Meaning::of(&self.field), Meaning::Bytes | Meaning::Null)
     }
 
-    fn datum(&mut self, value: Option<&str>) -> std::result::Result<Vec<u8>, Error> {
+    pub(super) fn datum(&mut self, value: Option<&str>) -> std::result::Result<Vec<u8>, Error> {
         if let Some(converter) = &mut self.converter {
             let row = converter.convert(&record(value))?;
             return Ok(row.expect("text is converted")[ID_BYTES..].to_vec());

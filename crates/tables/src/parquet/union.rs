@@ -129,7 +129,7 @@ fn blame<'a>(
         let theirs = earlier.hints.hollow(&earlier.schema).ok()?;
         let fault = Uniter::default().unite(&theirs, root, Place::ROOT).err()?;
         let has_result = job_of(earlier.file).or(job_of(file)).is_some();
-        let fault = match way_on(&theirs, root).filter(|_| has_result) {
+        let fault = match way_on(&theirs, root, has_result) {
             Some(advice) => Fault::Refused(format!("{fault}. {advice}")),
             None => fault,
         };
@@ -158,8 +158,9 @@ pub(super) fn disagreement(column: &str, a: impl Display, b: impl Display) -> Fa
     ))
 }
 
-/// How to merge results with the roots `a` and `b`, if converting text gave a column two types.
-fn way_on(a: &Type, b: &Type) -> Option<String> {
+/// The `--type` with which files that have the roots `a` and `b` can be merged, if there is one. If either `is_result`, its
+/// text may be converted again.
+fn way_on(a: &Type, b: &Type, is_result: bool) -> Option<String> {
     let both = |ours: &TypePtr| {
         let theirs = b.get_fields().iter().find(|it| it.name() == ours.name())?;
         let place = Place {
@@ -170,7 +171,7 @@ fn way_on(a: &Type, b: &Type) -> Option<String> {
             .then(|| [ours.clone(), theirs.clone()])
     };
     let [ours, theirs] = a.get_fields().iter().find_map(both)?;
-    let name = ours.name().replace('\'', r"'\''");
+    let name = ours.name();
     let shared = match [&ours, &theirs]
         .map(|it| column_type(it).filter(|it| !matches!(it, ColumnType::Text | ColumnType::Json)))
     {
@@ -185,6 +186,21 @@ fn way_on(a: &Type, b: &Type) -> Option<String> {
             .and_then(|(a, b)| a.widen(b))
             .unwrap_or(ColumnType::Text),
     };
+    let is_string = |it: &Type| logical(it) == Some(LogicalType::String);
+    if shared != ColumnType::Text && (is_string(&ours) || is_string(&theirs)) {
+        let or_text = match shared {
+            ColumnType::Int64 => format!(
+                ", or {} to write the integers as strings",
+                word!("{name}=text")
+            ),
+            _ => String::new(),
+        };
+        return Some(format!(
+            "Or pass --to parquet with --type {} to read the strings so{or_text}",
+            word!("{name}={shared}")
+        ));
+    }
+    is_result.then_some(())?;
     // Only its values give a column of timestamps a zone.
     let how = match is_utc(&ours) || is_utc(&theirs) {
         true => "sort all that text in one job",

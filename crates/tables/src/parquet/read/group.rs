@@ -1,5 +1,7 @@
 //! Turning one row group into rows.
 
+use std::collections::BTreeMap;
+
 use skysort_core::records::{Pen, Row};
 use skysort_core::table::Table;
 
@@ -14,7 +16,7 @@ use super::values::{Pieces, Span};
 use crate::Rows;
 use crate::census::Counter;
 use crate::parquet::convert::AMONG_TEXT;
-use crate::parquet::datum::{NULL_DATUM, number};
+use crate::parquet::datum::{Leaf, NULL_DATUM, number};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
 use crate::transform::{Account, BadRow, Filter, SET_ASIDE};
@@ -88,7 +90,7 @@ impl GroupReader<'_> {
         count: u64,
         outlet: &mut Outlet<'_, '_>,
     ) -> Result<()> {
-        let (schema, needed) = (&self.layout.own, self.layout.needed());
+        let (schema, needed) = (&self.layout.stored, self.layout.needed());
         let width = needed.iter().filter(|&&is_needed| is_needed).count() as u64;
         let source_bytes = match source {
             GroupBytes::Held { .. } => group.range.end - group.range.start,
@@ -209,7 +211,16 @@ impl GroupReader<'_> {
         let spans = Vec::from_iter(self.constants.iter().map(whole));
         let constants =
             (self.constants.iter().zip(&spans)).map(|(bytes, spans)| Batch { bytes, spans });
-        let batches = Vec::from_iter(decoded.chain(constants));
+        let mut batches = Vec::from_iter(decoded.chain(constants));
+        let (mut retyped, mut misfits) = (Vec::new(), BTreeMap::new());
+        for column in &self.layout.retyped {
+            let leaf = Leaf::of(&self.layout.stored.descriptor.column(column.leaf));
+            let datums = column.convert(batches[column.leaf], leaf, &mut misfits)?;
+            retyped.push((column.leaf, Vec::from_iter(datums.spans()), datums.bytes));
+        }
+        for (leaf, spans, bytes) in &retyped {
+            batches[*leaf] = Batch { bytes, spans };
+        }
         let datum_of = |column: &KeyColumn, index| {
             column
                 .index
@@ -223,6 +234,17 @@ impl GroupReader<'_> {
                     compared.fill(datum_of(&compared.column, index), filter, column)?;
                 }
                 is_kept = filter.holds().map_err(Fault::Refused)?;
+            }
+            // A row that the condition leaves out by its other columns need not fit.
+            for column in &self.layout.retyped {
+                let is_compared =
+                    || (self.layout.compared.iter()).any(|it| it.column.index == Some(column.leaf));
+                if let Some(fault) = misfits
+                    .remove(&(index, column.leaf))
+                    .filter(|_| is_kept || is_compared())
+                {
+                    return Err(fault);
+                }
             }
             for column in self.layout.keys.iter().filter(|_| is_kept) {
                 column.encode(datum_of(column, index), key)?;

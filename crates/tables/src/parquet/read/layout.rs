@@ -5,6 +5,7 @@ use skysort_core::table::Table;
 
 use super::calendar::{LegacyPartition, check_condition};
 use super::compared::{Compared, check_uuids};
+use super::retyping::Retyped;
 use crate::parquet::by_id::{as_dropped, renamed};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::hints::{Hint, Hints};
@@ -17,6 +18,9 @@ use crate::transform::{Condition, Projection};
 /// What follows from a file's schema.
 pub(super) struct Layout {
     /// The file's columns, and then those of its folders.
+    pub stored: Schema,
+    pub retyped: Vec<Retyped>,
+    /// The same columns, in the types that they were given.
     pub own: Schema,
     /// Those that are kept.
     pub kept: Schema,
@@ -30,7 +34,8 @@ pub(super) struct Layout {
 
 impl Layout {
     pub fn new(table: &Table, own: Schema) -> Result<Self> {
-        let own = renamed(own, table.target.as_deref())?;
+        let stored = renamed(own, table.target.as_deref())?;
+        let (retyped, own) = Retyped::all(table, &stored)?;
         Rival::check(table, own.columns().iter().map(|it| it.name())).map_err(Fault::Refused)?;
         let (projection, mut sources) = (Projection::of(table), Vec::new());
         let columns = project(own.columns(), 0, &projection, true, &mut sources)?;
@@ -63,6 +68,8 @@ impl Layout {
             compared: names
                 .map(|(name, _)| Compared::new(table, name, &own))
                 .collect(),
+            stored,
+            retyped,
             own,
             kept,
             sources,

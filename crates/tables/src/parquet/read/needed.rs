@@ -44,7 +44,8 @@ impl Screen {
         let may_hold = condition.is_none_or(|condition| {
             condition.may_hold_within(|column, bounds| {
                 let compared = &layout.compared[column];
-                let mut all = group.statistics.iter();
+                let is_stored = |leaf: usize| layout.retyped.iter().all(|it| it.leaf != leaf);
+                let mut all = group.statistics.iter().filter(|it| is_stored(it.0));
                 let (_, statistics) = all.find(|it| Some(it.0) == compared.column.index)?;
                 compared.bound(statistics, group.rows, bounds)
             })

@@ -1,0 +1,172 @@
+//! Giving a stored column the type that `--type` asks for, so that files which disagree about it can be sorted together.
+//!
+//! It happens as a file is read, so keys, the condition and the result all see only the new type.
+
+use std::collections::BTreeMap;
+
+use parquet::basic::{LogicalType, Repetition};
+use parquet::schema::types::{Type, TypePtr};
+use skysort_core::table::{ColumnType, GivenType, KeyType, Table, is_same_name};
+
+use super::entries::Batch;
+use super::values::Pieces;
+use crate::parquet::cast::Cast;
+use crate::parquet::datum::{Entry, Leaf, NULL_DATUM, number};
+use crate::parquet::fault::{Fault, Result};
+use crate::parquet::field_ids::field_id;
+use crate::parquet::folders::{Typed, column_of_type};
+use crate::parquet::meaning::{Meaning, column_type, logical, sign_extended};
+use crate::parquet::schema::Schema;
+use crate::parquet::union::rebuild_as;
+use crate::types::{Types, given, value};
+
+/// A top-level column of one file that is stored in another type than it was given.
+pub(super) struct Retyped {
+    /// Which of the file's leaves it is.
+    pub leaf: usize,
+    given: GivenType,
+    stored: TypePtr,
+    /// A value of the new type, which tells whether its times have a zone.
+    example: &'static str,
+}
+
+/// Whether `--type` turns the values of `field` into the `given` type: strings into figures, integers into strings, and
+/// any of those numbers into doubles that they hold exactly.
+pub(super) fn is_retyped(table: &Table, field: &Type, given: ColumnType) -> bool {
+    let is_integer = matches!(logical(field), None | Some(LogicalType::Integer(_)));
+    match (column_type(field), given) {
+        (_, ColumnType::Json) | (Some(ColumnType::Text), ColumnType::Text) => false,
+        (Some(ColumnType::Text), _) => logical(field) == Some(LogicalType::String),
+        (Some(ColumnType::Int64), ColumnType::Text) => is_integer,
+        // An Iceberg table widens them to its own type.
+        (_, ColumnType::Double) if table.target.is_some() => false,
+        (Some(ColumnType::Int64), ColumnType::Double) => is_integer,
+        (own, given) => (own, given) == (Some(ColumnType::Float), ColumnType::Double),
+    }
+}
+
+impl Retyped {
+    /// The columns of the `stored` schema that `table` retypes, and the schema that they then have.
+    pub fn all(table: &Table, stored: &Schema) -> Result<(Vec<Self>, Schema)> {
+        let (mut all, mut columns) = (Vec::new(), stored.columns().to_vec());
+        let is_folder = |name| table.folders.iter().any(|it| is_same_name(&it.name, name));
+        let is_local = |name| {
+            table
+                .schema
+                .local_times
+                .iter()
+                .any(|it| is_same_name(it, name))
+        };
+        for given in table
+            .types
+            .iter()
+            .filter(|it| !table.is_result && !is_folder(&it.name))
+        {
+            let found = stored.find(std::slice::from_ref(&given.name));
+            let Some(found) = found.filter(|it| is_retyped(table, it.field, given.column_type))
+            else {
+                continue;
+            };
+            let Some(column) = columns
+                .iter_mut()
+                .find(|it| std::ptr::eq(&***it, found.field))
+            else {
+                continue;
+            };
+            let retyped = Self {
+                leaf: found.leaf,
+                given: given.clone(),
+                stored: column.clone(),
+                example: match given.column_type.key_type() {
+                    Some(KeyType::Timestamp) if is_local(&given.name) => "2000-01-01",
+                    Some(KeyType::Timestamp) => "2000-01-01T00:00:00Z",
+                    _ => "0",
+                },
+            };
+            let field = retyped.typed()?.field;
+            *column = rebuild_as(
+                column.name(),
+                &field,
+                Repetition::OPTIONAL,
+                None,
+                field_id(column),
+            )?;
+            all.push(retyped);
+        }
+        if all.is_empty() {
+            return Ok((all, stored.clone()));
+        }
+        // What a writer has noted of the old columns is untrue of the new ones.
+        let mut others = stored.columns().to_vec();
+        others.retain(|it| columns.contains(it));
+        let schema = match others.is_empty() {
+            true => Schema::new(columns, Vec::new())?,
+            false => stored.with_columns(others)?.with_columns(columns)?,
+        };
+        Ok((all, schema))
+    }
+
+    fn typed(&self) -> Result<Typed> {
+        let example = [self.example.to_owned()].into();
+        Ok(Typed::new(&column_of_type(
+            &self.given.name,
+            &example,
+            Some(self.given.column_type),
+        )?)?)
+    }
+
+    /// The new datums of the `stored` ones, which are of this `leaf`. One that does not fit becomes a null, and `misfits`
+    /// then has its fault, under its row and this leaf.
+    pub fn convert(
+        &self,
+        stored: Batch<'_>,
+        leaf: Leaf,
+        misfits: &mut BTreeMap<(usize, usize), Fault>,
+    ) -> Result<Pieces> {
+        let (mut typed, mut datums) = (self.typed()?, Pieces::default());
+        let (cast, meaning) = (
+            Cast::new(&self.stored, &typed.field),
+            Meaning::of(&self.stored),
+        );
+        let GivenType { name, column_type } = &self.given;
+        for index in 0..stored.spans.len() {
+            let out = &mut datums.bytes;
+            let outcome = match leaf.take_entry(&mut stored.datum(index).0) {
+                Entry::Value(value) if let Some(cast) = &cast => {
+                    cast.put(value, Leaf::TOP_LEVEL, out)
+                }
+                Entry::Value(integer) if meaning != Meaning::Bytes => {
+                    let digits = match meaning {
+                        Meaning::Signed { bytes, .. } => {
+                            sign_extended(number(integer), bytes).to_string()
+                        }
+                        _ => number(integer).to_string(),
+                    };
+                    Leaf::TOP_LEVEL.put_bytes(digits.as_bytes(), out);
+                    Ok(())
+                }
+                Entry::Value(text) if !text.is_empty() && !value::is_null_word(text) => {
+                    let fits = given::fitting(*column_type, text, false) != Types::NONE;
+                    let text = String::from_utf8_lossy(text);
+                    let datum = fits.then(|| typed.datum(Some(&text)).ok()).flatten();
+                    datum
+                        .map(|it| out.extend(it))
+                        .ok_or_else(|| text.into_owned())
+                }
+                _ => {
+                    out.extend(NULL_DATUM);
+                    Ok(())
+                }
+            };
+            if let Err(shown) = outcome {
+                out.extend(NULL_DATUM);
+                misfits.insert(
+                    (index, self.leaf),
+                    Fault::Refused(given::misfit(name, *column_type, shown.as_bytes())),
+                );
+            }
+            datums.end_piece();
+        }
+        Ok(datums)
+    }
+}
