@@ -55,6 +55,8 @@ class Result:
         import pyarrow.dataset
 
         listed = self._list()
+        if listed.get("iceberg"):
+            raise UsageError(f"{self.output} is an Iceberg table, whose files can have older columns; use pyiceberg")
         if listed["format"] != "parquet":
             raise UsageError(f'{self.output} is not Parquet; sort with to="parquet", or read what files() lists')
         if listed["s3"] and filesystem is None:

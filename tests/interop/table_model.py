@@ -68,6 +68,10 @@ class History:
             value = self.rng.choice([*VALUES[it.kind], None])
             expected = [row["id"] for row in rows if row[it.name] == value]
             assert sorted(self.writer.ids_where(it, value)) == expected, (it, value)
+        refusal, middle = self.has_deletes and "delete file", rows[len(rows) // 2]["id"]
+        for options, ids in [([], sorted(self.rows)), ([f"--key={middle}"], [middle])]:
+            if (printed := self.skysort("cat", self.location, *options, refusal=refusal)) is not None:
+                assert sorted(json.loads(it)["id"] for it in printed.splitlines()) == ids
 
     def named(self, rows):
         return [{"id": id} | {it.name: row.get(it.number) for it in self.columns} for id, row in sorted(rows.items())]
@@ -128,7 +132,10 @@ class History:
 
     def sort(self):
         if self.read("sort", output := self.folder / str(next(self.numbers)), "--by=id"):
-            assert [json.loads(it)["id"] for it in self.skysort("cat", output).splitlines()] == sorted(self.rows)
+            lines = self.skysort("cat", output).splitlines()
+            assert [json.loads(it)["id"] for it in lines] == sorted(self.rows)
+            assert sorted(self.skysort("cat", self.location).splitlines()) == sorted(lines)
+        self.skysort("verify", self.location, "--workers=2")
 
     def insert(self):
         self.writer.insert(self.columns, self.named(rows := self.draw()))

@@ -73,6 +73,11 @@ def test_a_year_of_appends_beside_sparks_maintenance_gives_the_input(spark, ware
             spark("CALL lake.system.rewrite_manifests('web.clicks')")
             spark("CALL lake.system.expire_snapshots('web.clicks', TIMESTAMP '2999-01-01 00:00:00')")
             assert spark("SELECT count(*) FROM lake.web.clicks.history") == [(1,)]
+            # Spark passes over a folder with an underscore unless it is sent there. Trino does not.
+            records = warehouse / "web/clicks/_skysort"
+            for file in records.iterdir():
+                os.utime(file, (1, 1))
+            assert spark(f"CALL lake.system.remove_orphan_files(table => 'web.clicks', location => '{records}')")
     query = "SELECT id, string(ts), `home town` FROM lake.web.clicks WHERE {} ORDER BY id"
     assert spark(query.format("true")) == expected
     late = [row for row in expected if row[1] >= "2026-12-10" and row[2] == "a/b"]
@@ -97,7 +102,7 @@ def test_sparks_table_keeps_its_rows_through_compact_and_takes_appends(spark, wa
     assert outcome(start("compact", warehouse / "web/own"))["records"] == 0
 
     (tmp_path / "new.csv").write_text("id,ts,price\n99,2026-01-01T00:00:00Z,7\n")
-    outcome(start("append", tmp_path, warehouse / "web/own", "--by", "id"))
+    outcome(start("append", tmp_path, warehouse / "web/own", "--by", "id", "--all-new"))
     assert spark("SELECT id, price FROM lake.web.own WHERE ts > '2025-01-01'") == [(99, 7)]
 
 

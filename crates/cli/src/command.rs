@@ -48,13 +48,13 @@ enum Command {
     Wait(wait::Wait),
     /// Make test data
     Gen(generate::Generate),
-    /// Read a result again, and check its order, count and checksum
+    /// Read a result or a table again, and check its order, count and checksum
     Verify(verify::Verify),
-    /// Write a result's records to standard output, in order, or those of some keys
+    /// Write a result's or a table's records to standard output, in order, or those of some keys
     Cat(cat::Cat),
-    /// List a result's files in order, or those that can hold some keys
+    /// List a result's or a table's files in order, or those that can hold some keys
     Files(files::Files),
-    /// Say how far a job has come, and what it has cost
+    /// Say how far a job has come, and what it has cost, or what a table holds
     Status(status::Status),
     /// List the waiting, running and abandoned jobs of a deployment
     Jobs(jobs::Jobs),

@@ -4,7 +4,9 @@ use clap::Args;
 
 use crate::cat::KeyFlags;
 use crate::figures;
-use crate::job::Job;
+use crate::flags::WorkerFlags;
+use crate::progress::Work;
+use crate::subject::{Found, SubjectFlags};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -22,15 +24,26 @@ pub struct Files {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    job: Job,
+    subject: SubjectFlags,
 }
 
 impl Files {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (client, output) = self.job.open()?;
-        let found = client.files(&output, |it| self.keys.bounds(it)).await?;
+        let subject = self.subject.open(Work::Sort, WorkerFlags::default())?;
+        let (client, keys) = (&subject.client, &self.keys);
+        let of_result = client.files(&subject.output, |it| keys.bounds_in_result(it));
+        let (found, is_table) = match subject.find(of_result).await? {
+            Found::Job(files) => (files, false),
+            Found::Table(lake) => (client.files_of(&keys.page_of(&lake).await?.1)?, true),
+        };
         match self.json {
-            true => figures::print_json(&found),
+            true => {
+                let mut json = serde_json::json!(found);
+                if is_table {
+                    json["iceberg"] = true.into();
+                }
+                figures::print_json(&json)
+            }
             false => found.files.iter().for_each(|file| println!("{file}")),
         }
         Ok(())

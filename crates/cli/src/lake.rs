@@ -113,9 +113,11 @@ impl CatalogFlags {
         let input = &spec.source.inputs[0];
         let address = match input.parse() {
             _ if self.catalog.is_some() => self.address(input, None)?,
-            Ok(folder)
-                if !spec.order.by.is_empty() && Lake::is_at(client, &folder, spec).await? =>
-            {
+            Ok(folder) if !spec.order.by.is_empty() => {
+                client.interruptible(client.check(spec)).await?;
+                if !Lake::is_at(client, &folder).await? {
+                    return Ok(());
+                }
                 Address::Folder(folder)
             }
             _ => return Ok(()),
@@ -124,15 +126,21 @@ impl CatalogFlags {
     }
 
     fn address(self, table: &str, location: Option<Location>) -> Result<Address, Error> {
-        let Some(url) = self.catalog else {
-            let folder = Location::parse_output(table).map(Address::Folder);
-            return folder.map_err(|why| ErrorKind::Usage.error(format!("TABLE {why}")));
-        };
+        if let Some(address) = self.address_in_catalog(table, location) {
+            return Ok(address);
+        }
+        let folder = Location::parse_output(table).map(Address::Folder);
+        folder.map_err(|why| ErrorKind::Usage.error(format!("TABLE {why}")))
+    }
+
+    /// Where the `table` of that name is, if there is a catalog.
+    pub fn address_in_catalog(self, table: &str, location: Option<Location>) -> Option<Address> {
+        let url = self.catalog?;
         let token = std::env::var(TOKEN_VARIABLE)
             .ok()
             .filter(|it| !it.trim().is_empty());
         let token = token.map(|it| Authorization::Token(it.trim().to_owned()));
-        Ok(Address::Rest(RestAddress {
+        Some(Address::Rest(RestAddress {
             url,
             warehouse: self.warehouse,
             name: table.to_owned(),

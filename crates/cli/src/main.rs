@@ -33,6 +33,8 @@ mod simulate;
 mod sort;
 mod state;
 mod status;
+mod subject;
+mod table_status;
 mod verify;
 mod wait;
 

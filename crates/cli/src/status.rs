@@ -11,16 +11,20 @@ use skysort_engine::{CloudDrivers, Error, ErrorKind, Location, State};
 
 use crate::advice::Adviser;
 use crate::figures::{self, Bill, Figures};
+use crate::flags::WorkerFlags;
 use crate::history::{History, Incident};
 use crate::holding::Holding;
 use crate::human;
-use crate::job::Job;
+use crate::progress::Work;
 use crate::state::{self, NextStep};
+use crate::subject::{Found, SubjectFlags};
+use crate::table_status;
 
 const EXAMPLES: &str = "\
 Examples:
   skysort status s3://lake/sorted/
   skysort status s3://lake/sorted/ --json | jq '.state, .running'
+  skysort status s3://lake/clicks/
 
 It reads only the store, so it works from any machine. The exit code is 0 whatever state the job is in.";
 
@@ -31,14 +35,24 @@ pub struct Status {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    job: Job,
+    subject: SubjectFlags,
 }
 
 impl Status {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
-        let (client, output) = self.job.open()?;
-        let job = client.job(&output);
-        let status = match job.status().await {
+        let subject = self.subject.open(Work::Sort, WorkerFlags::default())?;
+        let output = subject.output.clone();
+        let job = subject.client.job(&output);
+        let status = match subject.find(job.status()).await {
+            Ok(Found::Job(status)) => status,
+            Ok(Found::Table(lake)) => {
+                let table = lake.status().await?;
+                match self.json {
+                    true => figures::print_json(&table),
+                    false => table_status::print(&table),
+                }
+                return Ok(());
+            }
             // A job with a manifest has committed, whatever has become of its other records.
             Err(error)
                 if matches!(
@@ -50,7 +64,7 @@ impl Status {
                 print_result(&manifest.into(), &error, self.json);
                 return Ok(());
             }
-            status => status?,
+            Err(error) => return Err(error.into()),
         };
         let history = History::new(&status.sessions, status.state == State::Committed);
         match self.json {
@@ -74,7 +88,7 @@ fn holding(output: &Location, status: &skysort_engine::Status) -> Option<Holding
     status.outcome.is_none().then(holding)
 }
 
-fn row(name: &str, text: String) {
+pub fn row(name: &str, text: String) {
     println!("{name:8} {}", human::printable(&text));
 }
 

@@ -45,10 +45,10 @@ pub mod worker;
 pub use driver::{
     Check, Cleaned, Client, CloudDrivers, Content, Driver, Environment, Event, Fleet, FolderLevel,
     GenerateRequest, Generated, JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles,
-    S3Address, Settings, SortOptions, Sorted, Standing, State, Status, Verified,
+    S3Address, Settings, SortOptions, Sorted, Standing, State, Status, Verification, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
-pub use skysort_core::{cost, shell, word};
+pub use skysort_core::{cost, dataset, shell, word};
 pub use skysort_store::{self as store, Location, aws, http};
 pub use skysort_units as units;
 pub use worker::list::Inputs;

@@ -1,18 +1,18 @@
 //! `compact`: making one sorted run of each partition that is not yet one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use iceberg::spec::{Operation, PartitionField, TableMetadata, TableMetadataBuilder, Transform};
+use iceberg::spec::{Operation, TableMetadataBuilder};
+use skysort_core::dataset::Run;
 use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
-use skysort_tables::Pruner;
 
 use crate::Lake;
 use crate::addition::Room;
 use crate::batch::Batch;
 use crate::layout::{self, job_for};
-use crate::manifest::Entry;
 use crate::objects::METADATA;
+use crate::runs::{Deletes, Scan};
 use crate::session::{Changed, Session};
 use crate::snapshot::{self, Draft};
 use crate::taken::{REWRITE, urls};
@@ -76,8 +76,6 @@ impl Lake<'_> {
     }
 }
 
-const DATE: &[u8] = b"0000-00-00";
-
 /// Whether the job of `spec`, which reads a table, is a compaction's.
 pub fn is_compaction(spec: &JobSpec) -> bool {
     (spec.source.inputs.iter()).any(|it| it.split_inclusive('/').next_back() == Some(METADATA))
@@ -97,102 +95,35 @@ async fn next_batch(
         how.by.clone()
     };
     (asked.sink.compression, asked.sink.file_bytes) = (how.compression, how.file_bytes);
-    let order_id = layout::order_id_of(table, &asked.order.by)?;
+    layout::order_id_of(table, &asked.order.by)?;
     let mut job = job_for(table, &asked)?;
     source::read_by_id(&mut job, objects, table)?;
     // A job may not write inside its INPUT.
     job.source.inputs[0] += METADATA;
 
     let contents = snapshot::contents(objects, table).await?;
-    let mut partitions = HashMap::<_, Vec<_>>::new();
-    for file in
-        snapshot::entries(&contents).filter(|it| it.is_data && it.sequence_number <= last_number)
-    {
-        partitions.entry(file.partition()).or_default().push(file);
-    }
-    if let Some(condition) = &how.condition {
-        let fields = table.partition_specs_iter().flat_map(|it| it.fields());
-        let pruner = Pruner::of_partitions(condition, fields.map(|it| it.name.clone()).collect());
-        let mut pruner = pruner.map_err(|why| ErrorKind::Usage.error(why))?;
-        let by_start = compared_by_start(table, &pruner)?;
-        partitions.retain(|&(spec_id, values), _| {
-            !pruner.skips(&layout::folder_of(table, spec_id, values, &by_start))
-        });
-    }
-    let files = Vec::from_iter(
-        partitions
-            .into_values()
-            .filter(|it| !is_one_run(session, it, order_id))
-            .flatten(),
+    let scan = Scan::new(objects, table, &contents)?;
+    let mut dataset = scan.dataset(Some(&asked.order.by), how.condition.as_deref(), last_number)?;
+    let is_done = |runs: &[Run]| match runs {
+        [run] => {
+            let spec_id = scan.entries[&dataset.url(&run.files[0])].spec_id;
+            run.is_sorted && spec_id == table.default_partition_spec_id()
+        }
+        _ => false,
+    };
+    dataset.runs = Vec::from_iter(
+        dataset
+            .partitions()
+            .filter(|it| !is_done(it))
+            .flatten()
+            .cloned(),
     );
-    if files.is_empty() {
+    if dataset.runs.is_empty() {
         return Ok(None);
     }
-    let roster = source::roster(objects, table, &contents, files).await?;
+    let roster = scan.roster(dataset).await?;
     let fresh = Batch::new(&asked, job, roster, &session.version, session.restart);
     Ok(Some((session.choose(fresh).await?, asked)))
-}
-
-/// The partitions of `table` that `pruner` compares with dates or times, and not with names such as `'2026-03'`.
-fn compared_by_start<'a>(
-    table: &'a TableMetadata,
-    pruner: &Pruner,
-) -> Result<Vec<&'a PartitionField>> {
-    let mut found = Vec::new();
-    for field in table.partition_specs_iter().flat_map(|it| it.fields()) {
-        // A period's name sorts rightly against any other time.
-        let is_start: fn(&[u8]) -> bool = match field.transform {
-            Transform::Year => |time| time[4..].starts_with(b"-01-01"),
-            Transform::Month => |time| time[7..].starts_with(b"-01"),
-            Transform::Hour => |time| time.len() > DATE.len(),
-            _ => continue,
-        };
-        let (times, names): (Vec<_>, Vec<_>) = pruner
-            .literals(&field.name)
-            .into_iter()
-            .partition(|it| is_time(it));
-        if names.is_empty() && !times.is_empty() {
-            found.push(field);
-        } else if times.into_iter().any(is_start) {
-            return Err(ErrorKind::Usage.error(format!(
-                "--where compares the partition `{}` both with names of periods and with times; write them all in one way",
-                field.name
-            )));
-        }
-    }
-    Ok(found)
-}
-
-/// Whether `literal` starts with a date, and is not the name of an hour.
-fn is_time(literal: &[u8]) -> bool {
-    let shape = Vec::from_iter(
-        literal
-            .iter()
-            .map(|&it| if it.is_ascii_digit() { b'0' } else { it }),
-    );
-    shape
-        .strip_prefix(DATE)
-        .is_some_and(|it| !it.starts_with(b"-"))
-}
-
-/// Whether the `files` of a partition are in that order, and are one file or were made by one job.
-fn is_one_run(session: &Session<'_>, files: &[&Entry], order_id: Option<i32>) -> bool {
-    let unclaimed = runs::unclaimed_orders(&session.version.metadata);
-    let is_sorted = |entry: &&Entry| {
-        let of_batch = entry
-            .path
-            .split('/')
-            .find_map(|it| unclaimed.get(it).copied());
-        entry.spec_id == session.version.metadata.default_partition_spec_id()
-            && order_id.is_some()
-            && of_batch.or(entry.sort_order_id) == order_id
-    };
-    let jobs = HashSet::<_>::from_iter(
-        files
-            .iter()
-            .map(|it| skysort_core::input::job_of_part(it.path.rsplit('/').next()?)),
-    );
-    files.iter().all(is_sorted) && (files.len() == 1 || jobs.len() == 1 && !jobs.contains(&None))
 }
 
 /// Adds the snapshot in which the files of `room` take the place of those of `batch`.
@@ -215,7 +146,8 @@ async fn replace(
             .ok_or_else(|| ErrorKind::Input.error(gone()))
     };
     let old: Vec<_> = urls(&batch.roster).map(take).collect::<Result<_>>()?;
-    source::check_no_deletes(&contents, &old)?;
+    let deletes = Deletes::of(&contents);
+    source::refuse_deletes(old.iter().find_map(|it| deletes.for_file(it)))?;
     let before: u64 = old.iter().map(|it| it.rows).sum();
     let after: u64 = room.files.iter().map(|it| it.record_count()).sum();
     if before != after {

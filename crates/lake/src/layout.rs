@@ -219,7 +219,7 @@ pub fn folder_of(
     }))
 }
 
-fn column<'a>(schema: &'a Schema, name: &str) -> Option<&'a NestedField> {
+pub fn column<'a>(schema: &'a Schema, name: &str) -> Option<&'a NestedField> {
     let field = schema
         .field_by_name(name)
         .or_else(|| schema.field_by_name_case_insensitive(name));
@@ -227,7 +227,7 @@ fn column<'a>(schema: &'a Schema, name: &str) -> Option<&'a NestedField> {
 }
 
 /// The type of key that sorts `field` as Iceberg does.
-fn natural_type(field: &NestedField) -> Option<KeyType> {
+pub fn natural_type(field: &NestedField) -> Option<KeyType> {
     use PrimitiveType::{Binary, Date, Fixed, Timestamp, Timestamptz, Uuid};
     Some(match field.field_type.as_primitive_type()? {
         PrimitiveType::String | Binary | Fixed(_) | Uuid => KeyType::Text,

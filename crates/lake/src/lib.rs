@@ -24,6 +24,7 @@ mod session;
 mod settings;
 mod snapshot;
 mod source;
+mod status;
 mod taken;
 mod typing;
 
@@ -32,6 +33,7 @@ pub use catalog::{Address, Authorization, RestAddress, without_user};
 pub use compact::{Compaction, is_compaction};
 pub use session::Changed;
 use skysort_engine::{Client, Error, ErrorKind, Result};
+pub use status::{Extent, PartitionStatus, TableColumn, TableStatus};
 
 use crate::catalog::{Catalog, Version};
 use crate::objects::Objects;

@@ -60,6 +60,10 @@ pub struct Entry {
     pub columns: Vec<i64>,
     /// The bounds of the paths of the files whose rows it deletes, if they are known.
     pub deletes_within: Option<[Vec<u8>; 2]>,
+    /// The bounds of the first column of the table's sort order, as far as they are known.
+    pub key_bounds: [Option<Vec<u8>>; 2],
+    /// Whether that column may have nulls.
+    pub may_have_null_key: bool,
 }
 
 impl Entry {
@@ -72,11 +76,16 @@ impl Entry {
         let spec = table.partition_spec_by_id(manifest.partition_spec_id);
         let fields = spec.ok_or("the table lacks its partition spec")?.fields();
         let kinds = Vec::from_iter(fields.iter().map(|it| (it, kind_of(it, table))));
+        let key_id = table
+            .default_sort_order()
+            .fields
+            .first()
+            .map(|it| it.source_id.into());
         let mut entries = Vec::new();
         for record in Header::read(bytes)?.1 {
             let record = record?;
             if is_alive(&record) {
-                let entry = Self::of(&record, manifest, &kinds);
+                let entry = Self::of(&record, manifest, &kinds, key_id);
                 entries.push(entry.ok_or("an entry lacks a field, or has one of another type")?);
             }
         }
@@ -93,6 +102,7 @@ impl Entry {
         record: &Value,
         manifest: &ManifestFile,
         kinds: &[(&PartitionField, Option<PrimitiveType>)],
+        key_id: Option<i64>,
     ) -> Option<Self> {
         let file = field(record, id::FILE)?;
         let values = kinds.iter().map(|(own, kind)| {
@@ -111,6 +121,16 @@ impl Entry {
                     .to_vec(),
             )
         };
+        let of_key = |[map, key, value]: [i32; 3]| {
+            let pair = items(file, map)
+                .iter()
+                .find(|it| integer(it, key) == key_id)?;
+            Some((pair, value))
+        };
+        let key_bound = |ids| {
+            of_key(ids)
+                .and_then(|(pair, value)| Some(avro::as_bytes(field(pair, value)?)?.to_vec()))
+        };
         let sizes = items(file, id::SIZES[0]).iter();
         Some(Self {
             path: text(file, id::PATH)?.to_owned(),
@@ -125,6 +145,9 @@ impl Entry {
             sort_order_id: integer(file, id::SORT_ORDER).map(|it| it as i32),
             columns: sizes.filter_map(|it| integer(it, id::SIZES[1])).collect(),
             deletes_within: bound(id::LOWER).zip(bound(id::UPPER)).map(Into::into),
+            key_bounds: [id::LOWER, id::UPPER].map(key_bound),
+            may_have_null_key: of_key(id::NULLS).and_then(|(pair, value)| integer(pair, value))
+                != Some(0),
         })
     }
 

@@ -1,19 +1,275 @@
-//! Which of a table's files are in a sort order.
+//! A table's snapshot as a [`Dataset`]: its partitions, the sorted runs in each, and each file's keys.
+//!
+//! Iceberg says that a file is in a sort order, and never that several are in it together. Its bounds are by column, and
+//! may be cut, so they cannot show that where a value spans two files. The parts of one job are one run by construction,
+//! and only their names still say so once other engines have expired the snapshots and rewritten the manifests.
 
-use std::collections::BTreeMap;
+mod deletes;
+mod partitions;
 
-use iceberg::spec::{TableMetadata, TableMetadataBuilder};
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, HashMap};
+
+use iceberg::arrow::type_to_arrow_type;
+use iceberg::spec::{
+    Datum, NestedField, PrimitiveLiteral, PrimitiveType, Struct, TableMetadata,
+    TableMetadataBuilder,
+};
+use percent_encoding::percent_decode_str;
+use skysort_core::dataset::{DataFile, Dataset, Run};
+use skysort_core::form::Form;
+use skysort_core::input::{InputFile, Roster, job_of_part};
+use skysort_core::records::{RowEstimate, Ties};
+use skysort_core::table::{Column, Format, Key, KeyRequest, NULL_FOLDER, Table, key};
 use skysort_engine::Result;
 
+pub use self::deletes::Deletes;
 use crate::batch::Batch;
-use crate::unfit;
+use crate::manifest::Entry;
+use crate::objects::Objects;
+use crate::snapshot::{self, Listed};
+use crate::{layout, schema, unfit};
+
+/// No sample is read, and only the memory of a scan goes by this.
+const ROWS: RowEstimate = RowEstimate {
+    row_bytes: 256,
+    key_bytes: 32,
+    expansion_percent: 500,
+    whole_files: false,
+};
+const DAY_NANOS: i128 = 86_400_000_000_000;
+
+/// The current snapshot of a table, whose manifests have been read.
+pub struct Scan<'a> {
+    pub objects: &'a Objects,
+    pub table: &'a TableMetadata,
+    /// Its data files, by their URLs as this program spells them.
+    pub entries: HashMap<String, &'a Entry>,
+    /// The same, the oldest first.
+    files: Vec<(String, &'a Entry)>,
+    deletes: Deletes<'a>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(
+        objects: &'a Objects,
+        table: &'a TableMetadata,
+        contents: &'a [Listed],
+    ) -> Result<Self> {
+        let data = snapshot::entries(contents).filter(|it| it.is_data);
+        let files = data.map(|it| Ok((objects.locate(&it.path)?.to_string(), it)));
+        let mut files: Vec<_> = files.collect::<Result<_>>()?;
+        files.sort_by(|(a, of_a), (b, of_b)| {
+            (of_a.sequence_number, a).cmp(&(of_b.sequence_number, b))
+        });
+        Ok(Self {
+            objects,
+            table,
+            entries: files.iter().cloned().collect(),
+            files,
+            deletes: Deletes::of(contents),
+        })
+    }
+
+    /// Its files up to the sequence number `newest`, in the partitions that satisfy any `condition`. The order is `by`
+    /// those keys, or else the table's own, if this program can follow that.
+    pub fn dataset(
+        &self,
+        by: Option<&[KeyRequest]>,
+        condition: Option<&str>,
+        newest: i64,
+    ) -> Result<Dataset> {
+        let table = self.table;
+        let own = layout::keys_of(table).unwrap_or_default();
+        let (by, order_id) = match (
+            by.unwrap_or(&own),
+            layout::order_id_of(table, by.unwrap_or(&own)),
+        ) {
+            (by @ [_, ..], Ok(order_id)) => (by, order_id),
+            _ => (&[][..], None),
+        };
+        let mut dataset = self.empty(by)?;
+        // The manifests were read for the bounds of the first column of the table's own order.
+        let first = (by.first().filter(|_| by == own)).and_then(|key| {
+            Some((
+                layout::column(table.current_schema(), &key.name)?,
+                key.descending,
+            ))
+        });
+        let mut partitions = HashMap::<_, Vec<_>>::new();
+        for file in self
+            .files
+            .iter()
+            .filter(|it| it.1.sequence_number <= newest)
+        {
+            partitions.entry(file.1.partition()).or_default().push(file);
+        }
+        if let Some(condition) = condition {
+            let mut is_wanted = partitions::satisfying(table, condition)?;
+            partitions.retain(|&(spec_id, values), _| is_wanted(spec_id, values));
+        }
+        let mut partitions = Vec::from_iter(partitions);
+        partitions
+            .sort_by(|((a, of_a), _), ((b, of_b), _)| a.cmp(b).then_with(|| compare(of_a, of_b)));
+        let unclaimed = unclaimed_orders(table);
+        let is_sorted = |entry: &Entry| {
+            let of_batch = entry
+                .path
+                .split('/')
+                .find_map(|it| unclaimed.get(it).copied());
+            order_id.is_some() && of_batch.or(entry.sort_order_id) == order_id
+        };
+        let job = |entry: &'a Entry| {
+            job_of_part(entry.path.rsplit('/').next()?).filter(|_| is_sorted(entry))
+        };
+        for ((spec_id, values), files) in partitions {
+            let partition = levels(&layout::folder_of(table, spec_id, values, &[]));
+            for files in files.chunk_by(|a, b| job(a.1).is_some() && job(a.1) == job(b.1)) {
+                let describe = |(url, entry): &&(String, &'a Entry)| {
+                    let [first_key, last_key] =
+                        first.map_or_else(Default::default, |it| keys(entry, it));
+                    DataFile {
+                        pin: InputFile::new(&url[dataset.folder.len()..], entry.bytes, ""),
+                        records: Some(entry.rows),
+                        first_key,
+                        last_key,
+                        delete_file: self.deletes.for_file(entry).map(str::to_owned),
+                    }
+                };
+                let run = Run {
+                    is_sorted: is_sorted(files[0].1),
+                    partition: partition.clone(),
+                    files: files.iter().map(describe).collect(),
+                };
+                dataset.runs.push(run);
+            }
+        }
+        Ok(dataset)
+    }
+
+    /// The table's columns in the order `by` some of them, with no runs.
+    fn empty(&self, by: &[KeyRequest]) -> Result<Dataset> {
+        let schema = self.table.current_schema();
+        let mut reading = Table::new(Format::Parquet);
+        reading.target = Some(schema::target(self.table, true)?.into());
+        let mut fields = Vec::from_iter(
+            schema
+                .as_struct()
+                .fields()
+                .iter()
+                .map(|it| (it.name.clone(), &**it)),
+        );
+        for asked in by {
+            let field = layout::column(schema, &asked.name);
+            let (field, key_type) = (field.zip(field.and_then(layout::natural_type)))
+                .ok_or_else(|| unfit(format!("it cannot be sorted by `{}`", asked.name)))?;
+            let name = schema
+                .name_by_field_id(field.id)
+                .unwrap_or(&asked.name)
+                .to_owned();
+            if name != field.name {
+                reading
+                    .paths
+                    .insert(name.clone(), name.split('.').map(str::to_owned).collect());
+                fields.push((name.clone(), field));
+            }
+            reading.keys.push(Key {
+                name,
+                key_type,
+                descending: asked.descending,
+            });
+        }
+        let column = |(name, field): (String, &NestedField)| {
+            Ok(Column {
+                name,
+                column_type: type_to_arrow_type(&field.field_type)
+                    .map_err(unfit)?
+                    .to_string(),
+                text_because: None,
+                drift: Vec::new(),
+            })
+        };
+        let folders = self
+            .files
+            .iter()
+            .map(|(url, _)| url.trim_end_matches(|it| it != '/'));
+        Ok(Dataset {
+            folder: Roster::common_folder(folders),
+            form: Form::rows(ROWS, reading).of_result(),
+            columns: fields.into_iter().map(column).collect::<Result<_>>()?,
+            profile: None,
+            ties: Ties::default(),
+            runs: Vec::new(),
+        })
+    }
+}
+
+/// The order of two partitions of one spec, with nulls last.
+fn compare(a: &Struct, b: &Struct) -> Ordering {
+    let rank = |values: &Struct| {
+        Vec::from_iter(
+            values
+                .iter()
+                .map(|it| (it.is_none(), it.and_then(|it| it.as_primitive_literal()))),
+        )
+    };
+    rank(a).partial_cmp(&rank(b)).unwrap_or(Ordering::Equal)
+}
+
+/// The names and the values in a partition's `folder`.
+fn levels(folder: &str) -> Vec<(String, Option<String>)> {
+    let plain = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let levels = folder.split('/').filter_map(|it| it.split_once('='));
+    Vec::from_iter(
+        levels.map(|(name, value)| (plain(name), (value != NULL_FOLDER).then(|| plain(value)))),
+    )
+}
+
+/// The first and the last key of `file` as far as the bounds of its first key's `column` tell. Floats have none, since
+/// their bounds leave out NaN, and nor have UUIDs, which engines order differently.
+fn keys(file: &Entry, (column, descending): (&NestedField, bool)) -> [Vec<u8>; 2] {
+    let encode = |bound: &Option<Vec<u8>>| {
+        let (bytes, mut out) = (bound.as_ref()?, Vec::new());
+        let kind = column.field_type.as_primitive_type()?;
+        if matches!(kind, PrimitiveType::String | PrimitiveType::Binary) {
+            key::text(bytes, descending, &mut out);
+            return Some(out);
+        }
+        let value = match *Datum::try_from_bytes(bytes, kind.clone()).ok()?.literal() {
+            PrimitiveLiteral::Int(value) => i128::from(value),
+            PrimitiveLiteral::Long(value) => value.into(),
+            _ => return None,
+        };
+        match kind {
+            PrimitiveType::Int | PrimitiveType::Long => key::integer(value, descending, &mut out),
+            PrimitiveType::Date => key::instant(value * DAY_NANOS, descending, &mut out),
+            PrimitiveType::Timestamp | PrimitiveType::Timestamptz => {
+                key::instant(value * 1000, descending, &mut out)
+            }
+            _ => return None,
+        }
+        Some(out)
+    };
+    let mut ends = file
+        .key_bounds
+        .each_ref()
+        .map(|it| encode(it).unwrap_or_default());
+    if descending {
+        ends.reverse();
+    }
+    // Nulls come last in either direction.
+    if file.may_have_null_key {
+        ends[1].clear();
+    }
+    ends
+}
 
 /// The property that has, by its id, the sort order of each batch whose files could not all claim theirs. Such files are
 /// in this program's order, which for JSON and for the two zeros of floats is not Iceberg's.
 const UNCLAIMED: &str = "skysort.unclaimed-orders";
 
 /// The id of the order of each such batch of `table`. Without it, a batch is only sorted once more.
-pub fn unclaimed_orders(table: &TableMetadata) -> BTreeMap<String, i32> {
+fn unclaimed_orders(table: &TableMetadata) -> BTreeMap<String, i32> {
     let text = table.properties().get(UNCLAIMED);
     text.and_then(|it| serde_json::from_str(it).ok())
         .unwrap_or_default()

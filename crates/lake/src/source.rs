@@ -1,31 +1,66 @@
-//! The files of a table's current snapshot, as the input of a sort.
+//! Reading a table's current snapshot: as a dataset, or as the input of a sort.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{TableMetadata, Transform};
-use skysort_core::input::{Roster, StoredRoster};
+use skysort_core::dataset::Dataset;
+use skysort_core::input::{Refusal, Roster, StoredRoster};
 use skysort_engine::job::RECORDS;
 use skysort_engine::spec::{Filter, Format, JobSpec, SourceFormat};
 use skysort_engine::store::READS_AT_ONCE;
-use skysort_engine::{Client, Error, ErrorKind, Location, Result};
+use skysort_engine::{Client, Error, ErrorKind, KeyBounds, Location, Result, Verification};
 
 use crate::catalog::is_table;
 use crate::manifest::Entry;
 use crate::objects::{Objects, join};
-use crate::snapshot::{self, Listed};
-use crate::{Lake, schema};
+use crate::runs::Scan;
+use crate::{Lake, schema, snapshot};
 
 impl Lake<'_> {
-    /// Whether `location`, an INPUT of `spec`, is the folder of a table that needs no catalog.
-    pub async fn is_at(client: &Client, location: &Location, spec: &JobSpec) -> Result<bool> {
-        client
-            .interruptible(async {
-                client.check(spec).await?;
-                is_table(&client.stores(location).await?.open(location)).await
-            })
-            .await
+    /// Whether `location` is the folder of a table that needs no catalog.
+    pub async fn is_at(client: &Client, location: &Location) -> Result<bool> {
+        let look = async { is_table(&client.stores(location).await?.open(location)).await };
+        client.interruptible(look).await
+    }
+
+    /// The files of the current snapshot that can hold keys within the bounds that `choose` gives, in the partitions
+    /// that satisfy any `condition`, and those bounds. The order is the table's sort order.
+    pub async fn dataset(
+        &self,
+        condition: Option<&str>,
+        choose: impl FnOnce(&Dataset) -> Result<KeyBounds>,
+    ) -> Result<(KeyBounds, Dataset)> {
+        let resolve = async {
+            let version = self.existing().await?;
+            let (objects, table) = (self.objects(&version).await?, &version.metadata);
+            let contents = snapshot::contents(&objects, table).await?;
+            let scan = Scan::new(&objects, table, &contents)?;
+            let mut dataset = scan.dataset(None, condition, i64::MAX)?;
+            let bounds = choose(&dataset)?;
+            bounds.narrow(&mut dataset);
+            check_no_deletes(&dataset)?;
+            scan.pin(&mut dataset).await?;
+            Ok((bounds, dataset))
+        };
+        self.client.interruptible(resolve).await
+    }
+
+    /// Has workers read every data file of the current snapshot, and checks its size, its number of rows and any order
+    /// that the table claims for it.
+    pub async fn verify(&self) -> Result<(Dataset, Verification)> {
+        let resolve = async {
+            let version = self.existing().await?;
+            let (objects, table) = (self.objects(&version).await?, &version.metadata);
+            let contents = snapshot::contents(&objects, table).await?;
+            let scan = Scan::new(&objects, table, &contents)?;
+            let mut dataset = scan.dataset(None, None, i64::MAX)?;
+            scan.pin(&mut dataset).await.map(|()| dataset)
+        };
+        let dataset = self.client.interruptible(resolve).await?;
+        let verification = Box::pin(self.client.verify_dataset(&dataset)).await?;
+        Ok((dataset, verification))
     }
 
     /// Makes the table's current snapshot the input of `spec`. Unless this `is_preview`, the list of its files
@@ -40,8 +75,8 @@ impl Lake<'_> {
             let version = self.existing().await?;
             let (objects, table) = (self.objects(&version).await?, version.metadata);
             let contents = snapshot::contents(&objects, &table).await?;
-            let files = Vec::from_iter(snapshot::entries(&contents).filter(|it| it.is_data));
-            let roster = roster(&objects, &table, &contents, files).await?;
+            let scan = Scan::new(&objects, &table, &contents)?;
+            let roster = scan.roster(scan.dataset(None, None, i64::MAX)?).await?;
             if roster.files.is_empty() {
                 return Err(ErrorKind::Input
                     .error(format!("the table at {} has no rows", table.location())));
@@ -76,83 +111,69 @@ pub fn read_by_id(spec: &mut JobSpec, objects: &Objects, table: &TableMetadata) 
     Ok(())
 }
 
-/// Pins some data `files` of the table that has these `contents`, the oldest first.
-pub async fn roster(
-    objects: &Objects,
-    table: &TableMetadata,
-    contents: &[Listed],
-    mut files: Vec<&Entry>,
-) -> Result<Roster> {
-    check_no_deletes(contents, &files)?;
-    files.sort_by_key(|it| (it.sequence_number, &it.path));
-    let mut urls = Vec::new();
-    for &file in &files {
-        check_readable(objects, table, file).await?;
-        urls.push(objects.locate(&file.path)?.to_string());
-    }
-    let list = async |folder: String| {
-        let found = objects.folder(&folder)?.list("").await?.into_iter();
-        Ok::<_, Error>(Vec::from_iter(
-            found.map(|file| (format!("{folder}{}", file.path), file)),
-        ))
-    };
-    let folders = BTreeSet::from_iter(
-        urls.iter()
-            .map(|url| url.trim_end_matches(|it| it != '/').to_owned()),
-    );
-    let listings = stream::iter(folders)
-        .map(list)
-        .buffer_unordered(READS_AT_ONCE);
-    let found = HashMap::<_, _>::from_iter(listings.try_concat().await?);
-    let pin = |(url, entry): (&String, &Entry)| {
-        let file = found.get(url).filter(|it| it.bytes == entry.bytes);
-        let missing = || format!("the table lists {url}, which is missing or has another size");
-        let files = vec![
-            file.ok_or_else(|| ErrorKind::Input.error(missing()))?
-                .clone(),
-        ];
+impl Scan<'_> {
+    /// The files of `dataset` as the input of a sort, the oldest first.
+    pub async fn roster(&self, mut dataset: Dataset) -> Result<Roster> {
+        check_no_deletes(&dataset)?;
+        self.pin(&mut dataset).await?;
+        let mut files = Vec::from_iter(dataset.files());
+        files.sort_by_cached_key(|it| {
+            (self.entries[&dataset.url(it)].sequence_number, &it.pin.path)
+        });
+        let files = Vec::from_iter(files.into_iter().map(|it| it.pin.clone()));
         Ok(Roster {
-            folder: url[..url.len() - files[0].path.len()].to_owned(),
+            folder: dataset.folder,
             files,
             ..Roster::default()
         })
-    };
-    Ok(Roster::join(
-        urls.iter().zip(files).map(pin).collect::<Result<_>>()?,
-    )?)
+    }
+
+    /// Finds each file of `dataset` in the store. Fails if one is not as the table lists it, or cannot be read.
+    async fn pin(&self, dataset: &mut Dataset) -> Result<()> {
+        let (mut folders, mut seen) = (BTreeSet::new(), HashSet::new());
+        for url in dataset.files().map(|it| dataset.url(it)) {
+            if !seen.insert(url.clone()) {
+                return Err(Refusal::NamedTwice(url).into());
+            }
+            check_readable(self.objects, self.table, self.entries[&url]).await?;
+            folders.insert(url.trim_end_matches(|it| it != '/').to_owned());
+        }
+        let list = async |folder: String| {
+            let found = self.objects.folder(&folder)?.list("").await?.into_iter();
+            Ok::<_, Error>(Vec::from_iter(
+                found.map(|file| (format!("{folder}{}", file.path), file)),
+            ))
+        };
+        let listings = stream::iter(folders)
+            .map(list)
+            .buffer_unordered(READS_AT_ONCE);
+        let mut found = HashMap::<_, _>::from_iter(listings.try_concat().await?);
+        for file in dataset.runs.iter_mut().flat_map(|it| &mut it.files) {
+            let url = format!("{}{}", dataset.folder, file.pin.path);
+            let missing = || format!("the table lists {url}, which is missing or has another size");
+            let stored = found.remove(&url).filter(|it| it.bytes == file.pin.bytes);
+            let mut stored = stored.ok_or_else(|| ErrorKind::Input.error(missing()))?;
+            stored.path = std::mem::take(&mut file.pin.path);
+            file.pin = stored;
+        }
+        Ok(())
+    }
 }
 
-/// Fails if a delete file among the `contents` may apply to one of these `files`.
-pub fn check_no_deletes(contents: &[Listed], files: &[&Entry]) -> Result<()> {
-    let mut oldest = HashMap::new();
-    for file in files {
-        let number = oldest.entry(file.partition()).or_insert(i64::MAX);
-        *number = file.sequence_number.min(*number);
-    }
-    let oldest_of_all = oldest.values().min();
-    let paths = BTreeSet::from_iter(files.iter().map(|it| it.path.as_bytes()));
-    let may_apply = |delete: &&Entry| match &delete.deletes_within {
-        // Some readers go by these paths alone.
-        Some([least, greatest]) if least == greatest => paths.contains(&least[..]),
-        _ => {
-            let oldest = match delete.values.iter().all(|it| it.is_none()) {
-                true => oldest_of_all,
-                false => oldest.get(&delete.partition()),
-            };
-            // Deletes by equality spare the rows of their own snapshot.
-            let newest = delete.sequence_number - i64::from(delete.is_by_equality);
-            oldest.is_some_and(|&it| it <= newest)
-        }
-    };
-    match snapshot::entries(contents).filter(|it| !it.is_data).find(may_apply) {
-        Some(delete) => Err(ErrorKind::Input.error(format!(
-            "the table has the delete file {}, and delete files are not supported. Have another engine \
+/// Fails if a delete file may apply to any file of `dataset`.
+fn check_no_deletes(dataset: &Dataset) -> Result<()> {
+    refuse_deletes(dataset.files().find_map(|it| it.delete_file.as_deref()))
+}
+
+/// Fails if there is such a `delete_file`.
+pub fn refuse_deletes(delete_file: Option<&str>) -> Result<()> {
+    delete_file.map_or(Ok(()), |url| {
+        Err(ErrorKind::Input.error(format!(
+            "the table has the delete file {url}, and delete files are not supported. Have another engine \
              apply and remove them, as Spark does by rewrite_data_files and then \
-             rewrite_position_delete_files, each with the option rewrite-all",
-            delete.path
-        ))),
-        None => Ok(()),
-    }
+             rewrite_position_delete_files, each with the option rewrite-all"
+        )))
+    })
 }
 
 async fn check_readable(objects: &Objects, table: &TableMetadata, file: &Entry) -> Result<()> {

@@ -42,6 +42,7 @@ pub use parquet::{
     decimal_storage, key_columns, merge_files, merge_profiles, named_as_partition, target,
 };
 pub use partitions::expected_partitions;
+pub use print::keyed::{KeyedLine, keyed_lines, stretches};
 pub use print::{Reader, print};
 pub use spellings::{lacks_spellings, recall_spellings, remember_folders, respelt_folders};
 pub use text::Duplicates;

@@ -1,6 +1,7 @@
 //! A file of a result as lines of text, for people and pipes.
 
 mod json;
+pub(crate) mod keyed;
 mod times;
 mod values;
 

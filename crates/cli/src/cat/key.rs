@@ -1,7 +1,8 @@
 //! Reading a key that the user has typed.
 
 use serde::Deserialize;
-use skysort_engine::result::{Calendar, Column, Key, Manifest, Table, key, key_columns};
+use skysort_engine::dataset::Dataset;
+use skysort_engine::result::{Calendar, Column, Key, Table, key, key_columns};
 use skysort_engine::spec::{Format, KeyType};
 
 use super::times;
@@ -25,28 +26,28 @@ pub enum Purpose {
 }
 
 /// The bytes that the keys of the result start with, if they are the one that is `written`.
-pub fn encode(manifest: &Manifest, purpose: Purpose, written: &str) -> Result<Vec<u8>, String> {
-    let values = match manifest.form.table() {
+pub fn encode(dataset: &Dataset, purpose: Purpose, written: &str) -> Result<Vec<u8>, String> {
+    let values = match dataset.form.table() {
         Some(_) => split(written)?,
         None => vec![Some(written.to_owned())],
     };
     let values = values
         .into_iter()
         .map(|it| it.map_or(Value::Null, Value::Text));
-    of_values(manifest, purpose, &Vec::from_iter(values))
+    of_values(dataset, purpose, &Vec::from_iter(values))
 }
 
 /// The same, for a key whose values are a JSON `list`.
-pub fn encode_json(manifest: &Manifest, purpose: Purpose, list: &str) -> Result<Vec<u8>, String> {
+pub fn encode_json(dataset: &Dataset, purpose: Purpose, list: &str) -> Result<Vec<u8>, String> {
     let values: Vec<Value> = serde_json::from_str(list)
         .map_err(|_| format!("{list} is not a JSON list of strings, nulls and lists of bytes"))?;
-    of_values(manifest, purpose, &values)
+    of_values(dataset, purpose, &values)
 }
 
-fn of_values(manifest: &Manifest, purpose: Purpose, values: &[Value]) -> Result<Vec<u8>, String> {
-    let start = match (manifest.form.table(), values) {
+fn of_values(dataset: &Dataset, purpose: Purpose, values: &[Value]) -> Result<Vec<u8>, String> {
+    let start = match (dataset.form.table(), values) {
         (_, []) => return Err("a key needs at least one value".to_owned()),
-        (Some(table), _) => return of_table(manifest, purpose, table, values),
+        (Some(table), _) => return of_table(dataset, purpose, table, values),
         (None, [Value::Text(digits)]) if digits.starts_with("0x") => hexadecimal(digits)?,
         (None, [Value::Text(text)]) => text.clone().into(),
         (None, [Value::Bytes(bytes)]) => bytes.clone(),
@@ -54,7 +55,7 @@ fn of_values(manifest: &Manifest, purpose: Purpose, values: &[Value]) -> Result<
             return Err("a key of fixed-width records is one value, and not null".to_owned());
         }
     };
-    let (given, key_size) = (start.len(), manifest.form.layout().key_size());
+    let (given, key_size) = (start.len(), dataset.form.layout().key_size());
     if given > key_size {
         return Err(format!(
             "a key of {given} bytes is longer than this result's keys, which have {key_size} bytes"
@@ -64,18 +65,21 @@ fn of_values(manifest: &Manifest, purpose: Purpose, values: &[Value]) -> Result<
 }
 
 fn of_table(
-    manifest: &Manifest,
+    dataset: &Dataset,
     purpose: Purpose,
     table: &Table,
     values: &[Value],
 ) -> Result<Vec<u8>, String> {
+    if table.keys.is_empty() {
+        return Err("the table has no sort order by plain columns, so it has no keys; `skysort compact --by` gives it one".to_owned());
+    }
     if values.len() > table.keys.len() {
         let (count, keys) = (values.len(), Key::list(&table.keys));
         return Err(format!(
             "{count} values are too many for the key {keys}; put a value that has a comma in double quotes"
         ));
     }
-    let columns = key_columns(table, manifest.profile.as_ref()).map_err(|it| it.to_string())?;
+    let columns = key_columns(table, dataset.profile.as_ref()).map_err(|it| it.to_string())?;
     let is_null = |text: &[u8]| match table.output {
         Format::Parquet => false,
         _ if purpose == Purpose::End => false,
@@ -86,7 +90,7 @@ fn of_table(
     for (at, (key, value)) in table.keys.iter().zip(values).enumerate() {
         let column = columns
             .iter()
-            .chain(&manifest.schema)
+            .chain(&dataset.columns)
             .find(|it| it.name == key.name);
         let is_binary = column.is_some_and(Column::is_binary) && key.key_type == KeyType::Text;
         let written = match (value, table.partitions.get(at)) {
@@ -100,7 +104,7 @@ fn of_table(
             None => key::null(&mut encoded),
             Some(written) => {
                 let column_type = column.map_or("", |it| &it.column_type);
-                let calendar = Calendar::of_key(table, manifest.profile.as_ref(), key);
+                let calendar = Calendar::of_key(table, dataset.profile.as_ref(), key);
                 append(key, (column_type, calendar), &written, &mut encoded)?
             }
         }

@@ -112,7 +112,11 @@ impl Roster {
 
     /// That deepest folder.
     pub fn folder_of(rosters: &[Self]) -> String {
-        let folders = rosters.iter().map(|roster| roster.folder.as_str());
+        Self::common_folder(rosters.iter().map(|roster| roster.folder.as_str()))
+    }
+
+    /// The deepest folder that holds all these `folders`.
+    pub fn common_folder<'a>(folders: impl Iterator<Item = &'a str>) -> String {
         folders.reduce(common_folder).unwrap_or_default().to_owned()
     }
 

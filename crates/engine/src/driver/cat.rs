@@ -8,14 +8,15 @@ mod bounds;
 mod choosing;
 mod download;
 mod held;
+mod merging;
 mod wanted;
 
 use std::io::{Read, Write};
 use std::sync::Arc;
 
 use skysort_core::cost::download_dollars;
+use skysort_core::dataset::Dataset;
 use skysort_core::form::Form;
-use skysort_core::formats::manifest::Overview;
 use skysort_core::table::Column;
 use tokio::sync::mpsc;
 
@@ -41,15 +42,14 @@ impl Client {
     pub async fn cat(
         &self,
         output: &Location,
-        choose: impl FnOnce(&Overview) -> Result<KeyBounds>,
+        choose: impl FnOnce(&Dataset) -> Result<KeyBounds>,
         out: impl Write + Send + 'static,
     ) -> Result<()> {
         self.interruptible(async {
             let folder = self.access(output, &[]).await?.output();
-            let (bounds, manifest) = folder.within(choose).await?;
-            let layout = manifest.stored_layout();
-            let (form, files) = (manifest.form_of_files(), manifest.files.into_iter());
-            let files = Vec::from_iter(files.map(|file| Wanted::within(file, &bounds)));
+            let (bounds, Dataset { form, columns, .. }, files) = folder.within(choose).await?;
+            let layout = form.is_plain().then(|| form.layout());
+            let files = Vec::from_iter(files.into_iter().map(|file| Wanted::within(file, &bounds)));
             let table = form.table().cloned();
             if output.is_s3() {
                 self.announce_download(files.iter().map(|it| it.range.end - it.range.start).sum());
@@ -69,7 +69,7 @@ impl Client {
             };
             let printer = Printer {
                 form,
-                schema: manifest.schema,
+                schema: columns,
                 bounds,
                 out,
             };

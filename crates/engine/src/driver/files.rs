@@ -1,7 +1,7 @@
 //! `files`: where a committed result's records lie, for other programs to read.
 
 use serde::Serialize;
-use skysort_core::formats::manifest::{Manifest, Overview};
+use skysort_core::dataset::Dataset;
 use skysort_core::table::{Format, Period, Table};
 
 use super::environment::S3Address;
@@ -38,26 +38,30 @@ impl Client {
     pub async fn files(
         &self,
         output: &Location,
-        choose: impl FnOnce(&Overview) -> Result<KeyBounds>,
+        choose: impl FnOnce(&Dataset) -> Result<KeyBounds>,
     ) -> Result<ResultFiles> {
         self.interruptible(async {
             let folder = self.access(output, &[]).await?.output();
-            let (_, manifest) = folder.within(choose).await?;
-            let chosen = manifest.files.iter();
-            let levels = manifest.form.table().map(|it| levels(it, &manifest));
-            Ok(ResultFiles {
-                partitions: levels.transpose()?.unwrap_or_default(),
-                files: chosen.map(|file| folder.store.url(&file.path)).collect(),
-                format: manifest.form.table().map(|table| table.output),
-                s3: self.environment.s3_address(),
-            })
+            let (_, dataset, _) = folder.within(choose).await?;
+            self.files_of(&dataset)
         })
         .await
     }
+
+    /// The files of `dataset`.
+    pub fn files_of(&self, dataset: &Dataset) -> Result<ResultFiles> {
+        let table = dataset.form.table();
+        Ok(ResultFiles {
+            partitions: (table.map(|it| levels(it, dataset)).transpose()?).unwrap_or_default(),
+            files: dataset.files().map(|it| dataset.url(it)).collect(),
+            format: table.map(|it| it.output),
+            s3: self.environment.s3_address(),
+        })
+    }
 }
 
-fn levels(table: &Table, manifest: &Manifest) -> Result<Vec<FolderLevel>> {
-    let columns = skysort_tables::key_columns(table, manifest.profile.as_ref())
+fn levels(table: &Table, dataset: &Dataset) -> Result<Vec<FolderLevel>> {
+    let columns = skysort_tables::key_columns(table, dataset.profile.as_ref())
         .map_err(|error| ErrorKind::Damaged.error(error))?;
     let levels = table
         .partitions
@@ -66,7 +70,7 @@ fn levels(table: &Table, manifest: &Manifest) -> Result<Vec<FolderLevel>> {
         .map(|(level, key)| {
             let column = columns
                 .iter()
-                .chain(&manifest.schema)
+                .chain(&dataset.columns)
                 .find(|it| it.name == key.name);
             let value_type = match (level.period, column) {
                 (None, Some(column)) => &column.column_type,

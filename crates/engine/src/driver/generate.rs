@@ -7,6 +7,7 @@ use skysort_core::ENGINE_VERSION;
 use skysort_core::budget::Budget;
 use skysort_core::commit::Label;
 use skysort_core::cost::Bill;
+use skysort_core::dataset::{self, Dataset};
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::KEY_BYTES;
 use skysort_core::input::InputFile;
@@ -22,7 +23,6 @@ use tokio::time::Instant;
 use super::ledger::Ledger;
 use super::output::{is_harmless, not_empty};
 use super::run::Run;
-use super::verify::Written;
 use super::{Client, check_disk, check_lasting};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::{Location, Store};
@@ -213,15 +213,18 @@ impl Client {
             .filter_map(|file| Some((file.clone(), summary_of(file)?)))
             .unzip();
         if !kept.is_empty() {
-            let written = Written {
-                store: &output.store,
-                files: &kept,
-                form: &form,
+            let written = Dataset {
+                folder: output.url(),
+                form: form.of_result(),
+                columns: Vec::new(),
                 profile: form.table().and_then(skysort_tables::clicks_profile),
                 ties: Ties::default(),
+                runs: vec![dataset::Run::of_listing(kept.clone())],
             };
             ledger.reset_progress();
-            let found = self.read_back(&fleet, written, &mut ledger).await?;
+            let found = self
+                .read_back((&fleet, &output.store), &written, &mut ledger)
+                .await?;
             let differs = |&at: &usize| {
                 let crc32 = |summary: &Summary| Some(summary.encoded.as_ref()?.crc32);
                 // Parquet that a worker of another size has made has other bytes.

@@ -151,9 +151,7 @@ impl Client {
             return Ok(examined.pin(output, pinned, keep).await?);
         }
         let task = listing.task(pinned, keep);
-        // The first releases kept any number of files in a job's record.
-        let exceeds_task = pinned.is_some_and(|it| it.inline().len() > Files::MOST_INLINE);
-        let inquiry = match is_busy || exceeds_task {
+        let inquiry = match is_busy {
             true => listing.inquire_here(task, output).await?,
             false => self.delegate(&listing, task, output, fleet, ledger).await?,
         };

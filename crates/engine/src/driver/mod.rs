@@ -77,7 +77,7 @@ use skysort_units as units;
 pub use sort::{Preview, Sorted};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-pub use verify::Verified;
+pub use verify::{Verification, Verified};
 
 use crate::aws;
 use crate::error::{Error, ErrorKind, Remedy, Result};

@@ -1,10 +1,11 @@
-//! `verify`: reading a committed result back, on the workers.
+//! `verify`: reading a committed result or a table back, on the workers.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
+use skysort_core::dataset::{DataFile, Dataset};
 use skysort_core::facts::Sifted;
 use skysort_core::form::Form;
 use skysort_core::formats::job::Job;
@@ -60,17 +61,13 @@ struct Scan<'a> {
     select: &'a (dyn Fn(Range<u32>) -> Selection + Sync),
 }
 
-/// Files that a job has written.
-#[derive(Clone)]
-pub(super) struct Written<'a> {
-    pub store: &'a Store,
-    pub files: &'a [InputFile],
-    /// That job's form.
-    pub form: &'a Form,
-    /// Their columns, if they are Parquet.
-    pub profile: Option<Profile>,
-    /// What it did about equal keys.
-    pub ties: Ties,
+/// What the check of a dataset took.
+#[derive(Clone, Copy, Debug)]
+pub struct Verification {
+    /// Its time.
+    pub seconds: f64,
+    /// What it used.
+    pub bill: Bill,
 }
 
 impl Client {
@@ -127,19 +124,10 @@ impl Client {
                 None => None,
             };
             ledger.check = Some(Check::Result);
-            let classes = parts.iter().map(|part| (part.class, part.bytes));
-            ledger.set_prices(ledger.prices().with_input(classes));
-
-            let written = Written {
-                store: &output.store,
-                files: &parts,
-                form: &manifest.form_of_files(),
-                profile: manifest.profile.clone(),
-                ties: manifest.ties,
-            };
-            let found = self.read_back(&fleet, written.clone(), &mut ledger).await?;
-            compare_all(&output.store, &manifest, &found)?;
-            self.check_seams(&fleet, written, &found, &mut ledger)
+            let dataset = Dataset::of_result(output.url(), &manifest)
+                .with_parts(manifest.files.iter().zip(parts));
+            let check = |found: &[Summary]| compare_all(&output.store, &manifest, found);
+            self.check_runs((&fleet, &output.store), &dataset, check, &mut ledger)
                 .await?;
 
             if let Some((folder, files)) = input {
@@ -179,37 +167,93 @@ impl Client {
         .await
     }
 
-    /// The summary of what each of the `written` files now holds.
+    /// Reads every row of `dataset` on the workers, and checks each file's count and each sorted run's order.
+    pub async fn verify_dataset(&self, dataset: &Dataset) -> Result<Verification> {
+        self.interruptible(async {
+            let started = Instant::now();
+            let first = dataset.files().next().map(|it| dataset.url(it));
+            let Some(folder) = first.and_then(|it| it.parse::<Location>().ok()?.parent()) else {
+                return Ok(Verification {
+                    seconds: 0.0,
+                    bill: Bill::default(),
+                });
+            };
+            let access = self.access(&folder, &[]).await?;
+            let fleet = self.fleet(&access).await?;
+            let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
+            let check = |found: &[Summary]| compare_counts(dataset, found);
+            self.check_runs(
+                (&fleet, &access.output().store),
+                dataset,
+                check,
+                &mut ledger,
+            )
+            .await?;
+            Ok(Verification {
+                seconds: ledger.seconds(),
+                bill: ledger.bill(),
+            })
+        })
+        .await
+    }
+
+    /// Reads all of `dataset`, has `check` judge the summary of each file, and checks that the files of each sorted run
+    /// follow each other.
+    async fn check_runs(
+        &self,
+        place: (&Fleet, &Store),
+        dataset: &Dataset,
+        check: impl FnOnce(&[Summary]) -> Result<()>,
+        ledger: &mut Ledger,
+    ) -> Result<()> {
+        let classes = dataset.files().map(|it| (it.pin.class, it.pin.bytes));
+        ledger.set_prices(ledger.prices().with_input(classes));
+        let found = self.read_back(place, dataset, ledger).await?;
+        check(&found)?;
+        let mut rest = &found[..];
+        for run in &dataset.runs {
+            let found = rest
+                .split_off(..run.files.len())
+                .expect("each file has a summary");
+            if run.is_sorted {
+                self.check_seams(place, (dataset, &run.files), found, ledger)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The summary of what each file of `dataset` now holds. The workers' run belongs to the store of its `place`.
     pub(super) async fn read_back(
         &self,
-        fleet: &Fleet,
-        written: Written<'_>,
+        place: (&Fleet, &Store),
+        dataset: &Dataset,
         ledger: &mut Ledger,
     ) -> Result<Vec<Summary>> {
-        self.summarize(fleet, written, ScanTask::KEY_BYTES, ledger)
+        let files = Vec::from_iter(dataset.files().map(|it| it.pin.clone()));
+        self.summarize(place, (dataset, &files), ScanTask::KEY_BYTES, ledger)
             .await
     }
 
-    /// The same, with so many `key_bytes` of each file's first and last key.
+    /// The same for some of its `files`, with so many `key_bytes` of each one's first and last key.
     async fn summarize(
         &self,
-        fleet: &Fleet,
-        written: Written<'_>,
+        (fleet, store): (&Fleet, &Store),
+        (dataset, files): (&Dataset, &[InputFile]),
         key_bytes: usize,
         ledger: &mut Ledger,
     ) -> Result<Vec<Summary>> {
-        let Written { store, files, .. } = written;
         let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
         let scan = Scan {
-            form: written.form.of_result(),
-            profile: written.profile,
-            result: Some(written.ties),
+            form: dataset.form.clone(),
+            profile: dataset.profile.clone(),
+            result: Some(dataset.ties),
             key_bytes,
             cells: files.len() as u32,
             weight: Input::new(files).weight(),
             select: &|cells| {
                 let files = &files[cells.start as usize..cells.end as usize];
-                Selection::new(store.url(""), files.iter().map(whole).collect())
+                Selection::new(dataset.folder.clone(), files.iter().map(whole).collect())
             },
         };
         let found = self.scan(fleet, store, scan, ledger).await;
@@ -221,37 +265,31 @@ impl Client {
         })
     }
 
-    /// Fails unless each of the `written` files follows the one before. Those whose keys are too long for
-    /// what was `found` in them to show that are read again.
+    /// Fails unless each of these `files` of `dataset` follows the one before. Files whose keys are too long for what was
+    /// `found` in them to show that are read again.
     async fn check_seams(
         &self,
-        fleet: &Fleet,
-        written: Written<'_>,
+        place: (&Fleet, &Store),
+        (dataset, mut files): (&Dataset, &[DataFile]),
         found: &[Summary],
         ledger: &mut Ledger,
     ) -> Result<()> {
-        check_order(&written, found, ScanTask::KEY_BYTES)?;
+        check_order((dataset, files), found, ScanTask::KEY_BYTES)?;
         let is_open = |before: &Summary, next: &Summary| {
-            written.form.table().is_some()
+            dataset.form.table().is_some()
                 && next.first_key.len() >= ScanTask::KEY_BYTES
                 && before.last_key == next.first_key
         };
-        let mut rest = written.files;
         for alike in Vec::from_iter(found.chunk_by(is_open).map(<[_]>::len)) {
-            let files = rest.split_off(..alike).expect("each file has a summary");
+            let files = files.split_off(..alike).expect("each file has a summary");
             if alike > 1 {
                 ledger.reset_progress();
-                let (written, key_bytes) = (
-                    Written {
-                        files,
-                        ..written.clone()
-                    },
-                    ScanTask::LONG_KEY_BYTES,
-                );
+                let pins = Vec::from_iter(files.iter().map(|it| it.pin.clone()));
+                let key_bytes = ScanTask::LONG_KEY_BYTES;
                 let found = self
-                    .summarize(fleet, written.clone(), key_bytes, ledger)
+                    .summarize(place, (dataset, &pins), key_bytes, ledger)
                     .await?;
-                check_order(&written, &found, key_bytes)?;
+                check_order((dataset, files), &found, key_bytes)?;
             }
         }
         Ok(())
@@ -359,13 +397,17 @@ pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFil
 
 /// What [`committed`] gives, and the other files in `output` that are named as parts.
 async fn list_result(output: &Output) -> Result<(Manifest, Vec<InputFile>, Vec<String>)> {
-    let (manifest, all) = tokio::join!(output.manifest(), output.store.list_surely(""));
-    let Some(manifest) = manifest? else {
-        let url = output.url();
-        return Err(ErrorKind::Output.error(format!(
-            "{url} has no manifest, so no job has committed there"
-        )));
+    let manifest = async {
+        output.manifest().await?.ok_or_else(|| {
+            let url = output.url();
+            ErrorKind::Output.error(format!(
+                "{url} has no manifest, so no job has committed there"
+            ))
+        })
     };
+    // A folder with no manifest may be a table's, and take minutes to list.
+    let (manifest, all) =
+        tokio::try_join!(manifest, async { Ok(output.store.list_surely("").await) })?;
     let all = all?;
     let listed = BTreeSet::from_iter(manifest.files.iter().map(|file| &file.path));
     let names = all.iter().map(|file| &file.path);
@@ -392,18 +434,36 @@ fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<
     Ok(())
 }
 
-/// Fails if the `key_bytes` that were `found` in the `written` files show that one does not follow the one before.
-fn check_order(written: &Written<'_>, found: &[Summary], key_bytes: usize) -> Result<()> {
-    for (file, pair) in written.files.iter().skip(1).zip(found.windows(2)) {
+/// Fails unless each file of `dataset` was `found` to have its number of rows, and to be in any order that it claims.
+fn compare_counts(dataset: &Dataset, found: &[Summary]) -> Result<()> {
+    let files =
+        (dataset.runs.iter()).flat_map(|run| run.files.iter().map(|it| (it, run.is_sorted)));
+    for ((file, is_sorted), found) in files.zip(found) {
+        let records = found.totals.records;
+        let fault = match (found.disorder, file.records) {
+            (Some(record), _) if is_sorted => format!("record {record} is out of order"),
+            (_, Some(listed)) if listed != records => {
+                format!("it has {records} rows, but the manifest says {listed}")
+            }
+            _ => continue,
+        };
+        return Err(damaged(&dataset.url(file), &fault));
+    }
+    Ok(())
+}
+
+/// Fails if the `key_bytes` that were `found` in these `files` of `dataset` show that one does not follow the one before.
+fn check_order(
+    (dataset, files): (&Dataset, &[DataFile]),
+    found: &[Summary],
+    key_bytes: usize,
+) -> Result<()> {
+    for (file, pair) in files.iter().skip(1).zip(found.windows(2)) {
         let (before, first) = (&pair[0].last_key, &pair[1].first_key);
-        let identity = written.form.identity(first);
-        let repeats = written.form.identity(before) == identity && identity.len() < key_bytes;
-        if before > first || (repeats && written.ties.unique) {
-            return Err(damaged(
-                written.store,
-                &file.path,
-                "record 0 is out of order",
-            ));
+        let identity = dataset.form.identity(first);
+        let repeats = dataset.form.identity(before) == identity && identity.len() < key_bytes;
+        if before > first || (repeats && dataset.ties.unique) {
+            return Err(damaged(&dataset.url(file), "record 0 is out of order"));
         }
     }
     Ok(())
@@ -476,8 +536,7 @@ pub(super) fn compare_bytes(store: &Store, file: &File, crc32: u32) -> Result<()
     match file.crc32.is_none_or(|listed| listed == crc32) {
         true => Ok(()),
         false => Err(damaged(
-            store,
-            &file.path,
+            &store.url(&file.path),
             "its CRC-32 is not that in the manifest",
         )),
     }
@@ -504,9 +563,9 @@ pub(super) fn compare(store: &Store, file: &File, found: &Summary) -> Result<()>
         }
         None => return Ok(()),
     };
-    Err(damaged(store, &file.path, &fault))
+    Err(damaged(&store.url(&file.path), &fault))
 }
 
-fn damaged(store: &Store, name: &str, fault: &str) -> Error {
-    ErrorKind::Damaged.error(format!("{}: {fault}", store.url(name)))
+fn damaged(url: &str, fault: &str) -> Error {
+    ErrorKind::Damaged.error(format!("{url}: {fault}"))
 }

@@ -1,7 +1,8 @@
 //! Finding the files of a result that can hold some keys.
 
 use futures::future::try_join_all;
-use skysort_core::formats::manifest::{File, Manifest, Overview};
+use skysort_core::dataset::Dataset;
+use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::InputFile;
 
 use super::KeyBounds;
@@ -15,19 +16,24 @@ use crate::error::Result;
 const MOST_LOOKED_UP: usize = 200;
 
 impl Output {
-    /// The bounds that `choose` gives, and the manifest less the files that can hold no key within
-    /// them. The files that are left exist, and have their sizes.
+    /// The bounds that `choose` gives, the page of the result that can hold keys within them, and the manifest's entry
+    /// for each file of that page. Those files exist, and have their sizes.
     pub(in crate::driver) async fn within(
         &self,
-        choose: impl FnOnce(&Overview) -> Result<KeyBounds>,
-    ) -> Result<(KeyBounds, Manifest)> {
+        choose: impl FnOnce(&Dataset) -> Result<KeyBounds>,
+    ) -> Result<(KeyBounds, Dataset, Vec<File>)> {
         let Some(indexed) = Indexed::open(&self.store).await? else {
-            let (mut manifest, _) = committed(self).await?;
-            let bounds = choose(&manifest.clone().into())?;
-            (manifest.files).retain(|it| bounds.overlap(&it.first_key, &it.last_key));
-            return Ok((bounds, manifest));
+            let (manifest, pins) = committed(self).await?;
+            let dataset = Dataset::of_result(self.url(), &manifest);
+            let bounds = choose(&dataset)?;
+            let all = manifest.files.into_iter().zip(pins);
+            let (files, pins): (Vec<_>, Vec<_>) = all
+                .filter(|(it, _)| bounds.overlap(&it.first_key, &it.last_key))
+                .unzip();
+            return Ok((bounds, dataset.with_parts(files.iter().zip(pins)), files));
         };
-        let bounds = choose(&indexed.overview)?;
+        let dataset = Dataset::of_result(self.url(), &indexed.overview);
+        let bounds = choose(&dataset)?;
         let sections = indexed.files(&self.store, |first, last| bounds.overlap(first, last));
         let mut files = sections.await?;
         files.retain(|it| bounds.overlap(&it.first_key, &it.last_key));
@@ -35,14 +41,18 @@ impl Output {
             files,
             ..Manifest::clone(&indexed.overview)
         };
-        match manifest.files.len() {
+        let pins = match manifest.files.len() {
             ..=MOST_LOOKED_UP => {
                 let found = self.look_up(&manifest.files).await?;
                 result_files(&self.store, &manifest, &found)?
             }
             _ => self.check_files(&manifest).await?,
         };
-        Ok((bounds, manifest))
+        Ok((
+            bounds,
+            dataset.with_parts(manifest.files.iter().zip(pins)),
+            manifest.files,
+        ))
     }
 
     /// Those of `files` that exist, in the order of a listing.
