@@ -141,7 +141,7 @@ class Writer:
         self.spark(f"ALTER TABLE {self.name} {change}")
 
     def snapshot(self):
-        return self.spark(f"SELECT snapshot_id FROM {self.name}.refs")[0][0]
+        return self.spark(f"SELECT snapshot_id FROM {self.name}.refs WHERE name = 'main'")[0][0]
 
     def rows(self):
         return [it.asDict() for (it,) in self.spark(f"SELECT struct(*) FROM {self.name}")]
