@@ -6,7 +6,8 @@
 use crate::form::Form;
 use crate::formats::manifest::{File, Manifest};
 use crate::input::InputFile;
-use crate::records::Ties;
+use crate::pieces::ListedPiece;
+use crate::records::{Checksum, Ties};
 use crate::table::{Column, Profile};
 
 /// Files, and how to read them.
@@ -49,6 +50,13 @@ pub struct DataFile {
     pub first_key: Vec<u8>,
     /// Each key in it is less than this, or starts with it. So if this is empty, the file may have any later key.
     pub last_key: Vec<u8>,
+    /// The checksum of its records, if it is a part of a result. Its two keys are then its first and its last record's,
+    /// up to [`KEY_BYTES`](crate::formats::manifest::KEY_BYTES).
+    pub checksum: Option<Checksum>,
+    /// The CRC-32 of its stored bytes, if a manifest has that.
+    pub crc32: Option<u32>,
+    /// The stretches at its start that can each be read and checked alone, if a manifest lists any.
+    pub pieces: Vec<ListedPiece>,
     /// The URL of a delete file that may apply to it, if there is any.
     pub delete_file: Option<String>,
 }
@@ -61,6 +69,9 @@ impl From<InputFile> for DataFile {
             records: None,
             first_key: Vec::new(),
             last_key: Vec::new(),
+            checksum: None,
+            crc32: None,
+            pieces: Vec::new(),
             delete_file: None,
         }
     }
@@ -89,19 +100,22 @@ impl Dataset {
         }
     }
 
-    /// The same with its one run: the files that a manifest has `listed`, each with its pin.
+    /// The same with its one run: the files that `manifest` lists, which have these `pins`.
     #[must_use]
-    pub fn with_parts<'a>(mut self, listed: impl Iterator<Item = (&'a File, InputFile)>) -> Self {
+    pub fn with_parts(mut self, manifest: &Manifest, pins: Vec<InputFile>) -> Self {
         let file = |(listed, pin): (&File, InputFile)| DataFile {
             records: Some(listed.records),
             first_key: listed.first_key.clone(),
             last_key: listed.last_key.clone(),
+            checksum: Some(listed.checksum),
+            crc32: listed.crc32,
+            pieces: listed.pieces.clone(),
             ..pin.into()
         };
         self.runs = vec![Run {
             is_sorted: true,
             partition: Vec::new(),
-            files: listed.map(file).collect(),
+            files: manifest.files.iter().zip(pins).map(file).collect(),
         }];
         self
     }

@@ -129,11 +129,11 @@ impl<'a> Scan<'a> {
                     let [first_key, last_key] =
                         first.map_or_else(Default::default, |it| keys(entry, it));
                     DataFile {
-                        pin: InputFile::new(&url[dataset.folder.len()..], entry.bytes, ""),
                         records: Some(entry.rows),
                         first_key,
                         last_key,
                         delete_file: self.deletes.for_file(entry).map(str::to_owned),
+                        ..InputFile::new(&url[dataset.folder.len()..], entry.bytes, "").into()
                     }
                 };
                 let run = Run {

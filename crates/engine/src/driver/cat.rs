@@ -47,9 +47,11 @@ impl Client {
     ) -> Result<()> {
         self.interruptible(async {
             let folder = self.access(output, &[]).await?.output();
-            let (bounds, Dataset { form, columns, .. }, files) = folder.within(choose).await?;
+            let (bounds, dataset) = folder.within(choose).await?;
+            let files = dataset.runs.into_iter().flat_map(|it| it.files);
+            let (form, columns) = (dataset.form, dataset.columns);
             let layout = form.is_plain().then(|| form.layout());
-            let files = Vec::from_iter(files.into_iter().map(|file| Wanted::within(file, &bounds)));
+            let files = Vec::from_iter(files.map(|file| Wanted::within(file, &bounds)));
             let table = form.table().cloned();
             if output.is_s3() {
                 self.announce_download(files.iter().map(|it| it.range.end - it.range.start).sum());

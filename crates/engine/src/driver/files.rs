@@ -42,7 +42,7 @@ impl Client {
     ) -> Result<ResultFiles> {
         self.interruptible(async {
             let folder = self.access(output, &[]).await?.output();
-            let (_, dataset, _) = folder.within(choose).await?;
+            let (_, dataset) = folder.within(choose).await?;
             self.files_of(&dataset)
         })
         .await

@@ -9,7 +9,7 @@ use skysort_core::dataset::{DataFile, Dataset};
 use skysort_core::facts::Sifted;
 use skysort_core::form::Form;
 use skysort_core::formats::job::Job;
-use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
+use skysort_core::formats::manifest::{KEY_BYTES, Manifest};
 use skysort_core::input::Waivers;
 use skysort_core::input::{Input, InputFile, Piece, Proof, Selection, is_part};
 use skysort_core::names::split_partition;
@@ -124,10 +124,8 @@ impl Client {
                 None => None,
             };
             ledger.check = Some(Check::Result);
-            let dataset = Dataset::of_result(output.url(), &manifest)
-                .with_parts(manifest.files.iter().zip(parts));
-            let check = |found: &[Summary]| compare_all(&output.store, &manifest, found);
-            self.check_runs((&fleet, &output.store), &dataset, check, &mut ledger)
+            let dataset = Dataset::of_result(output.url(), &manifest).with_parts(&manifest, parts);
+            self.check_runs((&fleet, &output.store), &dataset, &mut ledger)
                 .await?;
 
             if let Some((folder, files)) = input {
@@ -181,14 +179,8 @@ impl Client {
             let access = self.access(&folder, &[]).await?;
             let fleet = self.fleet(&access).await?;
             let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
-            let check = |found: &[Summary]| compare_counts(dataset, found);
-            self.check_runs(
-                (&fleet, &access.output().store),
-                dataset,
-                check,
-                &mut ledger,
-            )
-            .await?;
+            self.check_runs((&fleet, &access.output().store), dataset, &mut ledger)
+                .await?;
             Ok(Verification {
                 seconds: ledger.seconds(),
                 bill: ledger.bill(),
@@ -197,19 +189,17 @@ impl Client {
         .await
     }
 
-    /// Reads all of `dataset`, has `check` judge the summary of each file, and checks that the files of each sorted run
-    /// follow each other.
+    /// Fails unless each file of `dataset` holds what is listed of it, and the files of each sorted run follow each other.
     async fn check_runs(
         &self,
         place: (&Fleet, &Store),
         dataset: &Dataset,
-        check: impl FnOnce(&[Summary]) -> Result<()>,
         ledger: &mut Ledger,
     ) -> Result<()> {
         let classes = dataset.files().map(|it| (it.pin.class, it.pin.bytes));
         ledger.set_prices(ledger.prices().with_input(classes));
         let found = self.read_back(place, dataset, ledger).await?;
-        check(&found)?;
+        compare_all(dataset, &found)?;
         let mut rest = &found[..];
         for run in &dataset.runs {
             let found = rest
@@ -421,33 +411,25 @@ async fn list_result(output: &Output) -> Result<(Manifest, Vec<InputFile>, Vec<S
     Ok((manifest, files, unlisted))
 }
 
-/// Fails unless what was `found` in the files is what the `manifest` says.
-fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<()> {
+/// Fails unless what was `found` in each file of `dataset` is what its manifest says.
+fn compare_all(dataset: &Dataset, found: &[Summary]) -> Result<()> {
     // What a scan reads of compressed fixed-width records has been expanded.
-    let is_as_stored = manifest.form.compression().is_none();
-    for (file, found) in manifest.files.iter().zip(found) {
-        compare(store, file, found)?;
-        if let Some(encoded) = found.encoded.as_ref().filter(|_| is_as_stored) {
-            compare_bytes(store, file, encoded.crc32)?;
-        }
-    }
-    Ok(())
-}
-
-/// Fails unless each file of `dataset` was `found` to have its number of rows, and to be in any order that it claims.
-fn compare_counts(dataset: &Dataset, found: &[Summary]) -> Result<()> {
+    let is_as_stored = dataset.form.compression().is_none();
     let files =
         (dataset.runs.iter()).flat_map(|run| run.files.iter().map(|it| (it, run.is_sorted)));
     for ((file, is_sorted), found) in files.zip(found) {
-        let records = found.totals.records;
-        let fault = match (found.disorder, file.records) {
-            (Some(record), _) if is_sorted => format!("record {record} is out of order"),
-            (_, Some(listed)) if listed != records => {
-                format!("it has {records} rows, but the manifest says {listed}")
-            }
-            _ => continue,
-        };
-        return Err(damaged(&dataset.url(file), &fault));
+        let (url, disorder) = (dataset.url(file), found.disorder.filter(|_| is_sorted));
+        compare(
+            &url,
+            file,
+            &Summary {
+                disorder,
+                ..found.clone()
+            },
+        )?;
+        if let Some(encoded) = found.encoded.as_ref().filter(|_| is_as_stored) {
+            compare_bytes(&url, file, encoded.crc32)?;
+        }
     }
     Ok(())
 }
@@ -531,39 +513,38 @@ fn compare_sifted(manifest: &Manifest, sifted: Sifted) -> Result<()> {
     }
 }
 
-/// Fails unless `crc32` is the one that the manifest has for the bytes of a file, if it has one.
-pub(super) fn compare_bytes(store: &Store, file: &File, crc32: u32) -> Result<()> {
+/// Fails unless `crc32` is the one that the manifest has for the bytes of the `file` at `url`, if it has one.
+pub(super) fn compare_bytes(url: &str, file: &DataFile, crc32: u32) -> Result<()> {
     match file.crc32.is_none_or(|listed| listed == crc32) {
         true => Ok(()),
-        false => Err(damaged(
-            &store.url(&file.path),
-            "its CRC-32 is not that in the manifest",
-        )),
+        false => Err(damaged(url, "its CRC-32 is not that in the manifest")),
     }
 }
 
-/// Fails unless what was `found` in a file is what the manifest says.
-pub(super) fn compare(store: &Store, file: &File, found: &Summary) -> Result<()> {
-    let listed = file.summary();
-    let mut found = Summary {
-        encoded: None,
-        ..found.clone()
-    };
+/// Fails unless what was `found` in the `file` at `url` is in order, and is all that its manifest says.
+pub(super) fn compare(url: &str, file: &DataFile, found: &Summary) -> Result<()> {
+    let mut found = found.clone();
     found.clip(KEY_BYTES);
-    let fault = match found.disorder {
-        Some(record) => format!("record {record} is out of order"),
-        None if found.totals != listed.totals => {
-            format!(
-                "it holds {}, but the manifest says {}",
-                found.totals, listed.totals
-            )
+    let has_its_keys = (&found.first_key, &found.last_key) == (&file.first_key, &file.last_key);
+    let (totals, records) = (found.totals, file.records.unwrap_or(found.totals.records));
+    let fault = match (
+        found.disorder,
+        file.checksum.map(|checksum| Totals { records, checksum }),
+    ) {
+        (Some(record), _) => format!("record {record} is out of order"),
+        (_, Some(listed)) if totals != listed => {
+            format!("it holds {totals}, but the manifest says {listed}")
         }
-        None if found != listed => {
+        (_, Some(_)) if !has_its_keys => {
             "its first and last keys are not those in the manifest".to_owned()
         }
-        None => return Ok(()),
+        _ if totals.records != records => format!(
+            "it has {} rows, but the manifest says {records}",
+            totals.records
+        ),
+        _ => return Ok(()),
     };
-    Err(damaged(&store.url(&file.path), &fault))
+    Err(damaged(url, &fault))
 }
 
 fn damaged(url: &str, fault: &str) -> Error {

@@ -1,4 +1,4 @@
-//! Finding the files of a result that can hold some keys.
+//! Finding the files that can hold some keys.
 
 use futures::future::try_join_all;
 use skysort_core::dataset::Dataset;
@@ -15,22 +15,26 @@ use crate::error::Result;
 /// Up to so many files are looked up one by one, which is less traffic than a page of a listing.
 const MOST_LOOKED_UP: usize = 200;
 
+impl KeyBounds {
+    /// Leaves in `dataset` only the files that can hold such a key.
+    pub fn narrow(&self, dataset: &mut Dataset) {
+        dataset.retain(|it| self.overlap(&it.first_key, &it.last_key));
+    }
+}
+
 impl Output {
-    /// The bounds that `choose` gives, the page of the result that can hold keys within them, and the manifest's entry
-    /// for each file of that page. Those files exist, and have their sizes.
+    /// The bounds that `choose` gives, and the page of the result that can hold keys within them. Its files exist, and
+    /// have their sizes.
     pub(in crate::driver) async fn within(
         &self,
         choose: impl FnOnce(&Dataset) -> Result<KeyBounds>,
-    ) -> Result<(KeyBounds, Dataset, Vec<File>)> {
+    ) -> Result<(KeyBounds, Dataset)> {
         let Some(indexed) = Indexed::open(&self.store).await? else {
             let (manifest, pins) = committed(self).await?;
-            let dataset = Dataset::of_result(self.url(), &manifest);
+            let mut dataset = Dataset::of_result(self.url(), &manifest).with_parts(&manifest, pins);
             let bounds = choose(&dataset)?;
-            let all = manifest.files.into_iter().zip(pins);
-            let (files, pins): (Vec<_>, Vec<_>) = all
-                .filter(|(it, _)| bounds.overlap(&it.first_key, &it.last_key))
-                .unzip();
-            return Ok((bounds, dataset.with_parts(files.iter().zip(pins)), files));
+            bounds.narrow(&mut dataset);
+            return Ok((bounds, dataset));
         };
         let dataset = Dataset::of_result(self.url(), &indexed.overview);
         let bounds = choose(&dataset)?;
@@ -48,11 +52,7 @@ impl Output {
             }
             _ => self.check_files(&manifest).await?,
         };
-        Ok((
-            bounds,
-            dataset.with_parts(manifest.files.iter().zip(pins)),
-            manifest.files,
-        ))
+        Ok((bounds, dataset.with_parts(&manifest, pins)))
     }
 
     /// Those of `files` that exist, in the order of a listing.

@@ -70,7 +70,7 @@ pub(super) fn read_ahead(
 ) -> impl Stream<Item = Result<Chunk>> + Unpin {
     let chunks = files
         .iter()
-        .flat_map(move |it| ranges(layout, it).map(|range| (it.file.path.clone(), range)));
+        .flat_map(move |it| ranges(layout, it).map(|range| (it.file.pin.path.clone(), range)));
     let read = move |(name, range): (String, Range<u64>)| {
         let store = store.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
@@ -95,7 +95,7 @@ pub(super) async fn gather(
         let crc32 = evidence.crc.clone().finalize();
         if let Some(listed) = wanted.crc32 {
             let cause = "some of its pieces differ from the manifest".to_owned();
-            let damage = StoreError::Damaged(store.url(&file.path), cause);
+            let damage = StoreError::Damaged(store.url(&file.pin.path), cause);
             return if crc32 == listed {
                 Ok(())
             } else {
@@ -103,13 +103,13 @@ pub(super) async fn gather(
             };
         }
         if layout.is_some() {
-            compare(store, file, &evidence.summary)?;
+            compare(&store.url(&file.pin.path), file, &evidence.summary)?;
         }
-        compare_bytes(store, file, crc32)
+        compare_bytes(&store.url(&file.pin.path), file, crc32)
     };
     let [head, footer] = wanted.surroundings(store, table).await?;
     let begin = || {
-        let mut held = Held::new(store.url(&file.path));
+        let mut held = Held::new(store.url(&file.pin.path));
         held.push(head.clone()).map(|()| held)
     };
     let mut held = begin()?;
@@ -127,7 +127,7 @@ pub(super) async fn gather(
         held = begin()?;
         evidence = Evidence::default();
         let range = wanted.crc32.map_or(0..END, |_| wanted.range.clone());
-        let mut reader = store.open(&file.path, range, None).await?;
+        let mut reader = store.open(&file.pin.path, range, None).await?;
         while let size @ 1.. = reader.remaining().min(chunk_bytes(layout)) {
             let mut bytes = vec![0; size as usize];
             reader.read_exact(&mut bytes).await?;

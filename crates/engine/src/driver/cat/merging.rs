@@ -24,13 +24,6 @@ use crate::store::{Location, Store, StoreError};
 /// So many runs look for their first wanted row at once, since each look takes several round trips.
 const RUNS_AT_ONCE: usize = 8;
 
-impl KeyBounds {
-    /// Leaves in `dataset` only the files that can hold such a key.
-    pub fn narrow(&self, dataset: &mut Dataset) {
-        dataset.retain(|it| self.overlap(&it.first_key, &it.last_key));
-    }
-}
-
 impl Client {
     /// Writes the rows of a table's `dataset` that are within `bounds` to `out`, as JSON Lines. The sorted runs of each
     /// partition are merged, and its other runs follow them.

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use skysort_core::dataset::DataFile;
 use skysort_core::formats::Damage;
-use skysort_core::formats::manifest::{File, Hashed};
+use skysort_core::formats::manifest::Hashed;
 use skysort_core::pieces::ListedPiece;
 use skysort_core::table::Table;
 use skysort_tables::Tail;
@@ -15,7 +16,7 @@ use crate::store::Store;
 
 /// A file, or some consecutive pieces of it.
 pub(super) struct Wanted {
-    pub file: File,
+    pub file: DataFile,
     pub range: Range<u64>,
     /// The CRC-32 of that range, unless it is the whole file.
     pub crc32: Option<u32>,
@@ -23,7 +24,7 @@ pub(super) struct Wanted {
 
 impl Wanted {
     /// The pieces of `file` that can hold a key within `bounds`.
-    pub fn within(file: File, bounds: &KeyBounds) -> Self {
+    pub fn within(file: DataFile, bounds: &KeyBounds) -> Self {
         let pieces = &file.pieces;
         let is_wanted = |&at: &usize| {
             let last = pieces
@@ -40,7 +41,7 @@ impl Wanted {
                 );
                 (start..start + own.bytes, Some(own.crc32))
             }
-            _ => (0..file.bytes, None),
+            _ => (0..file.pin.bytes, None),
         };
         Self { file, range, crc32 }
     }
@@ -57,15 +58,15 @@ impl Wanted {
             Ok(Bytes::copy_from_slice(bytes))
         };
         let tail = Tail {
-            bytes: match pieces.bytes < file.bytes {
+            bytes: match pieces.bytes < file.pin.bytes {
                 true => {
                     store
-                        .fetch(&file.path, pieces.bytes..file.bytes, parse)
+                        .fetch(&file.pin.path, pieces.bytes..file.pin.bytes, parse)
                         .await?
                 }
                 false => Bytes::new(),
             },
-            file_bytes: file.bytes,
+            file_bytes: file.pin.bytes,
         };
         skysort_tables::around_pieces(table, self.range.clone(), tail)
             .map_err(|it| ErrorKind::Output.error(it))
