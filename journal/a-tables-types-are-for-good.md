@@ -36,8 +36,8 @@ Some doubts are known only when all rows have been read: a column that the sampl
 
 ## What was left
 
-- `[]` and `{}` are values. A column that has only those gets strings or JSON, since leaving it out would turn them into nulls.
-- A column of only `""` counts as having no value, since many writers of CSV quote their nulls. Those rows read as null later.
+- A column of only `[]`, `{}` or `""` has no value either, so those rows read as null once it is added. The first version kept `[]` and `{}` as lists of strings and as JSON, to lose nothing.
+  But that fixed a guess for good, and every later `[7]` was a bad row.
 - A Parquet file's column of strings is declared, even if all its values are null.
 
 ## Wrong guesses

@@ -32,12 +32,3 @@ def test_a_null_folder_neither_shifts_a_time_nor_keeps_a_column_from_widening(pl
     assert place.table("--by id --to parquet", output="wide")["n"].to_pylist() == [12, None, 7.5]
     place.put("2.csv", "id,v,n,at\n3,a,7,2026-01-02T04:00:00+02:00\n")
     assert "`at`" in place.refusal("--by id --to parquet")
-
-
-def test_a_merge_remembers_that_a_folder_was_padded(place):
-    place.put("0.parquet", {"id": [1], "shop": [12]})
-    place.put("shop=07/1.csv", "id,v\n2,a\n")
-    place.sort(options := "--by shop --unique --to parquet", output="earlier")
-    Path("new/shop=7").mkdir(parents=True)
-    Path("new/shop=7/2.csv").write_text("id,v\n3,a\n")
-    assert "shop=07" in place.refusal(options, inputs=["earlier", "new"])

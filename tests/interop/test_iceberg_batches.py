@@ -378,8 +378,8 @@ def test_a_table_that_a_release_wrote_goes_on_with_no_file_taken_twice(stand_in,
     assert lake.compact()["records"] == 66 and lake.append("--drop=note")["input_files"] == 0
     assert lake.rows() == [{"id": it, "shop": 7 + it % 2} for it in range(132)]
     assert lake.s3.list_objects_v2(Bucket="lake", Prefix="web/clicks/_skysort/open-")["KeyCount"] == 0
-    lake.put("shop=07/a.csv", "id\n132\n")
-    assert "spelt like shop=7" in lake.refusal("--drop=note")
+    lake.put("shop=007/a.csv", "id\n132\n")
+    assert "shop=007 would lose its spelling" in lake.refusal("--drop=note")
 
 
 def restore(lake, release):

@@ -38,16 +38,16 @@ def values(lake):
         (["false", "1", "0"], [False, True, False]),
     ],
 )
-def test_a_code_joins_numbers_or_booleans_only_once_it_has_been_called_one(lake, kind, folders, stored):
+def test_a_code_joins_numbers_or_booleans_only_under_a_type(lake, kind, folders, stored):
     put(lake, kind, folders[0], id=0)
     lake.append()
     put(lake, kind, folders[1], id=1)
     said = lake.refusal()
     assert f"k={folders[1]} would lose its spelling" in said
     assert lake.ids() == [0]
-    lake.append(*shlex.split(said)[-2:])
+    lake.append(*(way_on := shlex.split(said)[-2:]))
     put(lake, kind, folders[2], id=2)
-    lake.append()
+    lake.append(*way_on)
     assert values(lake) == stored
 
 
@@ -76,11 +76,11 @@ def test_a_column_of_strings_keeps_the_word_null(lake, kind, first, options, is_
 def test_a_folder_that_is_ruled_out_may_have_any_spelling(lake, kind):
     put(lake, kind, "1", id=0)
     lake.append("--where", "k < 50")
-    put(lake, kind, "1e2", id=1)
+    put(lake, kind, "0100", id=1)
     put(lake, kind, "2", id=2)
     lake.append("--where", "k < 50")
     assert values(lake) == [1, 2]
-    assert "k=1e2" in lake.refusal()
+    assert "k=0100" in lake.refusal()
 
 
 @KINDS
@@ -104,16 +104,16 @@ def test_a_folder_that_is_ruled_out_gets_no_key_refused(lake, kind):
 
 @KINDS
 @pytest.mark.parametrize("folder", ["07", "1e2", "007"])
-def test_a_folder_that_the_files_own_column_overrides_may_have_any_spelling(lake, kind, folder):
+def test_a_folder_that_the_files_own_column_overrides_changes_no_value(lake, kind, folder):
     put(lake, kind, "7", id=0)
     lake.append()
     put(lake, kind, folder, id=1, k=5)
-    lake.append()
+    lake.append(*(shlex.split(lake.refusal())[-2:] if folder == "007" else []))
     assert values(lake) == [7, 5]
 
 
 @KINDS
-@pytest.mark.parametrize(("own", "code"), [(12345, "01234"), (True, "Y"), (7, "07")])
+@pytest.mark.parametrize(("own", "code"), [(12345, "01234"), (True, "Y"), (7, "007")])
 def test_one_files_own_column_lets_no_other_file_lose_its_folders_spelling(lake, kind, own, code):
     put(lake, kind, own, id=0)
     lake.append()
@@ -162,14 +162,14 @@ def test_sparks_folders_of_instants_and_floats_join_such_columns(lake, kind, fol
 
 
 @KINDS
-def test_a_column_of_floats_keeps_folders_apart_too(lake, kind):
+def test_a_column_of_floats_takes_folders_by_their_values(lake, kind):
     lake.put("0.parquet", pa.table({"id": [0], "k": pa.array([1.5], "float")}))
     lake.append()
     put(lake, kind, "4.1", id=1)
     lake.append()
     put(lake, kind, "4.10", id=2)
-    lake.append(*shlex.split(lake.refusal())[-2:])
-    assert lake.ids() == [0, 1, 2]
+    lake.append()
+    assert values(lake)[1] == values(lake)[2] == pytest.approx(4.1)
 
 
 @KINDS
@@ -256,15 +256,6 @@ def test_a_decimal_folder_keeps_its_value_in_a_week_of_json_and_parquet(lake, pr
     put(lake, "jsonl", "2.25", id=2)
     lake.append()
     assert values(lake) == [1.25, 1.75, 2.25]
-
-
-@KINDS
-def test_nor_does_it_let_another_file_respell_a_fraction(lake, kind):
-    put(lake, kind, "4.1", id=0)
-    lake.append()
-    put(lake, kind, "5.5", id=1, k=5.5)
-    put(lake, kind, "4.10", id=2)
-    assert "k=4.10 would lose its spelling" in lake.refusal()
 
 
 def test_one_kind_of_code_does_not_speak_for_another(lake):

@@ -46,10 +46,11 @@ def put_values(lake, name, values, first_id=1):
     [
         ("1.csv", "id,revision,state\n1,,new\n"),
         ("1.csv", '"id","revision","state"\n"1","","new"\n'),
+        ("1.csv", "id,revision,state\n1,\\N,new\n"),
         ("1.jsonl", [{"id": 1, "revision": None, "state": "new"}]),
         ("1.parquet", pa.table({"id": [1], "revision": pa.nulls(1), "state": ["new"]})),
     ],
-    ids=range(4),
+    ids=range(5),
 )
 @pytest.mark.parametrize("by", ["id,revision:desc", "id"])
 def test_a_column_without_values_gets_no_type_yet(lake, name, first, by):
@@ -60,13 +61,29 @@ def test_a_column_without_values_gets_no_type_yet(lake, name, first, by):
     assert lake.rows() == [{"id": 1, "state": "new", "revision": None}, {"id": 7, "state": "paid", "revision": 10}]
 
 
-def test_nor_does_a_member_or_an_object_of_nulls(lake):
-    lake.put("1.jsonl", [{"id": 1, "before": None, "geo": {"lat": None}, "user": {"id": 1, "age": None}, "tags": []}])
-    assert lake.append()["new_columns"] == ["id", "user", "user.id", "tags", "tags.element"]
-    row = {"id": 2, "before": {"qty": 1}, "geo": {"lat": 1.5}, "user": {"id": 2, "age": 30}, "tags": ["a"]}
+def test_nor_does_a_member_an_object_or_an_array(lake):
+    vacant = {"before": None, "geo": {"lat": None}, "tags": [], "props": {}, "items": [{"n": None}, {}]}
+    lake.put("1.jsonl", [{"id": 1, "user": {"id": 1, "age": None, "roles": []}} | vacant])
+    assert lake.append()["new_columns"] == ["id", "user", "user.id"]
+    row = {"id": 2, "user": {"id": 2, "age": 30, "roles": [7]}, "before": {"qty": 1}, "geo": {"lat": 1.5}}
+    row |= {"tags": [1], "props": {"a": 1}, "items": [{"n": 1}]}
     lake.put("2.jsonl", [row])
     lake.append()
-    assert lake.rows() == [{"id": 1, "before": None, "geo": None, "user": {"id": 1, "age": None}, "tags": []}, row]
+    lake.put("3.jsonl", [{"id": 3} | vacant])
+    lake.append()
+    assert lake.rows() == [
+        dict.fromkeys(vacant) | {"id": 1, "user": {"id": 1, "age": None, "roles": None}},
+        row,
+        vacant | {"id": 3, "user": None, "props": {"a": None}, "items": [{"n": None}] * 2},
+    ]
+
+
+@pytest.mark.parametrize("by", ["id", "area"])
+def test_na_alone_is_no_value_only_in_files_that_write_it_for_null(lake, by):
+    lake.put("1.csv", "id,area,age\n1,NA,30\n2,NA,31\n")
+    assert "the new column `area` has `NA`" in lake.refusal(by=by)
+    lake.put("1.csv", "id,area,age\n1,NA,30\n2,NA,NA\n")
+    assert lake.append(by=by)["new_columns"] == ["id", "age"]
 
 
 def test_a_partition_without_values_needs_a_type(lake):
@@ -117,10 +134,11 @@ def test_a_new_column_with_an_odd_value_takes_the_type_of_the_rest(isolated, tmp
         ("1.csv", ["38", "40", "XL", "M"], "string"),
         ("1.csv", ["-", "-"], "string"),
         ("1.csv", ["1", "NA", "2.5"], "double"),
+        ("1.csv", ["TRUE", "NA", "FALSE"], "boolean"),
         ("1.jsonl", [1, 2, "a", "b", True], "string of JSON"),
         ("1.jsonl", [{str(it): it for it in range(300)} | {"": 1}], "string of JSON"),
     ],
-    ids=range(8),
+    ids=range(9),
 )
 def test_ordinary_new_columns_need_no_option(lake, name, values, stored):
     put_values(lake, name, values)
@@ -210,6 +228,15 @@ def test_a_value_that_does_not_fit_the_table_is_a_bad_row(lake, name, stored, so
     assert len(set(column(lake, "v")[1:])) == 1 and summary["records"] == 100 and lake.load().schema() == schema
 
 
+def test_a_number_that_does_not_fit_is_not_offered_as_a_null(lake):
+    put_values(lake, "1.csv", [1])
+    lake.append()
+    put_values(lake, "2.csv", [1.5], first_id=2)
+    said = lake.refusal()
+    assert "--null" not in said and "--drop v" in said
+    assert lake.append("--drop=v")["records"] == 1
+
+
 def test_a_bad_row_adds_no_column_at_any_depth(lake):
     sound = {"id": 1, "user": {"name": "a"}, "items": [{"n": 1}]}
     lake.put("1.jsonl", [sound])
@@ -251,3 +278,9 @@ def test_append_names_the_new_types_and_counts_what_it_left_out(lake, skysort, i
     lake.put("2.csv", "id,at,sku\n4,2026-01-05,a\n")
     said = skysort(isolated, "append", lake.raw, lake.location, "--by=id", *options).stdout
     assert "New columns: at (date), sku (string)" in said
+
+
+def test_the_weekly_command_keeps_its_words_for_null_in_a_week_of_parquet(lake):
+    lake.put("1.parquet", pa.table({"id": [1], "v": ["-"]}))
+    lake.append("--null=-")
+    assert column(lake, "v") == ["-"]

@@ -8,19 +8,16 @@
 //! condition compares the column as a sort of all the folders would.
 
 use iceberg::spec::PrimitiveType;
-use skysort_core::input::taken::List;
+use skysort_core::input::taken::{Folder, List};
 use skysort_core::input::{InputFile, Roster};
 use skysort_core::table::{Basis, Domain, FolderColumn, KeyType, Table, is_same_name};
 use skysort_core::word;
 use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Transform};
 use skysort_engine::{Error, ErrorKind, Result, SortOptions};
-use skysort_tables::{Listing, Pruner, folder_type, remember_folders, respelt_folders};
+use skysort_tables::{Listing, Pruner, folder_type};
 
 use crate::batch::Batch;
 use crate::session::Session;
-
-/// So many files are sampled one by one, to see that they do not need a folder that would be refused.
-const MOST_OVERRIDDEN: usize = 100;
 
 /// What a sort of all the new folders would make of a column that the table lacks.
 struct Guess {
@@ -42,8 +39,8 @@ pub async fn narrow(
         let is_column = |name: &String| of_table.iter().any(|it| it.name == *name);
         target.root_folders = all.unused_folders().filter(is_column).collect();
     }
-    let batch_of = |of_table: &[GivenType], guessed: &[Guess], roster: &Roster| {
-        let job = with_types(&job, of_table, guessed, roster)?;
+    let batch_of = |guessed: &[Guess], roster: &Roster| {
+        let job = with_types(&job, &of_table, guessed, roster)?;
         Result::<_>::Ok(Batch::new(
             asked,
             job,
@@ -60,7 +57,7 @@ pub async fn narrow(
     // job rules out none, so its files are those that the job reads and those that are taken.
     let (mut guessed, mut doubted, mut refusal) = (Vec::new(), Vec::new(), None);
     while asked.transform.condition.is_some() && !new.files.is_empty() {
-        let batch = batch_of(&of_table, &guessed, &new)?;
+        let batch = batch_of(&guessed, &new)?;
         let listing = listing(&batch.spec, &new)?;
         let sampled = sample(batch).await;
         let (mut pruner, mut sure) = match &sampled {
@@ -106,51 +103,18 @@ pub async fn narrow(
     }
     if session.probe_found_rows.is_none() && !doubted.is_empty() {
         new.files = doubted;
-        return Ok(Some(batch_of(&of_table, &guessed, &new)?.into_probe()));
+        return Ok(Some(batch_of(&guessed, &new)?.into_probe()));
     }
     if new.files.is_empty() {
         return Ok(None);
     }
     refusal.map_or(Ok(()), Err)?;
-    let typed = with_types(&job, &of_table, &guessed, &new)?;
-    let all = listing(&typed, &new)?;
-    let remembered = session.taken.list.folders.as_deref().unwrap_or_default();
-    let mut of_folders = Vec::new();
-    for given @ GivenType { name, column_type } in &of_table {
-        let is_own = async |roster: &Roster| {
-            let sampled = sample(batch_of(&of_table, &guessed, roster)?).await?;
-            let mut columns = sampled.iter().flat_map(|it| &it.folders);
-            Result::<_>::Ok(columns.any(|it| it.is_field && is_same_name(&it.name, name)))
-        };
-        let (refusals, mut overridden) = (respelt_folders(remembered, &all, name, *column_type), 0);
-        for file in new.files.iter().filter(|_| !refusals.is_empty()) {
-            let alone = alone(&new, file);
-            let refusal = listing(&typed, &alone)?
-                .folder_values(name)
-                .find_map(|it| refusals.get(it));
-            if let Some(refusal) = refusal {
-                overridden += 1;
-                if overridden > MOST_OVERRIDDEN || !is_own(&alone).await.unwrap_or(false) {
-                    return Err(ErrorKind::Input.error(refusal));
-                }
-            }
-        }
-        // Where the files' own column overrides a folder, that need not fit.
-        if overridden == 0 {
-            of_folders.push(given.clone());
-        }
+    let batch = batch_of(&guessed, &new)?;
+    let all = listing(&batch.spec, &new)?;
+    for GivenType { name, column_type } in &of_table {
+        all.check_spellings(name, *column_type).map_err(of_input)?;
     }
-    batch_of(&of_folders, &guessed, &new).map(Some)
-}
-
-/// That of one `file` of `roster`.
-fn alone(roster: &Roster, file: &InputFile) -> Roster {
-    Roster {
-        folder: roster.folder.clone(),
-        files: vec![file.clone()],
-        results: roster.results.clone(),
-        ..Roster::default()
-    }
+    Ok(Some(batch))
 }
 
 /// `sampled`, as if it had shown that rows have all the columns of its folders themselves. The folders below INPUT still
@@ -272,7 +236,8 @@ pub fn remember(list: &mut List, batch: &Batch) -> Result<()> {
         let listing = listing(&batch.spec, &batch.roster)?;
         list.lacks_folders |=
             list.folders.is_none() && list.batches.iter().any(|it| *it != batch.id);
-        remember_folders(list.folders.get_or_insert_default(), &listing);
+        let folders = listing.folder_names().map(|name| Folder { name });
+        list.folders.get_or_insert_default().extend(folders);
         list.unused_folders.extend(listing.unused_folders());
     }
     Ok(())

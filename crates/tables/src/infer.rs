@@ -10,7 +10,7 @@ use skysort_core::table::{
 use crate::parquet::folders::folder_type;
 use crate::text::{self, Head};
 use crate::transform::Projection;
-use crate::{Error, Listing, parquet, partitions, spellings};
+use crate::{Error, Listing, parquet, partitions};
 
 /// The ends of one input file.
 #[derive(Clone, Debug)]
@@ -153,7 +153,8 @@ fn infer_as_asked(
             "--names is for CSV and TSV, and the input is {format}. Leave it out, or pass --format csv"
         )));
     }
-    if *format == Format::Parquet && !request.edits.nulls.is_empty() {
+    // The one weekly command of a table may meet either format.
+    if *format == Format::Parquet && !request.edits.nulls.is_empty() && request.target.is_none() {
         return Err(Error::Input(
             "--null is for text, and the input is Parquet. Leave it out".to_owned(),
         ));
@@ -181,8 +182,7 @@ fn infer_as_asked(
     }
     inferred.table.skip_lines = request.skip_lines;
     inferred.table.no_folder_columns = request.no_folder_columns;
-    inferred.table.folder_values = spellings::remember(&inferred.table, listing)?;
-    inferred.table.has_all_notes = spellings::keeps_all_notes(&inferred.table, listing);
+    folders.mark_empty_nulls(&mut inferred.table)?;
     Ok(inferred)
 }
 

@@ -21,7 +21,6 @@ mod parquet;
 mod partitions;
 mod print;
 mod schema;
-mod spellings;
 mod text;
 mod transform;
 mod typed;
@@ -44,7 +43,6 @@ pub use parquet::{
 pub use partitions::expected_partitions;
 pub use print::keyed::{KeyedLine, keyed_lines, stretches};
 pub use print::{Reader, print};
-pub use spellings::{lacks_spellings, recall_spellings, remember_folders, respelt_folders};
 pub use text::Duplicates;
 pub use transform::Pruner;
 

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use skysort_core::input::{InputFile, Results, job_of_part};
 use skysort_core::table::key::Timestamp;
 use skysort_core::table::{
-    Column, ColumnType, FolderValues, KeyType, Profile, Request, Table, is_same_name,
+    Column, ColumnType, FolderColumn, KeyType, Profile, Request, Table, is_same_name,
 };
+use skysort_core::word;
 
-use crate::folders::{Values, are_typed, parent};
-use crate::parquet::folders::{column, folder_type};
+use crate::folders::{are_typed, unpadded};
+use crate::parquet::folders::{column, folder_type, has_values};
+use crate::parquet::is_spelt_as;
 use crate::transform::names;
 use crate::types::value::is_null_word;
 use crate::{Error, Folders, Sample};
@@ -92,7 +94,6 @@ impl Listing {
                 }
             }
         }
-        let mut last = None;
         for file in files {
             let path = file.table_path();
             if path != file.path {
@@ -101,15 +102,11 @@ impl Listing {
             let manifest = results.of(file);
             let table = manifest.and_then(|it| it.form.table());
             listing.files += 1;
-            if last.replace(parent(&file.path)) != last {
-                listing.note_spellings(&file.path, table);
-            }
             listing.has_new_files |= table.is_none();
             if let Some(job) = job_of(&path)
                 && listing.jobs.insert(job.to_owned())
                 && let Some(table) = table
             {
-                listing.folders.mark_unpadded(&table.folder_values);
                 listing.keep_types(table, manifest.map_or(&[], |it| &it.schema))?;
                 listing.results.push(Earlier {
                     job: job.to_owned(),
@@ -121,13 +118,7 @@ impl Listing {
                 });
             }
         }
-        let earlier = Vec::from_iter(
-            listing
-                .results
-                .iter()
-                .flat_map(|it| &it.table.folder_values),
-        );
-        listing.folders.settle_null_words(&earlier, request)?;
+        (listing.folders).settle_null_words(&listing.results, request)?;
         Ok(listing)
     }
 
@@ -168,6 +159,20 @@ impl Listing {
             && folder_type(&column(name, &folder.values, None)?)? == Some(column_type))
     }
 
+    /// Refuses a folder called `name` that a table's column of this `column_type` would take only by its value, as it
+    /// would the code `007`. The zero of a month such as `01` is only padding.
+    pub fn check_spellings(&self, name: &str, column_type: ColumnType) -> Result<(), Error> {
+        let mut values = self.folder_values(name).filter(|it| !it.is_empty());
+        let Some(value) = values.find(|it| !is_spelt_as(column_type, unpadded(it))) else {
+            return Ok(());
+        };
+        Err(Error::Input(format!(
+            "the table has `{name}` as {column_type}, so the folder {name}={value} would lose its spelling, or does \
+             not fit. Leave it out with --exclude, or if only its value matters, pass --type {}",
+            word!("{name}={column_type}")
+        )))
+    }
+
     /// The names of the folders above its files that would give columns, if an option named them.
     pub fn unused_folders(&self) -> impl Iterator<Item = String> {
         self.folders
@@ -190,26 +195,6 @@ impl Listing {
             }
         }
         left
-    }
-
-    /// Notes how the folders in `path` are spelt, unless its `result` remembers how its own input spelt them.
-    fn note_spellings(&mut self, path: &str, result: Option<&Table>) {
-        let values = Values::in_path(path).unwrap_or_default();
-        for folder in &mut self.folders.all {
-            let is_it = |name: &String| is_same_name(name, &folder.name);
-            let is_respelt = result.is_some_and(|it| {
-                it.partitions
-                    .iter()
-                    .any(|it| it.period.is_none() && is_it(&it.name))
-                    && it.folder_values.iter().any(|it| is_it(&it.name))
-            });
-            folder.spelt.extend(
-                values
-                    .get(&folder.name)
-                    .filter(|_| !is_respelt)
-                    .map(str::to_owned),
-            );
-        }
     }
 
     /// Has the folders of the result `table` give the types that its `schema` has.
@@ -261,14 +246,10 @@ impl Earlier {
         own.map(|(_, key)| key.key_type)
     }
 
-    /// What it remembers of the folders called `name`.
-    pub fn folder_values(&self, name: &str) -> Option<&FolderValues> {
-        (self.table.folder_values.iter()).find(|it| is_same_name(&it.name, name))
-    }
-
-    /// What it remembers of the values of the folders called `name` that it does not have as strings.
-    pub fn parsed(&self, name: &str) -> &[String] {
-        self.folder_values(name).map_or(&[], |it| &it.parsed)
+    /// The column that folders called `name` have given its input, if any of them had a value.
+    pub fn folder_column(&self, name: &str) -> Option<&FolderColumn> {
+        let mut all = self.table.folders.iter();
+        all.find(|it| is_same_name(&it.name, name) && has_values(it))
     }
 }
 

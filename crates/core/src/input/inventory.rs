@@ -286,11 +286,7 @@ pub(super) fn check_partitions(
         }
         let is_it = |other: &str| is_same_name(other, name);
         let is_in_result = |manifest: &Manifest| {
-            let noted = manifest
-                .form
-                .table()
-                .into_iter()
-                .flat_map(|it| &it.folder_values);
+            let noted = manifest.form.table().into_iter().flat_map(|it| &it.folders);
             let mut names =
                 (noted.map(|it| &it.name)).chain(manifest.schema.iter().map(|it| &it.name));
             names.any(|it| is_it(it))

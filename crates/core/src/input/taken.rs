@@ -50,7 +50,7 @@ pub struct List {
     pub first_partitions: Vec<String>,
     /// The folders that have given the batches columns. Releases up to 0.7.0 did not note them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub folders: Option<Vec<crate::table::FolderValues>>,
+    pub folders: Option<BTreeSet<Folder>>,
     /// Whether such a release made the first batches, so that `folders` are not all. Only 0.8.0 asks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_folders: bool,
@@ -85,6 +85,13 @@ pub struct Volume {
     pub first: String,
     /// The greatest.
     pub last: String,
+}
+
+/// The folders of one name that have given a table a column.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Folder {
+    /// The column's name, as the folders spell it.
+    pub name: String,
 }
 
 impl List {

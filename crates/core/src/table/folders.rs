@@ -21,6 +21,9 @@ pub struct FolderColumn {
     /// Whether the value `NULL` is a null, as it is among numbers, times or booleans.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_null_word: bool,
+    /// Whether an empty value becomes a null, beside files that get a null in another way.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_empty_null: bool,
     /// Whether a sampled file has it as a column of its own. Without a header, all then have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_field: bool,
@@ -40,34 +43,12 @@ impl FolderColumn {
             == Self {
                 profile: self.profile.clone(),
                 has_null_word: self.has_null_word,
+                is_empty_null: self.is_empty_null,
                 is_field: self.is_field,
                 has_implied_type: self.has_implied_type,
                 ..other.clone()
             }
     }
-}
-
-/// Enough of the values that the folders of one name have had for a merge to tell how they were
-/// spelt: the least and the greatest of those that are written in each way.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FolderValues {
-    /// The column.
-    pub name: String,
-    /// Those that a result has as numbers, booleans or times.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub parsed: Vec<String>,
-    /// Those that it has as strings.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub strings: Vec<String>,
-    /// Whether this job makes a null of an empty value, and has other files that may give nulls.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_empty_null: bool,
-    /// Whether there may have been others, of which a version before 0.4.0 has left no record.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_partial: bool,
-    /// Whether a value has joined those that may be one of them in another spelling.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_in_doubt: bool,
 }
 
 impl Table {
@@ -84,27 +65,17 @@ impl Table {
         table
     }
 
-    /// Refuses to drop rows with equal keys if two folders may have become one value of a key.
+    /// Refuses to drop rows with equal keys if two folders become one null of a key.
     pub fn check_unique(&self) -> Result<(), Refusal> {
         let is_key = |name| self.keys.iter().any(|key| is_same_name(&key.name, name));
-        for values in self.folder_values.iter().filter(|it| is_key(&it.name)) {
-            let name = &values.name;
-            if values.is_empty_null {
-                return Err(Refusal::Table(format!(
-                    "the folder `{name}=` gives a null, since `{name}` is not text, and --unique \
-                     would drop its rows for those of other nulls. Give it a value, or if it means \
-                     a null, rename it `{name}=__HIVE_DEFAULT_PARTITION__`"
-                )));
-            }
-            if values.is_in_doubt {
-                return Err(Refusal::Table(format!(
-                    "some values of `{name}` may be from folders whose spelling version 0.3.0 or \
-                     earlier did not keep, so --unique could take two folders for one, as with 7 \
-                     and 07, or 4.1 and 4.10. Sort all the folders together, or leave out --unique"
-                )));
-            }
+        match (self.folders.iter()).find(|it| it.is_empty_null && is_key(&it.name)) {
+            Some(FolderColumn { name, .. }) => Err(Refusal::Table(format!(
+                "the folder `{name}=` gives a null, since `{name}` is not text, and --unique \
+                 would drop its rows for those of other nulls. Give it a value, or if it means \
+                 a null, rename it `{name}=__HIVE_DEFAULT_PARTITION__`"
+            ))),
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 
@@ -119,6 +90,7 @@ mod tests {
             is_literal: false,
             is_early: false,
             constant: None,
+            is_empty_null: false,
             is_field: false,
             has_implied_type: false,
             has_null_word,

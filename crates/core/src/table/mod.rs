@@ -27,7 +27,7 @@ pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::doubts::Doubts;
 pub use self::edits::{BadRowLimit, Edits};
-pub use self::folders::{FolderColumn, FolderValues};
+pub use self::folders::FolderColumn;
 pub use self::kind::ValueKind;
 pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
 pub use self::schema::{Evidence, Pin, Schema, Source};
@@ -196,13 +196,6 @@ pub struct Table {
     /// Whether the user asked for none of those.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub no_folder_columns: bool,
-    /// What a result of JSON or Parquet remembers of their values, and of earlier results'.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub folder_values: Vec<FolderValues>,
-    /// Whether those are known to leave out no folder. A version before 0.6.0 did not say, and
-    /// may have taken in a result without them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_all_notes: bool,
     /// How the parts of earlier results are written, where their own bytes do not tell. Each is
     /// under the job in its parts' names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -475,8 +468,6 @@ impl Table {
             skip_lines: None,
             folders: Vec::new(),
             no_folder_columns: false,
-            folder_values: Vec::new(),
-            has_all_notes: false,
             parts: BTreeMap::new(),
             nulls_of_parts: BTreeMap::new(),
             keys: Vec::new(),
@@ -531,8 +522,6 @@ impl Table {
                     folders: self.folders.clone(),
                     is_quoted: self.is_quoted,
                     no_folder_columns: self.no_folder_columns,
-                    folder_values: self.folder_values.clone(),
-                    has_all_notes: self.has_all_notes,
                     columns_of_no_rows: self.columns_of_no_rows.clone(),
                     ..other.unsampled()
                 }

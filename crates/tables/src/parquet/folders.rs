@@ -26,7 +26,7 @@ use super::profile::{Seen, of_input};
 use super::schema::{Schema, stored_bytes};
 use super::target::columns_of;
 use super::union::rebuild;
-use super::{Converter, Profiler, notes};
+use super::{Converter, Profiler, from_text, notes};
 use crate::folders::{Folder, Values, unpadded};
 use crate::types::given::typed_twice;
 use crate::types::{self, Types};
@@ -89,6 +89,7 @@ pub(crate) fn column_of_type(
         is_early: values.iter().any(|value| is_early(value)),
         has_null_word: false,
         constant: None,
+        is_empty_null: false,
         is_field: false,
         has_implied_type: false,
     })
@@ -213,6 +214,7 @@ fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderCo
             is_early: false,
             has_null_word: false,
             constant: None,
+            is_empty_null: false,
             is_field: false,
             has_implied_type: false,
         };
@@ -263,6 +265,14 @@ fn column_type(field: &Type) -> Option<ColumnType> {
 pub fn folder_type(column: &FolderColumn) -> std::result::Result<Option<ColumnType>, Error> {
     let typed = Typed::new(column)?;
     Ok(column_type(&typed.field).or(typed.is_integer().then_some(ColumnType::Int64)))
+}
+
+/// Whether any of the folders that gave `column` had a value.
+pub(crate) fn has_values(column: &FolderColumn) -> bool {
+    let seen = Seen::parse(&column.profile).ok().flatten();
+    let is_in = |fields| from_text::has_values(fields, std::slice::from_ref(&column.name));
+    seen.as_ref()
+        .is_some_and(|it| it.fields().is_none_or(is_in))
 }
 
 /// The values that `field` can have, if they are integers.

@@ -39,7 +39,7 @@ mod write;
 pub(crate) use convert::{AMONG_TEXT, Converter};
 pub use file_statistics::{FileStatistics, LeafStatistics, Plain};
 pub use from_text::Profiler;
-pub(crate) use from_text::pin_new_columns;
+pub(crate) use from_text::{is_spelt_as, pin_new_columns};
 pub use julian::Calendar;
 pub use key_columns::key_columns;
 pub use meaning::column_type;

@@ -352,11 +352,11 @@ pub(super) fn has_unit(field: &Field) -> bool {
     }
 }
 
-/// Whether `field` has the null type, or is a struct of such fields. A table does not get it until it has a value.
+/// Whether all the leaves of `field` have the null type. A table does not get it until it has a value.
 fn is_untyped(field: &Type) -> bool {
-    match members(field) {
-        Some(inner) => inner.iter().all(|it| is_untyped(it)),
-        None => Meaning::of(field) == Meaning::Null,
+    match field {
+        Type::GroupType { fields, .. } => fields.iter().all(|it| is_untyped(it)),
+        Type::PrimitiveType { .. } => Meaning::of(field) == Meaning::Null,
     }
 }
 

@@ -5,7 +5,6 @@
 //! times as fast as a laptop's and much nearer to the store. If that finds very many, it divides them
 //! into stretches, and an [`Inquiry`] has a worker survey each.
 
-mod earlier;
 mod inquiry;
 mod links;
 mod named;

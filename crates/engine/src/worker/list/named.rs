@@ -12,7 +12,8 @@ use skysort_core::input::{
 use skysort_core::names::{Generation, JobId, MANIFEST, RECORDS, Series, split_partition};
 use skysort_core::records::Layout;
 
-use super::{SurveyError, earlier, links};
+use super::{SurveyError, links};
+use crate::fate::trusted_manifest;
 use crate::store::{Location, Query, Store, StoreError, Stores, optional};
 
 /// As many links as Linux follows in a row.
@@ -257,7 +258,7 @@ fn part_behind(path: PathBuf) -> Option<Location> {
 
 /// The manifest in `folder`. It is refused if it has the records of a job, and none.
 async fn manifest_in(folder: &Store) -> Result<Option<Manifest>, SurveyError> {
-    let manifest = optional(earlier::manifest(folder, "").await)?;
+    let manifest = optional(trusted_manifest(folder, "").await)?;
     if manifest.is_none() {
         let records = folder.objects(RECORDS).await?;
         if records

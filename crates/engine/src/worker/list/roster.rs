@@ -14,7 +14,8 @@ use skysort_core::records::Layout;
 use skysort_core::table;
 
 use super::names::{Capacity, Listed, list_all};
-use super::{SurveyError, earlier, links, named, neighbours, parents, stretch};
+use super::{SurveyError, links, named, neighbours, parents, stretch};
+use crate::fate::trusted_manifest;
 use crate::store::{END, Location, READS_AT_ONCE, Store, StoreError, Stores};
 
 /// A manifest can take many megabytes, so only a few are held at once.
@@ -322,7 +323,7 @@ async fn manifest(
     if !traces.manifest {
         return Err(Refusal::Unfinished(store.url(folder)).into());
     }
-    match earlier::manifest(store, folder).await {
+    match trusted_manifest(store, folder).await {
         // Other tools write manifests too.
         Err(StoreError::Damaged(..)) if !traces.job && !traces.part => Ok(None),
         other => Ok(Some(other?)),

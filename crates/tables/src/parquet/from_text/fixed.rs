@@ -76,8 +76,8 @@ impl Fixed {
         match self.column_type {
             ColumnType::Json => true,
             ColumnType::Text => matches!(written, Written::Field(_) | Written::String(_)),
-            ColumnType::Boolean => written.types().has(Type::Boolean),
             _ if written.is_vacant() => true,
+            ColumnType::Boolean => written.types().has(Type::Boolean),
             ColumnType::Date => written.types().has(Type::Date),
             ColumnType::Timestamp | ColumnType::TimestampMicros => written.types().has(self.time()),
             ColumnType::Float | ColumnType::Double => {
@@ -116,6 +116,19 @@ impl std::fmt::Display for Fixed {
             (other, _) => return other.fmt(f),
         })
     }
+}
+
+/// Whether a table's column of this `column_type` keeps the value of a folder that is named by `text`.
+pub(crate) fn is_spelt_as(column_type: ColumnType, text: &str) -> bool {
+    // Spark names a folder of instants without their zone.
+    [false, true].into_iter().any(|is_utc| {
+        let fixed = Fixed {
+            column_type,
+            is_narrow: false,
+            is_utc,
+        };
+        fixed.fits(Written::Field(text.as_bytes()))
+    })
 }
 
 /// The field of the elements of `list`, if it is a list.

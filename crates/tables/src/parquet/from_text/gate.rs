@@ -21,7 +21,7 @@ use crate::text::fault::excerpt;
 use crate::text::json;
 use crate::transform::Written;
 use crate::typed::{Class, Held, Holding, Item, Leads, Reader, Time, integer, kind};
-use crate::types::{Type, Types, given};
+use crate::types::{Type, Types, given, lookalike};
 
 /// The most columns and members that are told apart. More can only be the keys of maps.
 const MAX_NODES: usize = 10 * MAX_LEAVES;
@@ -292,7 +292,9 @@ impl Gate {
             let own = &self.nodes[inner];
             let signs = match own.rule {
                 Rule::Open => Signs::of(&own.counts),
-                Rule::Pinned(_) => Signs::of(&own.counts).nulls(),
+                Rule::Pinned(kind) if own.counts != [0; Sign::COUNT] => {
+                    Signs::of(&own.counts).nulls().with(Sign::Value(kind))
+                }
                 _ => continue,
             };
             let is_json = self.table.format == Format::Jsonl;
@@ -334,13 +336,13 @@ impl Node {
 
     /// Whether it takes the single value that is `written`, which has this `sign`.
     fn takes(&self, written: Written<'_>, sign: Sign) -> bool {
-        use ValueKind::{LocalTime, Number, String, UtcTime};
+        use ValueKind::{Boolean, LocalTime, Number, String, UtcTime};
         match (self.rule, sign) {
             (Rule::Any | Rule::Open, _) | (_, Sign::Empty) => true,
             (Rule::Fixed(fixed), _) => !matches!(written, Written::Nested) && fixed.fits(written),
             (Rule::Nested(_), _) => false,
             (Rule::Pinned(String), _) => matches!(written, Written::String(_)),
-            (Rule::Pinned(Number | LocalTime | UtcTime), Sign::NullWord(_)) => {
+            (Rule::Pinned(Boolean | Number | LocalTime | UtcTime), Sign::NullWord(_)) => {
                 matches!(written, Written::Field(_)) || self.usage.is_some()
             }
             // A column with codes is stored as strings, so that they keep their spelling.
@@ -380,6 +382,9 @@ impl Node {
             Rule::Any | Rule::Open => unreachable!("these take any value"),
         };
         let is_single = !matches!(written, Written::Nested);
+        let is_word = is_single
+            && !lookalike::is_figure(text.trim_ascii())
+            && written.types().best() == Type::Text;
         let mut ways = match taken_as {
             Some(it) if is_single && given::fitting(it, text, false) != Types::NONE => {
                 let how = match it {
@@ -393,11 +398,19 @@ impl Node {
             _ if self.rule == Rule::Pinned(ValueKind::String) => {
                 format!("To keep each value as JSON, {}", pass(ColumnType::Json))
             }
-            _ if is_single && text.len() <= 40 && !text.iter().any(u8::is_ascii_control) => {
+            _ if is_word && text.len() <= 40 && !text.iter().any(u8::is_ascii_control) => {
                 let word = String::from_utf8_lossy(text);
                 format!("If that stands for a null, pass {}", word!("--null={word}"))
             }
-            _ => "Correct it".to_owned(),
+            _ if matches!(self.rule, Rule::Pinned(_)) => "Correct it".to_owned(),
+            _ => format!(
+                "A table's type is for good, so correct the value, pass --drop {}, or start a table whose first \
+                 run has the right --type",
+                word!(
+                    "{}",
+                    name.split(&format!(".{ELEMENT}")).next().unwrap_or(name)
+                )
+            ),
         };
         if let Rule::Pinned(kind) = self.rule {
             ways += &match kind {

@@ -26,7 +26,8 @@ impl Fields {
         let mut joined = self.clone();
         joined.join_fields(table, "", &stored)?;
         // Without a row, no type reaches the table, and the job still needs columns.
-        if !(stored.is_empty() && self.1.is_empty() && are_untyped(&joined)) {
+        if !(stored.is_empty() && self.1.is_empty() && joined.0.iter().all(|it| is_untyped(&it.1)))
+        {
             *self = Self::from_iter(joined.0);
         }
         Ok(())
@@ -34,12 +35,23 @@ impl Fields {
 
     fn join_fields(&mut self, table: &Table, prefix: &str, stored: &[TypePtr]) -> Result<()> {
         let names = Vec::from_iter(stored.iter().map(|it| it.name()));
+        // `NA` is also a country and a continent, unless these files write it for null in another column.
+        let has_na = |signs: &Signs| signs.null_word() == Some("NA");
+        let is_na_null = (self.1.values())
+            .any(|it| has_na(it) && it.kind().is_some_and(|it| it != ValueKind::String));
         for (name, shape) in &mut self.0 {
             let field = match find_columns(&names, name)[..] {
                 [index] => Some(&*stored[index]),
                 _ => None,
             };
             let signs = self.1.get(name).copied().unwrap_or_default();
+            let has_no_value = signs.are_one_null() && (is_na_null || !has_na(&signs));
+            if has_no_value
+                && field.is_none()
+                && matches!(shape, Shape::Scalar(it) if it.are_null_words())
+            {
+                *shape = Shape::Null;
+            }
             join(table, &format!("{prefix}{name}"), (shape, signs), field)?;
         }
         Ok(())
@@ -61,35 +73,39 @@ fn join(
         (_, Some(it)) if it.column_type == ColumnType::Json => *shape = Shape::JSON,
         (Shape::Null, _) => *shape = Shape::Untyped,
         (_, Some(fixed)) => *shape = fixed.shape(),
+        // Parquet has no struct without fields. The table gets neither this one nor its object.
+        (Shape::Struct(fields), _) if fields.0.is_empty() && stored.is_none() => {
+            fields.0.push((String::new(), Shape::Untyped))
+        }
         (Shape::Struct(fields), _) if is_nested => {
             let inner = stored.and_then(members).unwrap_or_default();
-            let before = (stored.is_none() && path.ends_with(ELEMENT)).then(|| fields.clone());
             fields.join_fields(table, &format!("{path}."), inner)?;
-            // The length of a list is a value, so its elements need some type.
-            if let Some(before) = before.filter(|_| are_untyped(fields)) {
-                *fields = before;
-            }
         }
         (Shape::List(element), _) if is_nested => {
-            if **element != Shape::Null {
-                let inner = stored.and_then(element_of).map(|it| &**it);
-                join(table, &format!("{path}.{ELEMENT}"), (element, signs), inner)?;
-            }
+            let inner = stored.and_then(element_of).map(|it| &**it);
+            join(table, &format!("{path}.{ELEMENT}"), (element, signs), inner)?;
         }
         _ if stored.is_some() => {}
         (Shape::Scalar(types), _) if types.are_null_words() && takes_null_words(table, path) => {
             *shape = Shape::Untyped
+        }
+        _ if signs.kind() == Some(ValueKind::Boolean)
+            && !signs.have_two_nulls()
+            && usage(table, path).is_none() =>
+        {
+            *shape = Shape::given(ColumnType::Boolean)
         }
         _ => doubt(table, path, shape, signs).map_or(Ok(()), |it| Err(Fault::Refused(it)))?,
     }
     Ok(())
 }
 
-fn are_untyped(fields: &Fields) -> bool {
-    fields.0.iter().all(|(_, shape)| match shape {
-        Shape::Struct(inner) => !inner.0.is_empty() && are_untyped(inner),
+fn is_untyped(shape: &Shape) -> bool {
+    match shape {
+        Shape::Struct(fields) => fields.0.iter().all(|it| is_untyped(&it.1)),
+        Shape::List(element) => is_untyped(element),
         other => *other == Shape::Untyped,
-    })
+    }
 }
 
 /// Why the new column at `path` cannot have the type of its `shape` for good, if its values have shown these `signs`.
@@ -108,10 +124,11 @@ fn doubt(table: &Table, path: &str, shape: &Shape, signs: Signs) -> Option<Strin
         ValueKind::LocalTime | ValueKind::UtcTime => Some("timestamp[us]"),
         _ => None,
     };
-    let has_only_words = matches!(shape, Shape::Scalar(it) if it.are_null_words());
+    let has_only_words = signs == signs.nulls();
     let has_folders = table.folders.iter().any(|it| is_same_name(&it.name, path));
     if let Some(word) = signs.null_word().filter(|_| !takes_null_words(table, path))
-        && (has_only_words && !table.has_parquet || !is_text && signs.have_two_nulls())
+        && (has_only_words && !table.has_parquet
+            || signs.have_two_nulls() && (!is_text || signs.kind() == Some(ValueKind::Boolean)))
     {
         let what = match has_only_words {
             true => "and no value that shows its type",

@@ -22,6 +22,7 @@ use skysort_core::table::{Binding, Format, GivenType, Key, KeyType, Table, is_sa
 use skysort_core::word;
 
 pub(super) use self::causes::Causes;
+pub(crate) use self::fixed::is_spelt_as;
 pub(super) use self::names::check_joined;
 pub(crate) use self::pinning::pin_new_columns;
 pub use self::profiler::Profiler;

@@ -59,7 +59,7 @@ pub(crate) fn pin_new_columns(table: &mut Table, listing: &Listing, heads: &[Hea
 }
 
 /// Corrects the guessed type of any key at `node`, so that the key is sorted as it will be stored. Only strings keep
-/// codes, and a column of only `""` gets no type, so those are nulls.
+/// codes, and a column of only `""` or `NULL` gets no type, so those are nulls.
 fn correct_key(table: &mut Table, node: &Node) {
     let signs = Signs::of(&node.counts);
     for index in table.unsettled_partitions.len()..table.keys.len() {
@@ -67,7 +67,7 @@ fn correct_key(table: &mut Table, node: &Node) {
         if is_at(table, &key.name, &node.path) && !is_declared_key(table, &node.path) {
             let sampled = Some(match key.key_type {
                 KeyType::Number if signs.has(Sign::Code) => ColumnType::Text,
-                KeyType::Text if signs == Sign::Empty.into() => ColumnType::Int64,
+                KeyType::Text if signs.are_one_null() => ColumnType::Int64,
                 _ => continue,
             });
             let pin = Evidence {

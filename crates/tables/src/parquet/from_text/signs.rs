@@ -88,6 +88,22 @@ impl Signs {
         self.0 |= others.into().0;
     }
 
+    #[must_use]
+    pub fn with(mut self, sign: Sign) -> Self {
+        self.add(sign);
+        self
+    }
+
+    /// Whether they are one spelling of null, and nothing else.
+    pub fn are_one_null(self) -> bool {
+        self == self.nulls() && self.0.count_ones() == 1
+    }
+
+    /// The kind of all the values that are no nulls, if they have one.
+    pub fn kind(self) -> Option<ValueKind> {
+        (KINDS.into_iter()).find(|&it| self.nulls().with(Sign::Value(it)) == self)
+    }
+
     /// Only its spellings of null.
     pub fn nulls(self) -> Self {
         Self(self.0 & Self::NULLS)
