@@ -42,6 +42,11 @@ The entries claim Parquet and no rows. That is the one untruth: an engine that o
 
 It costs a commit two more writes and their read-backs, side by side with its others.
 
+## A second loss from the same guess
+
+A laptop can sleep between a sort and its commit, while a cleaner removes the sorted files. The commit noticed that by the age of the batch's record, in `_skysort/`, and took a missing record for a young one.
+A cleaner that spares no folder removes both. The table then listed files that were gone, and their input counted as taken, with exit 0. A missing record now has the files looked for, and the batch is sorted again.
+
 ## `compact` without the list
 
 `compact` wrote the list for two things. Its batch's id, by which it knows its own commit, is now in its snapshot's summary. If that snapshot has expired, the batch counts as lost, and its files are spared because a snapshot lists them.

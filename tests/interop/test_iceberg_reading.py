@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from lakes import Lake, clicks
 from other_writer import delete_row, other
+from pyiceberg.types import DoubleType, LongType
 from support import serving
 
 EPOCH = datetime(1969, 12, 25, tzinfo=UTC)
@@ -195,3 +196,17 @@ def test_options_for_the_other_kind_of_folder_are_refused(lake):
     assert "data/ folder" in run(lake, "verify", "--input", lake.raw, fails=True)
     lake.table = [job]
     assert "Iceberg table" in run(lake, "cat", "--where=id=1", fails=True)
+
+
+@pytest.mark.parametrize(("narrow", "wide"), [(pa.float32(), DoubleType()), (pa.int32(), LongType())], ids=str)
+def test_a_key_is_found_as_it_is_printed_after_its_column_was_widened(lake, narrow, wide):
+    values = [0.1, 0.7] if wide == DoubleType() else [1, 7]
+    lake.put("1.parquet", pa.table({"id": [0, 1], "k": pa.array(values, narrow)}))
+    lake.append(by="k")
+    other(lake).update_schema().update_column("k", wide).commit()
+    between = [0.1000000001, 0.69999999] if wide == DoubleType() else [0, 2**40]
+    lake.put("2.parquet", pa.table({"id": [2, 3], "k": between}))
+    lake.append(by="k")
+    rows = cat(lake)
+    assert rows == sorted(lake.rows(), key=lambda it: it["k"])
+    assert [cat(lake, f"--key={it['k']}") for it in rows] == [[it] for it in rows]

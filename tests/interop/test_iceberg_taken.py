@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from lakes import BUCKET, NAME, Lake, clicks, outcome
 from other_writer import other
+from support import serving
 from test_iceberg_batches import restore
 
 TAG = "skysort-taken"
@@ -175,3 +176,19 @@ def test_marking_makes_no_table(lake):
     lake.put("1.jsonl", clicks(0))
     assert "no such table" in mark(lake, "--include=*", fails=True)
     assert not Path(lake.location).exists()
+
+
+def test_a_sort_that_a_cleaner_removes_while_its_laptop_sleeps_is_not_committed(stand_in, isolated, tmp_path):
+    local, lake = Lake(isolated, tmp_path), Lake(stand_in, tmp_path, has_catalog=True)
+    local.put("1.jsonl", clicks(0))
+    removed = []
+
+    def answer(exchange):
+        if not removed and list(Path(local.location).glob("data/*/_SUCCESS")):
+            removed.extend(it.unlink() for it in list(Path(local.location).rglob("*")) if it.is_file())
+        exchange.forward(lake.catalog_url)
+
+    with serving(answer) as url:
+        options = ["--by=id", f"--catalog={url}/_catalog", "--location", local.location]
+        assert outcome(lake.start("append", local.raw, NAME, *options))["records"] == 40
+    assert removed and lake.ids() == list(range(40))

@@ -282,15 +282,30 @@ impl Batches {
         Ok(records.iter().any(|it| it.age > Some(MOST_AGE)))
     }
 
-    /// Whether it has grown old since it was chosen, and so has one of the sorted `files`, or one is gone.
+    /// Whether it has grown old since it was chosen, and so has one of the sorted `files`, or one is gone. A cleaner may
+    /// have removed its record too. Then only a mark keeps the next batch from having the same id.
     pub async fn has_aged(&self, batch: &Batch, files: &[String]) -> Result<bool> {
-        if !self.is_old(batch).await? {
+        if files.is_empty() {
+            return Ok(false);
+        }
+        let records = self.table.objects(&batch.record()).await?;
+        if records.iter().any(|it| it.age <= Some(MOST_AGE)) {
             return Ok(false);
         }
         let objects = self.data.objects(&format!("{}/", batch.id)).await?;
         let young = objects.iter().filter(|it| it.age <= Some(MOST_AGE));
         let young = HashSet::<_>::from_iter(young.map(|it| join(&self.data_url, &it.path)));
-        Ok(!files.iter().all(|it| young.contains(it)))
+        let has_aged = !files.iter().all(|it| young.contains(it));
+        if has_aged && records.is_empty() {
+            create(
+                &self.table,
+                &format!("{LOST}{}", batch.id),
+                Vec::new(),
+                |_| true,
+            )
+            .await?;
+        }
+        Ok(has_aged)
     }
 
     /// Gives a new `batch` an id that is not spent. A table that has been set back can ask for the same work again.

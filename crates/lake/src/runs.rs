@@ -20,7 +20,9 @@ use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::form::Form;
 use skysort_core::input::{InputFile, Roster, job_of_part};
 use skysort_core::records::{RowEstimate, Ties};
-use skysort_core::table::{Column, Format, Key, KeyRequest, NULL_FOLDER, Table, key};
+use skysort_core::table::{
+    Column, ColumnType, Evidence, Format, Key, KeyRequest, NULL_FOLDER, Table, key,
+};
 use skysort_engine::Result;
 
 pub use self::deletes::Deletes;
@@ -150,7 +152,7 @@ impl<'a> Scan<'a> {
     /// The table's columns in the order `by` some of them, with no runs.
     fn empty(&self, by: &[KeyRequest]) -> Result<Dataset> {
         let schema = self.table.current_schema();
-        let mut reading = Table::new(Format::Parquet);
+        let mut reading = Table::new(Format::Parquet).of_result();
         reading.target = Some(schema::target(self.table, true)?.into());
         let mut fields = Vec::from_iter(
             schema
@@ -173,6 +175,14 @@ impl<'a> Scan<'a> {
                     .insert(name.clone(), name.split('.').map(str::to_owned).collect());
                 fields.push((name.clone(), field));
             }
+            // Files from before the column was widened have floats, which must compare as the doubles that they equal.
+            let evidence = Evidence {
+                table: (*field.field_type == PrimitiveType::Double.into())
+                    .then_some(ColumnType::Double),
+                ..Evidence::default()
+            };
+            let pin = evidence.resolve(reading.path(&name));
+            reading.schema.pins.extend(pin);
             reading.keys.push(Key {
                 name,
                 key_type,
@@ -195,7 +205,7 @@ impl<'a> Scan<'a> {
             .map(|(url, _)| url.trim_end_matches(|it| it != '/'));
         Ok(Dataset {
             folder: Roster::common_folder(folders),
-            form: Form::rows(ROWS, reading).of_result(),
+            form: Form::rows(ROWS, reading),
             columns: fields.into_iter().map(column).collect::<Result<_>>()?,
             profile: None,
             ties: Ties::default(),
