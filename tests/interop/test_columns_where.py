@@ -28,7 +28,7 @@ def column(*values):
         (["true", "false"], None, "x = 1", [1]),
         (["200", "NA", "ok"], None, "x IN (200, 'NA', 'ok')", [1, 2, 3]),
         (["01234", "1234"], None, "x = '01234' OR x > 90000", [1]),
-        (["NA", "NA", ""], None, "x IS NULL", [3]),
+        (["NA", "NA", ""], "text", "x IS NULL", [3]),
     ],
 )
 def test_to_filter_while_converting_is_to_convert_and_then_filter(place, values, given, condition, ids):
@@ -122,9 +122,18 @@ def test_a_folder_keeps_the_spelling_that_told_it_from_one_which_was_ruled_out(p
     assert place.rows("--by id --to parquet --where", "x = '4.10'") == [{"id": 0, "x": "4.10"}]
 
 
-def test_late_text_that_changes_nothing_stops_nothing(place):
-    place.put_unsampled("csv", column("5"), column("abc", "7", "007"))
-    assert place.ids("--by id --where", "x = '7' AND x IS NOT NULL") == [2]
+@pytest.mark.parametrize(("way_on", "ids"), [("--type x=text", [2]), ("--null=abc", [2]), ("--max-bad-rows 1", [2])])
+def test_a_late_value_that_contradicts_a_guess_is_a_bad_row(place, way_on, ids):
+    place.put_unsampled("csv", column("5"), column("abc", "7"))
+    said = place.refusal("--by id --where", "x = '7' AND x IS NOT NULL", output="refused")
+    assert "1.csv, line 2" in said and "x=text" in said and "--null=abc" in said
+    assert place.ids(f"--by id {way_on} --where", "x = '7' AND x IS NOT NULL") == ids
+
+
+@pytest.mark.parametrize(("condition", "ids"), [("x LIKE 'a%'", [1]), ("x = 'abc'", [1]), ("x > 6 AND id > 1", [2])])
+def test_a_late_word_stops_no_condition_that_needs_no_guess(place, condition, ids):
+    place.put_unsampled("csv", column("5"), column("abc", "7"))
+    assert place.ids("--by id --where", condition) == ids
 
 
 @pytest.mark.parametrize(("condition", "ids"), [("x = '007'", [2]), ("x IS NOT NULL", [1, 2, 3, 4, 5, 6, 7])])
@@ -151,7 +160,7 @@ def test_a_late_quote_between_tabs_is_doubted_before_it_is_compared(place):
 
 @pytest.mark.parametrize(
     ("text", "condition", "stored"),
-    [(column("NA", "EU", 5), "x <> 'EU'", ["NA", "5"]), ("id,x,y\n1,10,9\n2,-,-\n", "x < y", ["10"])],
+    [(column("NA", "EU", 5), "id <> 2 AND x IS NOT NULL", ["NA", "5"]), ("id,x,y\n1,10,9\n2,-,-\n", "x < y", ["10"])],
 )
 def test_a_value_that_is_kept_as_text_is_stored_as_text(place, text, condition, stored):
     place.put("a.csv", text)
@@ -229,13 +238,18 @@ def test_unevenly_padded_numbers_are_ordered_as_amounts_but_not_equated(place):
     assert "x=double" in place.refusal("--by id --where", "x = '9.5'")
 
 
-@pytest.mark.parametrize(("usual", "odd"), [(["7", '""', "NULL"], "A8"), (["TRUE", "FALSE"], "NA")])
-def test_a_row_that_either_type_leaves_out_stops_nothing(place, usual, odd):
-    place.put_unsampled("csv", column(*usual), column(odd))
-    assert place.ids("--by id --where", f"x = '{usual[0]}'") == [1] * 8
+def test_a_late_word_for_null_contradicts_no_guess(place):
+    place.put_unsampled("csv", column("TRUE", "FALSE"), column("NA"))
+    assert place.ids("--by id --where", "x = 'TRUE'") == [1] * 8
 
 
-@pytest.mark.parametrize("others", [["true", "false"], ["2026-01-01 10:00", "2026-01-01T11:00Z"], ["5.0", "7.5"]])
+def test_a_partition_does_not_make_text_of_compared_numbers_unasked(place):
+    place.put("a.csv", column("5.0", "100.5", "NA"))
+    assert "x:number" in place.refusal("--by id --partition-by x --where", "x > '20'")
+    assert place.ids("--by id --partition-by x:number --where", "x > '20' OR x IS NULL") == [2, 3]
+
+
+@pytest.mark.parametrize("others", [["true", "false"], ["2026-01-01 10:00", "2026-01-01T11:00Z"], ["5", "7.5"]])
 @pytest.mark.parametrize("more", ["", "--partition-by x"])
 def test_a_word_is_null_among_figures_that_no_one_type_stores(place, others, more):
     place.put("a.csv", column(*others, "NA"))
@@ -266,13 +280,15 @@ def test_no_column_of_a_long_condition_is_doubted_for_anothers_values(place):
     assert place.ids("--by id --where", condition) == [1]
 
 
-@pytest.mark.parametrize("count", [16, 480])
-def test_nor_does_one_hide_a_wrong_guess_of_another(place, count):
-    """The signs of 480 columns do not fit the label of a split."""
-    flags = [f"c{n}" for n in range(1, count)]
-    header, values = f"id,s,{','.join(flags)},x\n", ",a" + ",true" * len(flags)
-    place.put_unsampled("csv", f"{header}1{values},\n", f"{header}2{values},100\n")
-    place.put("9.parquet", {"id": [3], "s": ["a"]} | {name: [True] for name in flags})
-    condition = f"s <> 'b' AND {' AND '.join(flags)} AND x > '20' AND x <> 'none'"
-    assert "`x` as text" in place.refusal("--by id --to parquet --where", condition)
-    assert place.ids("--by id --to parquet --type x=int64 --where", condition, output="typed") == [2]
+@pytest.mark.parametrize(("field", "word"), [("NULL", "NULL"), ('""', "")])
+def test_a_column_of_only_words_for_null_is_not_guessed_to_be_text(isolated, tmp_path, field, word):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.csv", column(field, field))
+    assert f"--null={word}'" in lake.refusal("--where", "x IS NULL")
+    lake.append("--where", "x IS NULL", f"--null={word}")
+    assert lake.ids() == [1, 2]
+
+
+def test_literals_give_the_type_of_a_column_that_the_sample_has_no_value_in(place):
+    place.put_unsampled("csv", column(""), column(100))
+    assert place.ids("--by id --where", "x > '20' AND x <> 'none'") == [1]

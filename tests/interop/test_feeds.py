@@ -231,7 +231,8 @@ def test_a_folder_called_na_is_text_among_others_that_are_not_read(place, condit
 def test_a_word_in_a_column_that_the_sample_leaves_open_is_not_guessed_to_be_null(place):
     for name in range(9):
         place.put(f"{name}.csv", "id,area\n" + ("10,EU\n11,NA\n" if name == 1 else f"{name},\n"))
-    assert "NA" not in place.text("--by id --where", "area IS NULL", output="nulls")
+    assert "area=text" in place.refusal("--by id --where", "area IS NULL", output="refused")
+    assert "NA" not in place.text("--by id --type area=text --where", "area IS NULL", output="nulls")
     assert place.manifest["records"] == 8
     assert place.text("--by id --where", "area <> 'EU'") == "id,area\n11,NA\n"
 

@@ -362,7 +362,11 @@ NULLS = ["1", "NA", "NULL", ""]
 def test_a_first_week_compares_folders_as_a_sort_does(lake, kind, form, folders, condition, ids):
     for number, folder in enumerate(folders):
         put(lake, kind, f"{folder}/m={number // 3}", id=number)
-    lake.append("--where", form.format(condition))
+    options = ["--where", form.format(condition)]
+    if folders == TIMES:
+        assert "k=timestamp" in lake.refusal(*options)
+        options.append("--type=k=timestamp")
+    lake.append(*options)
     assert lake.ids() == ids
 
 

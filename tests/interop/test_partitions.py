@@ -161,8 +161,8 @@ def test_a_number_and_its_string_are_found_in_different_files(run, tmp_path):
     (tmp_path / "in").mkdir()
     for n in range(20):
         (tmp_path / f"in/{n:02}.jsonl").write_text(json.dumps({"n": n, "k": 1 if n == 1 else "a"}))
-    run("sort in out --by n --partition-by k --to parquet")
     (tmp_path / "in/02.jsonl").write_text('{"n":2,"k":"1"}')
+    run("sort in out --by n --partition-by k:text --to parquet")
     assert "--partition-by k:text" in run("sort in no --by n --partition-by k --to parquet", status=1).stderr
 
 

@@ -31,6 +31,19 @@ def test_an_empty_string_is_a_null_among_figures(place, values):
     assert stored["id"].to_pylist() == [3, 2, 1] and stored["v"].null_count == 1
 
 
+def test_an_empty_string_is_stored_among_codes_that_sort_as_numbers(place):
+    place.put("a.csv", 'id,v\n1,00501\n2,""\n3,\n4,10001\n')
+    assert place.table("--by v --to parquet")["v"].to_pylist() == ["00501", "10001", "", None]
+    assert "--by v:text" in place.refusal("--by v --unique --to parquet", output="unique")
+
+
+@pytest.mark.parametrize(("key", "row"), [('""', '1,""'), ("", "2,")])
+def test_cat_tells_an_empty_key_from_a_null(place, key, row):
+    place.put("a.csv", EMPTY)
+    place.sort("--by v")
+    assert place.run("cat", "out", "--key", key).splitlines() == ["id,v", row]
+
+
 def test_an_empty_string_can_be_named_as_a_null(place):
     place.put("a.csv", EMPTY)
     assert place.ids("--by v --null", "") == [3, 1, 2]

@@ -1,13 +1,11 @@
 //! What the first pass finds out about the input. Later stages are planned from it.
 
 mod census;
-mod shown;
 mod sifted;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::census::{Census, Doubt, Example, Spread};
-pub use self::shown::{Shown, key_signs, signs};
 pub use self::sifted::{REJECTED, Rejected, Sifted};
 use crate::formats::Damage;
 use crate::input::{Evidence, Intake};
@@ -39,10 +37,7 @@ pub struct SplitFacts {
     /// is stored after the other facts.
     #[serde(skip)]
     pub census: Vec<Census>,
-    /// What its rows show of the columns' types. It is stored last.
-    #[serde(skip)]
-    pub shown: Shown,
-    /// Whether those two did not [fit](Self::fits_a_label), and are [an object](Self::census_name) that is
+    /// Whether the census did not [fit](Self::fits_a_label), and is [an object](Self::census_name) that is
     /// stored before the split's.
     #[serde(skip)]
     pub is_census_apart: bool,
@@ -169,7 +164,7 @@ impl SplitFacts {
         let bytes = postcard::ser_flavors::Flavor::finalize(serializer.output);
         let mut bytes = bytes.expect("a vector has room");
         let has_census = self.is_census_apart || !self.census.is_empty();
-        let has_more = !self.sifted.is_empty() || self.specimen.is_some() || !self.shown.is_empty();
+        let has_more = !self.sifted.is_empty() || self.specimen.is_some();
         if has_census || has_more {
             let rest = (self.rows.has_notes, self.is_census_apart, &self.census);
             bytes.extend(postcard::to_stdvec(&rest).expect("a census serializes"));
@@ -180,9 +175,6 @@ impl SplitFacts {
             bytes.extend(
                 postcard::to_stdvec(&(self.sifted, self.specimen)).expect("numbers serialize"),
             );
-        }
-        if !self.shown.is_empty() {
-            bytes.extend(postcard::to_stdvec(&self.shown).expect("numbers serialize"));
         }
         hex::encode(bytes)
     }
@@ -201,12 +193,8 @@ impl SplitFacts {
                     last,
                 ) = postcard::take_from_bytes(rest).map_err(Damage::new)?;
                 if !last.is_empty() {
-                    let shown;
-                    ((facts.sifted, facts.specimen), shown) =
-                        postcard::take_from_bytes(last).map_err(Damage::new)?;
-                    if !shown.is_empty() {
-                        facts.shown = postcard::from_bytes(shown).map_err(Damage::new)?;
-                    }
+                    (facts.sifted, facts.specimen) =
+                        postcard::from_bytes(last).map_err(Damage::new)?;
                 }
             }
         }

@@ -10,7 +10,7 @@
 use iceberg::spec::PrimitiveType;
 use skysort_core::input::taken::{Folder, List};
 use skysort_core::input::{InputFile, Roster};
-use skysort_core::table::{Basis, Domain, FolderColumn, KeyType, Table, is_same_name};
+use skysort_core::table::{FolderColumn, KeyType, Source, Table, is_same_name};
 use skysort_core::word;
 use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Transform};
 use skysort_engine::{Error, ErrorKind, Result, SortOptions};
@@ -137,9 +137,9 @@ fn overturned(
     let strings = (guessed.iter().map(|it| &it.given))
         .filter(|it| it.column_type == ColumnType::Text && is_kept(job, &it.name));
     for GivenType { name, .. } in strings {
-        for binding in &mut later.bindings {
-            if is_same_name(&binding.name, name) {
-                (binding.domain, binding.basis) = (Domain::Strings, Basis::Told);
+        for pin in &mut later.schema.pins {
+            if is_same_name(&pin.path.join("."), name) {
+                (pin.column_type, pin.source) = (ColumnType::Text, Source::Table);
             }
         }
         for folder in &mut later.folders {
@@ -203,7 +203,7 @@ fn guessed_type(
     column: &FolderColumn,
 ) -> Result<Option<GivenType>> {
     let is_it = |name: &String| is_same_name(name, &column.name);
-    let is_compared = sampled.bindings.iter().any(|it| is_it(&it.name));
+    let is_compared = sampled.schema.compared.iter().any(is_it);
     if !is_compared || column.is_field || sampled.types.iter().any(|it| is_it(&it.name)) {
         return Ok(None);
     }

@@ -4,7 +4,7 @@ use std::io::{self, BufRead};
 use std::ops::Range;
 use std::sync::Arc;
 
-use skysort_core::facts::{Census, Shown, Sifted};
+use skysort_core::facts::{Census, Sifted};
 use skysort_core::table::{Format, Profile, Table};
 
 use crate::census::Counter;
@@ -102,11 +102,6 @@ impl Decoder {
     /// The rows that were left out since the last call, and the file of those that were set aside.
     pub fn take_sifted(&mut self) -> (Sifted, Vec<u8>) {
         self.account.take()
-    }
-
-    /// What the rows since the last call show of the types that columns are bound to.
-    pub fn take_shown(&mut self) -> Shown {
-        std::mem::take(&mut self.account.shown)
     }
 
     /// What to tell the user of the last stretch: the lines that were left out as a title, unless

@@ -104,7 +104,8 @@ pub fn infer_in(
     if let Some((typed, guesses)) =
         partitions::with_codes_as_text(request, &inferred.table, listing, infer)
     {
-        inferred = infer(&typed)?;
+        let guessed = std::mem::replace(&mut inferred, infer(&typed)?).table;
+        partitions::check_condition(&guessed, &inferred.table)?;
         (guesses.iter()).for_each(|name| inferred.table.set_source(name, Source::Sample));
     }
     partitions::complete_sample(&mut inferred);

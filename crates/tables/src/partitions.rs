@@ -11,10 +11,12 @@ use std::io;
 use std::ops::Bound;
 
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Key, KeyType, Partition, Period, Request, Table, key};
+use skysort_core::table::{Format, Key, KeyType, Partition, Period, Pin, Request, Table, key};
+use skysort_core::word;
 
 pub use self::count::expected_partitions;
 use crate::parquet::folders::{Typed, column};
+use crate::transform::Condition;
 use crate::types::value::is_null_word;
 use crate::{Error, Inferred, Listing, Rows};
 
@@ -220,4 +222,22 @@ pub(crate) fn with_codes_as_text(
         }
     }
     Some((settled?, guesses))
+}
+
+/// Fails if the condition compares a column as numbers in the `guessed` table, and would give other answers in the `settled`
+/// one, where that column's folders have made text of it.
+pub(crate) fn check_condition(guessed: &Table, settled: &Table) -> Result<(), Error> {
+    let condition = Condition::of(guessed).map_err(Error::Input)?;
+    for (name, usage) in condition.iter().flat_map(Condition::usages) {
+        let [before, after] = [guessed, settled].map(|it| it.pin(name).map(Pin::key_type));
+        if before != after && (usage.needs_type() || usage.is_asked_for_null) {
+            return Err(Error::Input(format!(
+                "--where takes `{name}` for numbers, but only folders of text keep their spelling. Pass --partition-by {} \
+                 or --partition-by {}",
+                word!("{name}:number"),
+                word!("{name}:text")
+            )));
+        }
+    }
+    Ok(())
 }

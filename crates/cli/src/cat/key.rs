@@ -80,10 +80,14 @@ fn of_table(
         ));
     }
     let columns = key_columns(table, dataset.profile.as_ref()).map_err(|it| it.to_string())?;
-    let is_null = |text: &[u8]| match table.output {
+    let is_null = |key: &Key, text: &[u8]| match table.output {
         Format::Parquet => false,
         _ if purpose == Purpose::End => false,
-        Format::Csv | Format::Tsv if text.is_empty() => true,
+        Format::Csv | Format::Tsv
+            if text.is_empty() && (key.key_type != KeyType::Text || table.order_version == 0) =>
+        {
+            true
+        }
         _ => table.edits.is_null(text),
     };
     let mut encoded = Vec::new();
@@ -100,7 +104,7 @@ fn of_table(
             (Value::Text(text), Some(partition)) => Some(partition.key_value(text).into()),
             (Value::Text(text), None) => Some(text.clone().into()),
         };
-        match written.filter(|it| !is_null(it)) {
+        match written.filter(|it| !is_null(key, it)) {
             None => key::null(&mut encoded),
             Some(written) => {
                 let column_type = column.map_or("", |it| &it.column_type);

@@ -4,7 +4,6 @@
 //! a job pins. Only the first pass and the last know either. Between them a record is a
 //! [row](crate::records::Row): a key that compares as bytes, and a payload.
 
-mod binding;
 mod column_type;
 mod dialect;
 mod doubts;
@@ -22,7 +21,6 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::binding::{Basis, Binding, Domain};
 pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::doubts::Doubts;
@@ -230,9 +228,6 @@ pub struct Table {
     /// What the sample left open about its dialect.
     #[serde(default, skip_serializing_if = "Doubts::is_empty")]
     pub doubts: Box<Doubts>,
-    /// The columns of the condition, in the order in which it names them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub bindings: Vec<Binding>,
     /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
     /// not read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -479,7 +474,6 @@ impl Table {
             columns_of_no_rows: Vec::new(),
             schema: Box::default(),
             doubts: Box::default(),
-            bindings: Vec::new(),
             pruning: Vec::new(),
             notes: Vec::new(),
             leads: Vec::new(),
@@ -496,7 +490,6 @@ impl Table {
         Self {
             schema: Box::default(),
             doubts: Box::default(),
-            bindings: Vec::new(),
             pruning: Vec::new(),
             notes: Vec::new(),
             leads: Vec::new(),

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ColumnType, Format, Key, KeyType, Table, ValueKind};
+use crate::facts::Sifted;
 
 /// The pinned types of a job's columns, and what else its sample showed of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub struct Schema {
     /// a kind takes any.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub kinds: BTreeMap<String, Option<ValueKind>>,
+    /// What the condition calls each of its columns.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub compared: Vec<String>,
     /// The columns that options name and that the sample lacked. The job fails unless some row has each.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unseen: Vec<String>,
@@ -190,6 +194,18 @@ impl Schema {
         }
     }
 
+    /// Fails if an [unseen](Self::unseen) column is in none of the rows, which have been `sifted` so.
+    pub fn check_unseen(&self, sifted: &Sifted) -> Result<(), String> {
+        for (bit, name) in self.unseen.iter().enumerate() {
+            if sifted.found & 1 << bit == 0 && !self.excused.contains(name) {
+                return Err(format!(
+                    "no column is named `{name}` in any row that was read"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -201,6 +217,16 @@ impl Table {
     pub fn pin(&self, name: &String) -> Option<&Pin> {
         let path = self.path(name);
         self.schema.pins.iter().find(|it| it.path == path)
+    }
+
+    /// The name and the pin of each column in its condition. Text that was only assumed is no type to keep, and is left out.
+    pub fn compared(&self) -> impl Iterator<Item = (&String, &Pin)> {
+        let all = self
+            .schema
+            .compared
+            .iter()
+            .filter_map(|it| Some((it, self.pin(it)?)));
+        all.filter(|(_, pin)| (pin.column_type, pin.source) != (ColumnType::Text, Source::Assumed))
     }
 
     /// Says that the pin of the column `name` has this `source`.
@@ -240,8 +266,9 @@ impl Table {
     pub fn is_unquoted_key(&self, key: &Key) -> bool {
         let is_unasked = |it: &Pin| it.source.is_guess() || it.source == Source::Stored;
         self.format == Format::Jsonl
-            && (self.converted_key(&key.name))
-                .is_some_and(|it| it.column_type == ColumnType::Text && is_unasked(it))
+            && (self.converted_key(&key.name)).is_some_and(|it| {
+                matches!(it.column_type, ColumnType::Text | ColumnType::Json) && is_unasked(it)
+            })
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use skysort_core::facts::{Census, RowFacts, Shown, Sifted, SplitFacts};
+use skysort_core::facts::{Census, RowFacts, Sifted, SplitFacts};
 use skysort_core::formats::Damage;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::Expected;
@@ -237,15 +237,13 @@ impl<'a> Stages<'a> {
             };
             if !self.offered.contains(&next) {
                 let profiles = earlier.iter().flat_map(|stage| stage.profiles.clone());
-                let (mut census, mut shown) = (Vec::new(), Shown::default());
+                let mut census = Vec::new();
                 for stage in &earlier {
                     Census::merge(&mut census, stage.census.clone());
-                    shown.merge(&stage.shown);
                 }
                 let stage = Stage {
                     profiles: profiles.collect(),
                     census,
-                    shown,
                     ..self.plan(|planner| planner.after_pass(&earlier))
                 };
                 self.offer(stage);
@@ -309,7 +307,7 @@ impl<'a> Stages<'a> {
                 let counted = settled.and(add_census(&store, job, &mut stage).await);
                 if let Some(account) = account.filter(|_| counted.is_ok()) {
                     sifting::judge(&store, account, limit)?;
-                    (table.check_guesses(&account.1, &stage.shown)).map_err(Stop::Abort)?;
+                    table.schema.check_unseen(&account.1).map_err(Stop::Abort)?;
                     check_keys(&table, &asked, &stage.census, &input)?;
                 }
                 let mut profiles = std::mem::take(&mut stage.profiles);
@@ -443,26 +441,20 @@ impl<'a> Stages<'a> {
     }
 }
 
-/// Moves the census of each split of `stage`, which is of `job`, and what its rows have shown, into the stage's own.
+/// Moves the census of each split of `stage`, which is of `job`, into the stage's own.
 async fn add_census(store: &Store, job: JobId, stage: &mut Stage) -> Result<(), Unread> {
     let runs = Series::Runs(stage.id.batch);
     let take = async |(cell, split): (u32, &mut SplitFacts)| {
         if !split.is_census_apart {
-            return Ok((
-                std::mem::take(&mut split.census),
-                std::mem::take(&mut split.shown),
-            ));
+            return Ok(std::mem::take(&mut split.census));
         }
         let name = SplitFacts::census_name(job, runs, cell);
-        let read = store
-            .fetch(&name, 0..END, unseal::<(Vec<Census>, Shown)>)
-            .await;
+        let read = store.fetch(&name, 0..END, unseal::<Vec<Census>>).await;
         read.map_err(|error| Unread::of(cell, error))
     };
     let reads = Vec::from_iter((0..).zip(&mut stage.splits).map(take));
-    for (census, shown) in try_join_all(reads).await? {
+    for census in try_join_all(reads).await? {
         Census::merge(&mut stage.census, census);
-        stage.shown.merge(&shown);
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Storing the runs of each split, and the facts about it.
 
-use skysort_core::facts::{Bundle, Census, RowFacts, Shown, Sifted, Specimen, SplitFacts};
+use skysort_core::facts::{Bundle, Census, RowFacts, Sifted, Specimen, SplitFacts};
 use skysort_core::formats::frame::{Codec, frame_bytes};
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::{Evidence, Intake};
@@ -136,9 +136,9 @@ impl SplitWriter {
         self.facts.specimen = specimen;
     }
 
-    /// Notes the `census` of the keys of the split whose last run is stored next, and what its rows have `shown`.
-    pub fn set_census(&mut self, census: Vec<Census>, shown: Shown) {
-        (self.facts.census, self.facts.shown) = (census, shown);
+    /// Notes the `census` of the keys of the split whose last run is stored next.
+    pub fn set_census(&mut self, census: Vec<Census>) {
+        self.facts.census = census;
     }
 
     /// Stores the next run of the split `cell`, whose records `merger` gives. The last one comes with
@@ -192,12 +192,9 @@ impl SplitWriter {
             return self.target.outbox.send_spill(cell, name, object);
         };
         let mut facts = self.finish(cell, evidence)?;
-        if (!facts.census.is_empty() || !facts.shown.is_empty()) && !facts.fits_a_label() {
+        if !facts.census.is_empty() && !facts.fits_a_label() {
             facts.is_census_apart = true;
-            let census = seal(&(
-                std::mem::take(&mut facts.census),
-                std::mem::take(&mut facts.shown),
-            ));
+            let census = seal(&std::mem::take(&mut facts.census));
             let name = SplitFacts::census_name(job, series, cell);
             (self.target.outbox).send_spill(cell, name, census.into())?;
         }

@@ -3,7 +3,7 @@
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
-use skysort_core::table::{Column, ColumnType, Domain, Key, KeyType, Pin, Table, key};
+use skysort_core::table::{Column, ColumnType, Key, KeyType, Pin, Table, key};
 use skysort_core::word;
 
 use super::datum::{Entry, Leaf, leading_number};
@@ -77,10 +77,7 @@ fn float_bytes(schema: &Schema, path: &[String]) -> Option<usize> {
 }
 
 fn is_compared_as_double(table: &Table, name: &String) -> bool {
-    table
-        .binding(name)
-        .is_some_and(|it| it.domain == Domain::Double)
-        || table.given_type(name) == Some(ColumnType::Double)
+    table.pin(name).is_some_and(Pin::widens_floats)
 }
 
 /// Refuses a file with this `hollow` schema if it has strings for a key of `table` that was guessed to be of another type.

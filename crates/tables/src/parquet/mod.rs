@@ -46,8 +46,7 @@ pub use meaning::column_type;
 pub(crate) use meaning::int96_nanos;
 pub use profile::{columns, merge_files, merge_profiles};
 pub(crate) use read::{
-    Decoder, align, bounding_seconds, domain_in_target, infer, paths_in_samples, stored_types,
-    wanted_tail_bytes,
+    Decoder, align, bounding_seconds, infer, paths_in_samples, stored_types, wanted_tail_bytes,
 };
 pub use target::{Fitted, decimal_storage, named_as_partition, target};
 pub(crate) use target::{check_new_name, has_local_times, paths_in_target, type_in_target};

@@ -214,10 +214,7 @@ impl Decoder {
             }
             aside.note(window, &scanner.bad, window.is_cut.then_some(rest), account)?;
             if window.is_last || window.is_cut {
-                account.shown.merge(&maker.shown);
-                profiler
-                    .iter_mut()
-                    .for_each(|it| it.keep_compared_text(&account.shown));
+                profiler.iter_mut().for_each(Profiler::keep_compared_text);
                 return Ok(());
             }
             window.advance(rest, &mut source, allows_cut)?;

@@ -2,15 +2,15 @@
 
 use std::borrow::Cow;
 
-use skysort_core::table::{Domain, Format, KeyType, Profile, Table};
+use skysort_core::table::{Format, KeyType, Profile, Table};
 
 use super::csv::quoting;
 use super::fault::excerpt;
-use super::keys::Value;
+use super::keys::{Value, joins_json};
 use super::lines;
 use super::scanner::{Record, Scanner};
 use crate::Error;
-use crate::parquet::{AMONG_TEXT, Converter, domain_in_target};
+use crate::parquet::{AMONG_TEXT, Converter};
 use crate::typed::Typer;
 use crate::types::value::is_null_word;
 
@@ -44,12 +44,7 @@ impl Duplicates {
             .transpose()?;
         let is_watched = |&index: &usize| {
             let key = &table.keys[index];
-            // A table's column of JSON keeps `1` and `"1"` apart.
-            let is_json = matches!(
-                domain_in_target(table, table.path(&key.name)),
-                Ok(Some(Domain::Text))
-            );
-            (is_json || table.is_guessed(&key.name))
+            (joins_json(table, key) || table.is_guessed(&key.name))
                 && match key.key_type {
                     KeyType::Number | KeyType::Timestamp => true,
                     KeyType::Text => table.format == Format::Jsonl,
@@ -183,7 +178,7 @@ fn visit(table: &Table, scanner: &mut Scanner, payload: &[u8], mut take: impl Fn
 
 /// Whether the `written` value is a JSON string, and its text without quotes or escapes.
 fn spelling<'a>(written: &'a [u8], table: &Table) -> Option<(bool, Cow<'a, [u8]>)> {
-    match Value::new(written, table, KeyType::Number) {
+    match Value::new(written, table, KeyType::Text) {
         Value::Null | Value::Nested => None,
         Value::Untyped(text) => Some((false, text)),
         Value::String(text) => Some((true, text)),
@@ -194,7 +189,7 @@ fn refusal(table: &Table, index: usize, kept: &[u8], dropped: &[u8]) -> Error {
     let key = &table.keys[index];
     let are_nulls = [kept, dropped]
         .iter()
-        .any(|it| Value::new(it, table, KeyType::Text).is_null_word());
+        .any(|it| it.is_empty() || Value::new(it, table, KeyType::Text).is_null_word());
     let shown = |it: &[u8]| {
         if it.is_empty() {
             "no value".to_owned()

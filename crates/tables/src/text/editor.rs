@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ops::Range;
 
-use skysort_core::facts::signs;
 use skysort_core::table::{ColumnType, Format, KeyType, Quote, Table, is_same_name};
 
 use super::csv::header::repeats_header;
@@ -16,7 +15,7 @@ use super::scanner::Record;
 use super::{json, lines, printed};
 use crate::MAX_RECORD_BYTES;
 use crate::listing::job_of;
-use crate::transform::{Account, Filter, Projection, Written};
+use crate::transform::{Account, Filter, Projection, Written, unknown_twin};
 use crate::types::{Types, given};
 
 /// No object or array below so many others is looked into. A conversion keeps far shallower ones whole.
@@ -73,8 +72,6 @@ struct Compared {
     place: Place,
     /// Whether only that very spelling is the column.
     is_exact: bool,
-    /// Whether the condition spells it otherwise than the sample.
-    is_respelt: bool,
 }
 
 /// Where records have a column.
@@ -167,11 +164,10 @@ impl Editor {
         let (filter, projection) = (Filter::of_file(&table, path)?, Projection::of(&table));
         let compared = filter
             .iter()
-            .flat_map(Filter::bindings)
-            .map(|binding| Compared {
-                place: Place::new(&table, &binding.name),
-                is_exact: binding.has_twin,
-                is_respelt: table.path(&binding.name).join(".") != binding.name,
+            .flat_map(Filter::columns)
+            .map(|(name, pin)| Compared {
+                place: Place::new(&table, name),
+                is_exact: pin.has_twin,
             });
         let typed = table
             .types
@@ -250,7 +246,6 @@ impl Editor {
         }
         if !self.satisfies_condition(bytes)? {
             account.sifted.filtered += 1;
-            self.report(false, account);
             return Ok(None);
         }
         self.check_types(bytes)?;
@@ -320,14 +315,6 @@ impl Editor {
         Ok(Some(
             Record::new(&self.text, 0..end, &self.values).starting_at(record.start()),
         ))
-    }
-
-    /// Tells `account` what the last record has shown, which is no bad row, and `is_kept` or filtered.
-    #[inline]
-    pub fn report(&mut self, is_kept: bool, account: &mut Account) {
-        if let Some(filter) = &mut self.filter {
-            filter.report(is_kept, &mut account.shown);
-        }
     }
 
     /// The columns of the condition whose words it has taken for nulls, so that Parquet must store nulls.
@@ -438,7 +425,6 @@ impl Editor {
             let Place {
                 ref path, index, ..
             } = compared.place;
-            let mut spelling = 0;
             let written = match self.plan.as_ref().map(|plan| plan.compared[column]) {
                 None => field(index),
                 Some(None) => None,
@@ -447,16 +433,12 @@ impl Editor {
                     if outer.is_repeated || inner.is_some_and(|it| it.is_repeated) {
                         return Err(json::repeated(record, &path.join(".")));
                     }
-                    inner.and_then(|inner| {
-                        let is_exact = outer.is_exact && inner.is_exact;
-                        if outer.has_twin || inner.has_twin {
-                            spelling |= signs::TWINS;
-                        }
-                        if !is_exact || compared.is_respelt {
-                            spelling |= signs::RESPELT;
-                        }
-                        (is_exact || !compared.is_exact).then_some(inner.value)
-                    })
+                    if !compared.is_exact && inner.is_some_and(|it| outer.has_twin || it.has_twin) {
+                        return Err(unknown_twin(&path.join(".")));
+                    }
+                    let is_meant =
+                        |it: &Found<_>| outer.is_exact && it.is_exact || !compared.is_exact;
+                    inner.filter(is_meant).map(|it| it.value)
                 }
             };
             compared
@@ -464,7 +446,6 @@ impl Editor {
                 .read(table, written.unwrap_or_default(), |it| {
                     filter.set(column, it)
                 });
-            filter.add_signs(column, spelling);
         }
         filter.holds()
     }

@@ -119,7 +119,7 @@ pub fn infer(
     table.pruning = Pruner::before_sampling(listing).into_folders();
     name_edits(&mut table, request, &known, heads)?;
     table.target.clone_from(&request.target);
-    evidence::bind(&mut table, listing, heads, &Default::default())?;
+    evidence::pin_compared(&mut table, request, listing, heads, &Default::default())?;
     let has_kept_rows = has_rows(&table, heads)?;
     if !has_kept_rows {
         // The rows that fail a condition still show the types of the others.
@@ -130,7 +130,8 @@ pub fn infer(
     if table.edits.sets_aside && table.edits.condition.is_some() {
         // Such rows leave no trace in the types.
         let bad = evidence::bad_rows(&table, heads)?;
-        evidence::bind(&mut table, listing, heads, &bad)?;
+        evidence::pin_compared(&mut table, request, listing, heads, &bad)?;
+        guess_types(&mut table, request, &asked, listing, heads)?;
     }
     if (table.format, table.output) == (Format::Jsonl, Format::Parquet) {
         table.leads = sample_leads(&table, heads);

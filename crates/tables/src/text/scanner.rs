@@ -315,10 +315,6 @@ impl Scanner {
             };
             match edited.and_then(|kept| kept.map(keep).transpose()) {
                 Err(Stop::Row { at, what, .. }) => self.bad.push(Bad { range, at, what }),
-                Ok(Some(())) => self
-                    .editor
-                    .iter_mut()
-                    .for_each(|it| it.report(true, account)),
                 other => drop(other?),
             }
             Ok(())

@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
-use skysort_core::facts::{Shown, Sifted};
+use skysort_core::facts::Sifted;
 use skysort_core::table::Table;
 
 use crate::Error;
@@ -39,8 +39,6 @@ struct Line<'a> {
 #[derive(Default)]
 pub struct Account {
     pub sifted: Sifted,
-    /// What those rows, and the ones that it has kept, show of the columns' types.
-    pub shown: Shown,
     /// A line of JSON for each bad row.
     lines: Vec<u8>,
     /// That of the decoder. Without any, rows are only counted.

@@ -1,6 +1,8 @@
 //! One value that a condition compares.
 
-use skysort_core::table::{ColumnType, Domain, key};
+use std::fmt;
+
+use skysort_core::table::{ColumnType, key};
 
 use crate::types::{given, value};
 
@@ -36,6 +38,8 @@ pub struct Cell {
     pub(super) is_field: bool,
     /// Whether that text is a word such as `NA`, which equals itself even as a null.
     pub(super) is_word: bool,
+    /// Whether that text is a field of no declared type, where `3.10` may be a version.
+    pub(super) may_be_version: bool,
     /// The kind that it was last read as, and whether it is one.
     read: Option<(Kind, bool)>,
     /// What that gave, which compares as bytes.
@@ -47,22 +51,47 @@ pub struct Cell {
 }
 
 impl Kind {
-    /// That of the values of a column in `domain`.
+    /// That of the values of a column of this type.
     #[inline]
-    pub fn of(domain: Domain) -> Self {
-        match domain {
-            Domain::Strings => Self::Text,
-            Domain::Text => Self::String,
-            Domain::Boolean => Self::Boolean,
-            Domain::Decimal => Self::Number,
-            Domain::Double | Domain::Float => Self::Double,
-            Domain::Instant => Self::Instant,
+    pub fn of(column_type: ColumnType) -> Self {
+        match column_type {
+            ColumnType::Text | ColumnType::Json => Self::Text,
+            ColumnType::Boolean => Self::Boolean,
+            ColumnType::Int64 | ColumnType::Decimal { .. } => Self::Number,
+            ColumnType::Double | ColumnType::Float => Self::Double,
+            ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampMicros => Self::Instant,
         }
     }
 
+    /// The same, but with one kind for all numbers.
     #[inline]
-    pub fn is_number(self) -> bool {
-        matches!(self, Self::Double | Self::Number)
+    pub fn family(self) -> Self {
+        if self == Self::Double {
+            Self::Number
+        } else {
+            self
+        }
+    }
+
+    /// How a condition may write a value of this kind.
+    pub(super) fn example(self) -> &'static str {
+        match self {
+            Self::Boolean => "true",
+            Self::Instant => "'2026-03-01'",
+            _ => "1",
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Boolean => "true or false",
+            Self::Double | Self::Number => "a number",
+            Self::Instant => "a timestamp",
+            Self::Unordered => "a single value",
+            _ => "text",
+        })
     }
 }
 
@@ -72,6 +101,7 @@ impl Cell {
     pub fn set(&mut self, kind: Kind, text: &[u8]) {
         (self.kind, self.read) = (kind, None);
         (self.is_field, self.is_word, self.has_own_key) = (false, false, false);
+        self.may_be_version = false;
         text.clone_into(&mut self.text);
     }
 
@@ -137,10 +167,7 @@ impl Cell {
     /// which it was taken.
     pub(super) fn bound_beside(&self, other: &mut Self) -> Option<std::cmp::Ordering> {
         match self.kind {
-            Kind::String if other.read_as(Kind::Instant) => None,
-            Kind::Text | Kind::String => {
-                (other.kind >= Kind::Text).then(|| self.text.cmp(&other.text))
-            }
+            Kind::Text => (other.kind >= Kind::Text).then(|| self.text.cmp(&other.text)),
             kind @ (Kind::Number | Kind::Instant) => {
                 (other.kind >= kind && other.read_as(kind)).then(|| self.key.cmp(&other.key))
             }

@@ -1,34 +1,45 @@
-//! Reading the values of a row as their columns are bound, and noting what speaks against that.
+//! Reading the values of a row as their columns are pinned.
+//!
+//! A guessed pin must give the answer that all the rows would have given. So a value that contradicts it makes a bad
+//! row, and so does one that has a second reading under which the condition comes out otherwise.
 
-use skysort_core::facts::{Shown, signs};
-use skysort_core::table::{Basis, Binding, ColumnType, Domain, Table};
+use skysort_core::table::{self, ColumnType, Pin, Source, Table};
+use skysort_core::word;
 
-use super::binding::{assumed, domain_of};
 use super::written::figure;
-use super::{Cell, Condition, Kind, Written};
-use crate::schema::given_type;
-use crate::types::{Types, value};
+use super::{Cell, Condition, Kind, Usage, Written};
+use crate::text::fault::excerpt;
+use crate::types::value;
 
-/// A condition whose columns are bound.
+/// A condition whose columns are pinned.
 pub struct Filter {
     condition: Condition,
     columns: Vec<Column>,
 }
 
 struct Column {
-    binding: Binding,
-    given: Option<ColumnType>,
+    name: String,
+    pin: Pin,
+    usage: Usage,
     cell: usize,
-    /// Whether a row can be kept because it is null.
-    is_asked_for_null: bool,
-    /// Whether it is compared with anything that has no type of its own.
-    meets_text: bool,
-    /// Whether it is compared with a literal that a double may not keep.
-    meets_long_literal: bool,
-    /// The [`signs`] of the value in hand.
-    signs: u16,
-    /// The kind that this would have, if the binding were wrong about text.
-    other: Option<Kind>,
+    /// Why the value in hand may not be what its cell says.
+    doubt: Option<Doubt>,
+}
+
+#[derive(Clone, Copy)]
+enum Doubt {
+    /// It contradicts the guessed type.
+    Misfit,
+    /// It would be of this kind under another guess.
+    MayBe(Kind),
+}
+
+/// The fault of a row or a file that has the column `name` in two cases, which the sample did not.
+pub fn unknown_twin(name: &str) -> String {
+    format!(
+        "`{name}` stands beside a column that differs from it only in case. The sample had no such pair, so --where \
+         takes the one for the other. Rename one, or name this file as the first INPUT"
+    )
 }
 
 impl Filter {
@@ -39,30 +50,18 @@ impl Filter {
         };
         let columns = condition.column_cells().map(|cell| {
             let name = condition.values.names[cell].clone().unwrap_or_default();
-            let partners = condition.partners(cell);
-            let given = given_type(table, &name);
-            // Releases up to 0.7.0 did not note that a column had been given its type.
-            let told = given.map(|it| Binding::new(&name, domain_of(it), Basis::Told));
+            let usage = Usage::of(&condition, cell);
+            let assumed = || {
+                usage
+                    .evidence(&Default::default())
+                    .resolve(table.path(&name))
+            };
             Column {
-                given,
-                binding: told
-                    .filter(|_| table.compared().next().is_none())
-                    .or(table.binding(&name))
-                    .unwrap_or_else(|| {
-                        Binding::new(
-                            &name,
-                            assumed(&condition, cell, Domain::Float),
-                            Basis::Assumed,
-                        )
-                    }),
-                is_asked_for_null: condition.asks_for_null(cell),
+                pin: (table.pin(&name).cloned().or_else(assumed)).expect("a type is assumed"),
+                name,
+                usage,
                 cell,
-                meets_long_literal: partners.iter().any(|it| !value::is_short(&it.0.text)),
-                meets_text: partners
-                    .into_iter()
-                    .any(|(it, is_literal)| !is_literal || it.kind >= Kind::Text),
-                signs: 0,
-                other: None,
+                doubt: None,
             }
         });
         Ok(Some(Self {
@@ -71,15 +70,16 @@ impl Filter {
         }))
     }
 
-    pub fn bindings(&self) -> impl Iterator<Item = &Binding> {
-        self.columns.iter().map(|it| &it.binding)
+    /// What the condition calls each column, and the column's pin.
+    pub fn columns(&self) -> impl Iterator<Item = (&String, &Pin)> {
+        self.columns.iter().map(|it| (&it.name, &it.pin))
     }
 
     /// The cell of the column at `index`, for a value that has a type of its own.
     #[inline]
     pub fn cell(&mut self, index: usize) -> &mut Cell {
         let column = &mut self.columns[index];
-        (column.signs, column.other) = (0, None);
+        column.doubt = None;
         &mut self.condition.values.cells[column.cell]
     }
 
@@ -88,181 +88,190 @@ impl Filter {
     pub fn set(&mut self, index: usize, written: Written<'_>) {
         let column = &mut self.columns[index];
         let cell = &mut self.condition.values.cells[column.cell];
-        cell.set_field(column.read(written), written.text());
-        cell.is_word = cell.kind == Kind::Null && written.is_vacant();
-        if let Some(given) = column.given {
-            cell.store_as(given);
+        let kind;
+        (kind, column.doubt) = column.read(written);
+        cell.set_field(kind, written.text());
+        cell.is_word = kind == Kind::Null && written.is_vacant();
+        cell.may_be_version = column.pin.source.is_guess() && matches!(written, Written::Field(_));
+        if column.pin.source == Source::Option {
+            cell.store_as(column.pin.column_type);
         }
     }
 
-    /// Adds these `signs` to those of the value that the column at `index` has been given.
-    #[inline]
-    pub fn add_signs(&mut self, index: usize, signs: u16) {
-        self.columns[index].signs |= signs;
-    }
-
-    /// See [`Condition::holds`].
+    /// Whether the values in hand satisfy the condition. The error says why their row is a bad one.
     #[inline]
     pub fn holds(&mut self) -> Result<bool, String> {
-        self.condition.holds()
+        match self.columns.iter().any(|it| it.doubt.is_some()) {
+            true => self.holds_despite_doubts(),
+            false => self.condition.holds(),
+        }
+    }
+
+    fn holds_despite_doubts(&mut self) -> Result<bool, String> {
+        let Self { condition, columns } = self;
+        let mut others = Vec::new();
+        for column in &*columns {
+            match column.doubt {
+                Some(Doubt::Misfit) => return Err(column.misfit(condition)),
+                Some(Doubt::MayBe(kind)) => others.push((column, kind)),
+                None => {}
+            }
+        }
+        let holds = condition.holds()?;
+        let together = (others.len() > 1).then_some(&others[..]);
+        for changed in others.chunks(1).chain(together) {
+            let kinds = changed.iter().map(|it| (it.0.cell, it.1));
+            if condition.holds_as(kinds) == Ok(!holds) {
+                return Err(changed[0].0.ambiguity(condition, changed[0].1));
+            }
+        }
+        Ok(holds)
     }
 
     /// The columns with a word such as `NA` for a null, if the row in hand is kept only because those are no text.
     #[inline]
     pub fn decisive_nulls(&mut self) -> Vec<usize> {
         let Self { condition, columns } = self;
-        let is_one = |it: &Column| it.is_asked_for_null && condition.values.cells[it.cell].is_word;
+        let is_one =
+            |it: &Column| it.usage.is_asked_for_null && condition.values.cells[it.cell].is_word;
         let words = Vec::from_iter((0..columns.len()).filter(|&it| is_one(&columns[it])));
-        let mut holds_with = |kind| {
-            words
-                .iter()
-                .for_each(|&it| condition.values.cells[columns[it].cell].kind = kind);
-            condition.holds() == Ok(true)
-        };
-        // The second call puts the nulls back.
-        match words.is_empty() || holds_with(Kind::String) == holds_with(Kind::Null) {
+        let as_text = words.iter().map(|&it| (columns[it].cell, Kind::Text));
+        match words.is_empty() || condition.holds_as(as_text) == Ok(true) {
             true => Vec::new(),
             false => words,
-        }
-    }
-
-    /// Adds what the row in hand has `shown`, which is no bad row, and `is_kept` or filtered.
-    #[inline]
-    pub fn report(&mut self, is_kept: bool, shown: &mut Shown) {
-        let Self { condition, columns } = self;
-        let other = |cell| columns.iter().find(|it| it.cell == cell)?.other;
-        for (index, column) in columns.iter().enumerate() {
-            let (mut all, cell) = (shown.compared(index), column.cell);
-            all |= column.signs & !signs::ROUNDED;
-            if column.signs & signs::FIGURE != 0
-                && column.other.is_some()
-                && all & signs::EQUATED == 0
-                && condition.hinges_on(cell, false, other)
-            {
-                all |= signs::EQUATED;
-            }
-            if column.signs & !all & signs::ROUNDED != 0
-                && condition.hinges_on(cell, true, |it| (it == cell).then_some(Kind::Number))
-            {
-                all |= signs::ROUNDED;
-            }
-            let mattered = signs::MATTERED | if is_kept { signs::MATTERED_IF_KEPT } else { 0 };
-            if column.other.is_some()
-                && all & mattered != mattered
-                && condition.hinges_on(cell, true, other)
-            {
-                all |= mattered;
-            }
-            shown.add_compared(index, all);
         }
     }
 }
 
 impl Column {
-    /// The kind of the `written` value, whose signs it notes.
+    /// Whether Parquet files have it as floats that are compared by their shortest digits, which text would widen.
     #[inline]
-    fn read(&mut self, written: Written<'_>) -> Kind {
-        let Binding { domain, basis, .. } = self.binding;
-        (self.signs, self.other) = (0, None);
-        let as_text = match written {
-            Written::Null => return Kind::Null,
-            Written::Nested => return Kind::Unordered,
-            _ if domain == Domain::Strings => return Kind::Text,
-            Written::Bare(_) => Kind::Untyped,
-            Written::Field(_) | Written::String(_) => Kind::String,
-        };
-        let (is_sure, bound) = (
-            matches!(basis, Basis::Told | Basis::Usage),
-            Kind::of(domain),
-        );
-        if written.is_vacant() || is_sure && written.text().is_empty() {
-            let (kind, other) = if domain.is_text() {
-                (as_text, Kind::Null)
-            } else {
-                (Kind::Null, as_text)
-            };
-            self.other = Some(other).filter(|_| !is_sure);
-
-            return kind;
-        }
-        if basis == Basis::Told {
-            return if domain.is_text() { as_text } else { bound };
-        }
-        let types = if is_sure {
-            Written::Field(written.text())
-        } else {
-            written
-        }
-        .types();
-        let is_bound = |own: &Kind| {
-            *own == bound
-                || bound.is_number() && (own.is_number() || is_sure && *own == Kind::Boolean)
-        };
-        let takes_any = domain.is_text();
-        let Some(own) = figure(types).filter(|own| takes_any || is_bound(own)) else {
-            // A column that is known to be text needs no sign.
-            if !domain.is_text() || basis == Basis::Assumed {
-                self.signs = signs::WORD;
-            }
-            // Digits may be the first of a column of codes, and the condition judges text beside a timestamp.
-            if domain.is_text()
-                || written.text().is_empty()
-                || basis > Basis::Sample
-                || basis == Basis::Sample && (bound.is_number() || bound == Kind::Instant)
-            {
-                return as_text;
-            }
-            self.other = Some(as_text).filter(|_| !is_sure);
-            return if bound.is_number() {
-                Kind::Number
-            } else {
-                bound
-            };
-        };
-        self.signs = signs_of_figure(types, own);
-        let may_matter = self.meets_text && !is_sure && own != Kind::Instant;
-        if domain.is_text() {
-            self.other = may_matter.then_some(own);
-            return as_text;
-        }
-        self.other = may_matter.then_some(as_text);
-        match own {
-            Kind::Double if domain == Domain::Decimal => {
-                return Kind::Number;
-            }
-            Kind::Double if self.meets_long_literal || !value::is_short(written.text()) => {
-                self.signs |= signs::ROUNDED
-            }
-            _ => {}
-        }
-        own
+    fn has_stored_floats(&self) -> bool {
+        (self.pin.column_type, self.pin.source) == (ColumnType::Float, Source::Stored)
     }
-}
 
-/// The [`signs`] of a value of this `kind`, which fits these `types`.
-#[inline]
-fn signs_of_figure(types: Types, kind: Kind) -> u16 {
-    signs::FIGURE
-        | match kind {
-            Kind::Boolean | Kind::Instant => 0,
-            Kind::Number => signs::DECIMAL,
-            _ => types.ruled_out_paddings() << signs::UNPADDED.trailing_zeros(),
+    /// Whether its numbers keep all their digits. Otherwise one that a double keeps is that double.
+    #[inline]
+    fn is_exact(&self) -> bool {
+        matches!(self.pin.column_type, ColumnType::Decimal { .. })
+    }
+
+    /// The kind of the `written` value.
+    #[inline]
+    fn read(&self, written: Written<'_>) -> (Kind, Option<Doubt>) {
+        let pinned = Kind::of(self.pin.column_type);
+        let is_vacant =
+            written.is_vacant() || self.usage.demanded.is_some() && written.text().is_empty();
+        let is_declared = !self.pin.source.is_guess() && self.pin.column_type != ColumnType::Json;
+        match written {
+            Written::Null => (Kind::Null, None),
+            Written::Nested => (Kind::Unordered, None),
+            _ if is_declared && pinned == Kind::Text => (Kind::Text, None),
+            _ if self.has_stored_floats() && !is_vacant => (pinned, Some(Doubt::Misfit)),
+            _ if is_declared && (is_vacant || written.text().is_empty()) => (Kind::Null, None),
+            _ if is_declared
+                && (self.is_exact()
+                    || matches!(self.pin.source, Source::Option | Source::Table)) =>
+            {
+                (pinned, None)
+            }
+            _ if is_declared => (
+                figure(written.types())
+                    .filter(|it| it.family() == pinned.family())
+                    .unwrap_or(pinned),
+                None,
+            ),
+            _ if pinned == Kind::Text => self.read_among_text(written, is_vacant),
+            _ => self.read_among_figures(written, is_vacant, pinned),
         }
-}
+    }
 
-#[cfg(test)]
-mod tests {
-    use skysort_core::table::Format;
+    /// As [`read`](Self::read), in a column that was guessed to be text.
+    #[inline]
+    fn read_among_text(&self, written: Written<'_>, is_vacant: bool) -> (Kind, Option<Doubt>) {
+        let meets_time = self.usage.demanded == Some(Kind::Instant);
+        let is_unseen = self.pin.source == Source::Assumed;
+        let other = match is_vacant {
+            _ if !is_unseen && !meets_time => None,
+            true => Some(Kind::Null).filter(|_| !self.usage.leaves_out_words()),
+            false => figure(written.types()).filter(|&it| is_unseen || it == Kind::Instant),
+        };
+        let kind = match written {
+            Written::Bare(_) => Kind::Untyped,
+            _ if meets_time && other != Some(Kind::Instant) => Kind::String,
+            _ => Kind::Text,
+        };
+        (kind, other.map(Doubt::MayBe))
+    }
 
-    use super::*;
+    /// As [`read`](Self::read), in a column that was guessed to be of this `pinned` kind.
+    #[inline]
+    fn read_among_figures(
+        &self,
+        written: Written<'_>,
+        is_vacant: bool,
+        pinned: Kind,
+    ) -> (Kind, Option<Doubt>) {
+        let usage = &self.usage;
+        let is_demanded = usage.demanded.is_some();
+        if is_vacant {
+            let may_be_text = usage.is_only_matched || usage.leaves_out_words() && !is_demanded;
+            return (Kind::Null, may_be_text.then_some(Doubt::MayBe(Kind::Text)));
+        }
+        match figure(written.types()).filter(|it| it.family() == pinned.family()) {
+            Some(Kind::Double) if self.is_exact() => {
+                let may_round = usage.meets_long_literal || !value::is_short(written.text());
+                (
+                    Kind::Number,
+                    may_round.then_some(Doubt::MayBe(Kind::Double)),
+                )
+            }
+            Some(kind) => (kind, None),
+            // Its comparisons tell whether it is a fault.
+            None if is_demanded || usage.is_only_matched || usage.leaves_out(written.text()) => {
+                (Kind::String, None)
+            }
+            None => (Kind::String, Some(Doubt::Misfit)),
+        }
+    }
 
-    #[test]
-    fn a_given_type_holds_without_a_binding() {
-        let mut table = Table::new(Format::Csv);
-        table.types = vec!["zip=int64".parse().unwrap()];
-        table.edits.condition = Some("zip = '7'".to_owned());
-        let mut filter = Filter::of_file(&table, "").unwrap().unwrap();
-        filter.set(0, Written::Field(b"007"));
-        assert_eq!(filter.holds(), Ok(true));
+    #[cold]
+    fn misfit(&self, condition: &Condition) -> String {
+        let (name, text) = (&self.name, &condition.values.cells[self.cell].text);
+        if self.has_stored_floats() {
+            return table::Column::compared_as_floats(name);
+        }
+        format!(
+            "`{name}` is {}, and --where takes it for {}. To compare the column as text, pass --type {}. If that \
+             value means null, pass {}",
+            excerpt(text),
+            Kind::of(self.pin.column_type),
+            word!("{name}=text"),
+            word!("--null={}", String::from_utf8_lossy(text)),
+        )
+    }
+
+    /// The fault of a value that may be of this `other` kind.
+    #[cold]
+    fn ambiguity(&self, condition: &Condition, other: Kind) -> String {
+        let (name, cell) = (&self.name, &condition.values.cells[self.cell]);
+        let option = |kind| {
+            let column_type = match kind {
+                Kind::Null => return word!("--null={}", String::from_utf8_lossy(&cell.text)),
+                Kind::Boolean => "boolean",
+                Kind::Double => "double",
+                Kind::Number => "decimal(38,18)",
+                Kind::Instant => "timestamp",
+                _ => "text",
+            };
+            format!("--type {}", word!("{name}={column_type}"))
+        };
+        format!(
+            "`{name}` is {}, and whether --where keeps the row depends on a type that the sample does not settle. Pass \
+             {} or {}",
+            excerpt(&cell.text),
+            option(cell.kind),
+            option(other)
+        )
     }
 }

@@ -131,12 +131,6 @@ impl Types {
         Self(((2 << places) - 1) << 16)
     }
 
-    /// A bit for each number of places that a column of numbers which fit these is not padded to.
-    #[inline]
-    pub fn ruled_out_paddings(self) -> u16 {
-        ((!self.0 & Self::PADDINGS.0) / Self::padded_to(1).0) as u16
-    }
-
     /// The scales that have room for so many digits before and after the point.
     #[inline]
     fn scales_for((whole, places): (i64, i64)) -> Self {

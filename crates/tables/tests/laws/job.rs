@@ -135,7 +135,7 @@ impl Job {
         }
         rows.flush()?;
         let sifted = sifted.into_iter().sum();
-        (table.check_guesses(&sifted, &decoder.take_shown())).map_err(Error::Input)?;
+        table.schema.check_unseen(&sifted).map_err(Error::Input)?;
         doubt_about(&table, &decoder.take_census(), "")
             .map_or(Ok(()), |it| Err(Error::Input(it)))?;
         let (_, profile) = merge_files(&table, profiles)?;

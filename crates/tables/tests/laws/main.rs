@@ -70,7 +70,7 @@ fn under_each_sample(job: &Job, files: &[Input], rng: &mut StdRng) -> Vec<Answer
 
 #[test]
 fn a_filter_does_not_depend_on_the_sample_the_order_of_files_or_their_division() {
-    holds([0, 25], |case, rng| {
+    holds([0, 30], |case, rng| {
         let mut files = case.files();
         let first = answer(&case.filtering(), &files);
         files.shuffle(rng);
@@ -91,7 +91,7 @@ fn an_order_does_not_depend_on_the_sample_or_the_division_of_files() {
 
 #[test]
 fn a_limit_on_bad_rows_changes_nothing_if_none_is_bad() {
-    holds([0, 25], |case, rng| {
+    holds([0, 30], |case, rng| {
         let strict = Job {
             sampled: rng.random::<bool>().then_some(0),
             ..case.filtering()

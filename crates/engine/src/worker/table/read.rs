@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use skysort_core::facts::{Census, Shown, Sifted};
+use skysort_core::facts::{Census, Sifted};
 use skysort_core::input::{Evidence, Selection};
 use skysort_core::plan::MAX_COUNTED_BYTES;
 use skysort_core::report::MAX_NOTICES;
@@ -56,8 +56,6 @@ pub(in crate::worker) struct Reading {
     pub notes: Vec<String>,
     /// That of each key, if one is only guessed to be text.
     pub census: Vec<Census>,
-    /// What the rows show of the columns' types.
-    pub shown: Shown,
     /// The rows that were left out, and the file of those that were set aside.
     pub sifted: (Sifted, Vec<u8>),
 }
@@ -176,7 +174,6 @@ impl TableReader {
             evidence,
             notes,
             census: self.decoder.take_census(),
-            shown: self.decoder.take_shown(),
             sifted,
             profile: columns.as_ref().map(|it| it.profile.clone()),
             profiles: columns.map_or(Vec::new(), |columns| columns.profiles),

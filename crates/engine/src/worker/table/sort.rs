@@ -83,7 +83,7 @@ pub(in crate::worker) async fn sort(
                 writer.set_specimen(made.ok().flatten());
             }
             writer.write_sifted(cell, reading.sifted)?;
-            writer.set_census(reading.census, reading.shown);
+            writer.set_census(reading.census);
             run.write(&mut writer, cell, Some(reading.evidence))?;
         }
         Ok(())

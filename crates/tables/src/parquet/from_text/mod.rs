@@ -18,7 +18,7 @@ mod shape;
 mod shredder;
 mod signs;
 
-use skysort_core::table::{Binding, Format, GivenType, Key, KeyType, Table, is_same_name};
+use skysort_core::table::{ColumnType, Format, GivenType, Key, KeyType, Pin, Table, is_same_name};
 use skysort_core::word;
 
 pub(super) use self::causes::Causes;
@@ -68,7 +68,7 @@ fn own_keys(table: &Table) -> impl Iterator<Item = &Key> {
 /// How `table` sorts or filters the column at `path`, if it does. A typed comparison counts before one of text.
 fn usage(table: &Table, path: &str) -> Option<KeyType> {
     let keys = table.keys.iter().map(|it| (&it.name, it.key_type));
-    let compared = table.compared().map(|it| (&it.name, it.domain.key_type()));
+    let compared = table.compared().map(|(name, pin)| (name, pin.key_type()));
     let own = keys.chain(compared).filter(|it| is_at(table, it.0, path));
     own.map(|it| it.1).min_by_key(|&it| it == KeyType::Text)
 }
@@ -86,8 +86,10 @@ fn is_declared_key(table: &Table, path: &str) -> bool {
 /// Whether all the words for null are nulls in the column at `path`, since the user has called it numbers or times, or the
 /// condition has read it so.
 fn takes_null_words(table: &Table, path: &str) -> bool {
-    let is_compared = |it: &Binding| !it.domain.is_text() && is_at(table, &it.name, path);
-    table.compared().any(is_compared)
+    let is_text = |it: &Pin| matches!(it.column_type, ColumnType::Text | ColumnType::Json);
+    table
+        .compared()
+        .any(|(name, pin)| !is_text(pin) && is_at(table, name, path))
         || is_declared_key(table, path) && usage(table, path) != Some(KeyType::Text)
 }
 
@@ -167,7 +169,7 @@ pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
         let outer = path.split(&format!(".{}", shape::ELEMENT)).next();
         !fields.has_given(path)
             && !known.iter().any(|it| Some(&**it) == outer)
-            && table.binding(path).is_none()
+            && !table.schema.compared.contains(path)
     }) {
         Some(path) => Err(Fault::Refused(format!(
             "--type names `{path}`, but no record has that field, or the object that has it is kept \

@@ -227,7 +227,7 @@ impl GroupReader<'_> {
                 .map_or(NULL_DATUM, |leaf| batches[leaf].datum(index).0)
         };
         // Appends the key of a row, if that satisfies the condition.
-        let mut admit = |index, key: &mut Vec<u8>, account: &mut Account| {
+        let mut admit = |index, key: &mut Vec<u8>| {
             let mut is_kept = true;
             if let Some(filter) = filter {
                 for (column, compared) in self.layout.compared.iter().enumerate() {
@@ -252,9 +252,6 @@ impl GroupReader<'_> {
             for legacy in self.layout.legacy.iter().filter(|_| is_kept) {
                 legacy.check(datum_of(&legacy.column, index))?;
             }
-            filter
-                .iter_mut()
-                .for_each(|it| it.report(is_kept, &mut account.shown));
             Ok(is_kept)
         };
         // With a loop for each step, the processor works on several rows at once.
@@ -262,7 +259,7 @@ impl GroupReader<'_> {
         keys.clear(usize::MAX);
         for index in 0..count {
             let start = keys.bytes.len();
-            match admit(index, &mut keys.bytes, account) {
+            match admit(index, &mut keys.bytes) {
                 Ok(true) => {
                     keys.end_piece();
                     kept.push(index);

@@ -1,6 +1,5 @@
 //! How the leaves of a file become a row: those that are its keys, are compared, or are kept.
 
-use skysort_core::facts::{Shown, key_signs};
 use skysort_core::table::Table;
 
 use super::calendar::{LegacyPartition, check_condition};
@@ -8,7 +7,7 @@ use super::compared::{Compared, check_uuids};
 use super::retyping::Retyped;
 use crate::parquet::by_id::{as_dropped, renamed};
 use crate::parquet::fault::{Fault, Result};
-use crate::parquet::hints::{Hint, Hints};
+use crate::parquet::hints::Hints;
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::projection::project;
 use crate::parquet::schema::{Schema, leaf_count};
@@ -54,19 +53,19 @@ impl Layout {
         } else {
             own.with_columns(columns)?
         };
-        let mut condition = Condition::of(table).map_err(Fault::Refused)?;
+        let condition = Condition::of(table).map_err(Fault::Refused)?;
         condition
             .iter()
             .try_for_each(|it| check_condition(table, &own, it))?;
         condition
             .iter()
             .try_for_each(|it| check_uuids(table, &own, it))?;
-        let names = condition.iter_mut().flat_map(Condition::columns);
+        let usages = condition.iter().flat_map(Condition::usages);
         Ok(Self {
             keys: KeyColumn::all(table, &own),
             legacy: LegacyPartition::all(table, &own),
-            compared: names
-                .map(|(name, _)| Compared::new(table, name, &own))
+            compared: usages
+                .map(|(name, usage)| Compared::new(table, name, &usage, &own))
                 .collect(),
             stored,
             retyped,
@@ -74,19 +73,6 @@ impl Layout {
             kept,
             sources,
         })
-    }
-
-    /// Adds what a file of `table` with these `hints` has `shown`, whichever of its rows are read.
-    pub fn report(&self, table: &Table, hints: &Hints, shown: &mut Shown) {
-        for (index, compared) in self.compared.iter().enumerate() {
-            shown.add_compared(index, compared.signs(hints));
-        }
-        let has_values = |leaf| hints.0.get(&leaf) != Some(&Hint::NoValues);
-        for (index, key) in self.keys.iter().enumerate() {
-            if table.has_parquet && key.index.is_some_and(has_values) {
-                shown.add_key(index, key_signs::VALUE);
-            }
-        }
     }
 
     /// Whether each leaf of the file must be decoded.
