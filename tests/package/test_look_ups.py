@@ -97,9 +97,10 @@ def test_text_is_found_by_its_bytes_and_by_its_words_for_null():
     result = skysort.sort("in.csv", "out", by="user", null="-")
     assert result.cat(b"ann") == b"user,n\nann,1\n"
     assert result.cat(b"\xe9") == b"user,n\n\xe9,2\n"
-    assert result.cat("-") == result.cat("") == result.cat(None) == b'user,n\n-,3\n"",4\n'
-    assert result.cat(from_="") == result.cat(from_="-") == result.cat()
-    assert result.cat(through="-") == b"user,n\n"
+    assert result.cat("-") == result.cat(None) == b"user,n\n-,3\n"
+    assert result.cat("") == result.cat(through="-") == b'user,n\n"",4\n'
+    assert result.cat(from_="") == result.cat()
+    assert result.cat(from_="-") == b"user,n\nann,1\n\xe9,2\n-,3\n"
 
 
 def test_the_index_finds_partitions_whose_folders_do_not_sort_as_their_keys():
