@@ -83,11 +83,7 @@ fn of_table(
     let is_null = |key: &Key, text: &[u8]| match table.output {
         Format::Parquet => false,
         _ if purpose == Purpose::End => false,
-        Format::Csv | Format::Tsv
-            if text.is_empty() && (key.key_type != KeyType::Text || table.order_version == 0) =>
-        {
-            true
-        }
+        Format::Csv | Format::Tsv if text.is_empty() && key.key_type != KeyType::Text => true,
         _ => table.edits.is_null(text),
     };
     let mut encoded = Vec::new();

@@ -239,8 +239,12 @@ fn weeks_with_a_key_of_json_booleans_merge() {
         let sort = format!("sort in/{week} {week}-{output} --to parquet {options}");
         world.run(&sort).ok();
     };
-    for week in ["a", "b", "c"] {
+    for week in ["a", "b"] {
         convert(week, "guessed", "--by x,id");
+    }
+    let mixed = world.run("sort in/c c-guessed --to parquet --by x,id");
+    mixed.fails(1, &["x:text"]);
+    for week in ["a", "c"] {
         convert(week, "text", "--by x:text,id");
     }
     world
@@ -249,7 +253,7 @@ fn weeks_with_a_key_of_json_booleans_merge() {
     assert_eq!(type_of_x(&world, "booleans"), "Boolean");
     assert_eq!(ids(&world, "booleans"), [2, 1, 1]);
     world
-        .run("sort a-text b-guessed c-guessed words --by x,id")
+        .run("sort a-text b-guessed c-text words --by x,id")
         .ok();
     assert_eq!(ids(&world, "words"), [2, 2, 1, 1, 1]);
 }
@@ -340,7 +344,7 @@ fn a_key_of_json_merges_a_number_with_its_string_only_as_text() {
         for (rows, key) in [(rows, "x"), (nested, "o.x")] {
             let world = world_with(&[("in", &rows)]);
             let refused = world.run(&format!("sort in no --by id,{key} --to parquet"));
-            refused.fails(1, &["both with quotes and without", &format!("{key}:text")]);
+            refused.fails(1, &["among strings", &format!("{key}:text")]);
             world
                 .run(&format!("sort in out --by id,{key}:text --to parquet"))
                 .ok();

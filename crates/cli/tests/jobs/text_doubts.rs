@@ -363,8 +363,11 @@ fn unique_drops_no_folder_for_another() {
     let csv = "k,v\n1,a\n";
     let null = "in/c=__HIVE_DEFAULT_PARTITION__/a";
     let world = world_with(&[("in/c=/a", csv), (null, csv), ("one", csv)]);
-    let sort = world.run("sort in out --by c --unique");
-    sort.fails(1, &["the folder `c=`"]);
+    world.run("sort in out --by c:text --unique").ok();
+    assert_eq!(world.manifest("out").records, 2);
+    let guessed = world.run("sort in guessed --by c --unique");
+    guessed.ok();
+    assert_eq!(world.manifest("guessed").records, 2);
 
     world.run("sort one made --by k --to parquet").ok();
     let parquet = world.get(&format!("made/{}", world.manifest("made").files[0].path));
