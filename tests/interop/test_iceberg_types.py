@@ -228,6 +228,25 @@ def test_a_value_that_does_not_fit_the_table_is_a_bad_row(lake, name, stored, so
     assert len(set(column(lake, "v")[1:])) == 1 and summary["records"] == 100 and lake.load().schema() == schema
 
 
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [
+        (pa.array([1], pa.int32()), pa.array([7, 2**31, 8])),
+        (pa.array([[1]], pa.list_(pa.int32())), pa.array([[7], [1, 2**31], []])),
+        (pa.array([1.0]), pa.array([7, 2**53 + 1, None])),
+        (pa.nulls(1), pa.array([1000, 1001, 2000], pa.timestamp("ns"))),
+    ],
+    ids=range(4),
+)
+def test_so_is_a_value_of_parquet(lake, first, later):
+    lake.put("0.parquet", pa.table({"id": [0], "v": first}))
+    lake.append()
+    lake.put("1.parquet", pa.table({"id": [1, 2, 3], "v": later}))
+    assert re.search(r"1\.parquet.*row 2: `v", lake.refusal())
+    assert rejected(lake.append("--max-bad-rows=1")) == [("1.parquet", 2)]
+    assert lake.ids() == [0, 1, 3]
+
+
 def test_a_number_that_does_not_fit_is_not_offered_as_a_null(lake):
     put_values(lake, "1.csv", [1])
     lake.append()

@@ -566,7 +566,7 @@ impl Fitter {
 }
 
 /// The type of Iceberg's that holds the values of the leaf `field`, if there is one.
-fn nearest_leaf(field: &Type) -> Option<Type> {
+pub(super) fn nearest_leaf(field: &Type) -> Option<Type> {
     use LogicalType::{Bson, Date, Decimal, Enum, Float16, Integer, Json, Time, Timestamp};
     use LogicalType::{Unknown, Uuid};
     let of = |physical| Type::primitive_type_builder("", physical);

@@ -221,6 +221,7 @@ impl GroupReader<'_> {
         for (leaf, spans, bytes) in &retyped {
             batches[*leaf] = Batch { bytes, spans };
         }
+        let mut room = Vec::new();
         let datum_of = |column: &KeyColumn, index| {
             column
                 .index
@@ -245,6 +246,9 @@ impl GroupReader<'_> {
                 {
                     return Err(fault);
                 }
+            }
+            for column in self.layout.narrowed.iter().filter(|_| is_kept) {
+                column.check(batches[column.index].datum(index).0, &mut room)?;
             }
             for column in self.layout.keys.iter().filter(|_| is_kept) {
                 column.encode(datum_of(column, index), key)?;

@@ -4,6 +4,7 @@ use skysort_core::table::Table;
 
 use super::calendar::{LegacyPartition, check_condition};
 use super::compared::{Compared, check_uuids};
+use super::narrowing::Narrowed;
 use super::retyping::Retyped;
 use crate::parquet::by_id::{as_dropped, renamed};
 use crate::parquet::fault::{Fault, Result};
@@ -25,6 +26,8 @@ pub(super) struct Layout {
     pub kept: Schema,
     /// The leaf of `own` that each leaf of `kept` is.
     pub sources: Vec<usize>,
+    /// The kept leaves that may not fit the Iceberg table.
+    pub narrowed: Vec<Narrowed>,
     pub keys: Vec<KeyColumn>,
     /// One for each of the condition's columns.
     pub compared: Vec<Compared>,
@@ -62,6 +65,7 @@ impl Layout {
             .try_for_each(|it| check_uuids(table, &own, it))?;
         let usages = condition.iter().flat_map(Condition::usages);
         Ok(Self {
+            narrowed: Narrowed::all(table, &own, &sources)?,
             keys: KeyColumn::all(table, &own),
             legacy: LegacyPartition::all(table, &own),
             compared: usages
