@@ -146,6 +146,10 @@ impl Surroundings {
     /// Sends `task`, and waits for a reply that may never come.
     async fn run_worker(&self, version: Version, task: Vec<u8>) -> Result<Reply, Stop> {
         self.pass_request(&task).await?;
+        if self.machine.world().faults().fails_invokes {
+            self.pass_reply(0).await;
+            return Ok(Reply::Lost("500 ServiceException".to_owned()));
+        }
         let call = Call {
             tenant: self.machine.tenant.clone(),
             command: Some(self.command),

@@ -48,6 +48,8 @@ pub struct Faults {
     /// block's checksum sees it.
     pub garble: f64,
     pub defect: Option<Defect>,
+    /// Whether Lambda answers each Invoke of a worker with 500, and starts none.
+    pub fails_invokes: bool,
 }
 
 /// A way in which a store can break its contract. No promise survives one, so they show that a
@@ -67,6 +69,7 @@ impl From<&Conditions> for Faults {
             functions: conditions.functions.clone(),
             garble: 0.0,
             defect: None,
+            fails_invokes: false,
         }
     }
 }
