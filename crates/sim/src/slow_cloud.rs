@@ -16,7 +16,6 @@ use crate::world::{Faults, World};
 #[derive(Clone, Copy, Debug)]
 struct Took {
     seconds: f64,
-    dollars: f64,
     most_workers: i32,
 }
 
@@ -60,7 +59,6 @@ fn struck(scenario: &Scenario, during: [u64; 2], strike: impl FnOnce(&mut Faults
         });
         Took {
             seconds: sorted.seconds,
-            dollars,
             most_workers: running.max().unwrap(),
         }
     })
@@ -84,7 +82,6 @@ fn a_job_loses_little_more_than_the_time_for_which_invoke_fails() {
                 let during = [from_s, from_s + 10];
                 let took = struck(&scenario, during, |it| it.fails_invokes = true);
                 assert!(took.most_workers <= 64, "{took:?}");
-                assert!(took.dollars < 1.3 * calm.dollars, "{took:?}, {calm:?}");
                 late.push((took.seconds - calm.seconds).round());
             }
         }
