@@ -16,6 +16,7 @@ use crate::world::{Faults, World};
 #[derive(Clone, Copy, Debug)]
 struct Took {
     seconds: f64,
+    dollars: f64,
     most_workers: i32,
 }
 
@@ -59,6 +60,7 @@ fn struck(scenario: &Scenario, during: [u64; 2], strike: impl FnOnce(&mut Faults
         });
         Took {
             seconds: sorted.seconds,
+            dollars,
             most_workers: running.max().unwrap(),
         }
     })
@@ -82,6 +84,7 @@ fn a_job_loses_little_more_than_the_time_for_which_invoke_fails() {
                 let during = [from_s, from_s + 10];
                 let took = struck(&scenario, during, |it| it.fails_invokes = true);
                 assert!(took.most_workers <= 64, "{took:?}");
+                assert!(took.dollars < 1.3 * calm.dollars, "{took:?}, {calm:?}");
                 late.push((took.seconds - calm.seconds).round());
             }
         }

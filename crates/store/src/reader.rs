@@ -185,7 +185,6 @@ impl Reader {
                 () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
                 download = Box::pin(self.store.get(&self.name, rest, self.etag.as_deref())) => {
                     self.download = download?;
-                    policy.note_replaced();
                     return Ok(Wait::Replaced);
                 }
             }

@@ -262,11 +262,7 @@ impl AttemptTable {
     /// whether it has died, but if it is only frozen, its successor is refused.
     pub(crate) fn can_spare_slot(&self, ticket: Ticket) -> bool {
         let attempt = &self.open[&ticket];
-        let is_replaced = attempt.role == super::Role::Dismissed && attempt.is_stopped;
-        self.is_limited_by_quota
-            && (attempt.is_unanswered() && attempt.is_silent()
-                || crate::tuning::tries("slots") && attempt.is_silent()
-                || crate::tuning::tries("early") && is_replaced && !attempt.lateness().is_zero())
+        self.is_limited_by_quota && attempt.is_unanswered() && attempt.is_silent()
     }
 
     /// Whether there are workers that keep records, and all of those have fallen silent.

@@ -36,10 +36,6 @@ pub(super) struct Concurrency {
     /// The sizes of worker that have been asked for, and when each first was.
     sizes: BTreeMap<u64, Duration>,
     began: Duration,
-    /// While Invoke fails: when the latest trial began, and the pause after it.
-    trial: Option<(Duration, Duration, bool)>,
-    /// Whether an invocation that failed has been seen to start its worker all the same.
-    hides_workers: bool,
 }
 
 impl Concurrency {
@@ -59,8 +55,6 @@ impl Concurrency {
             paused_until: Duration::ZERO,
             sizes: BTreeMap::new(),
             began: Duration::ZERO,
-            trial: None,
-            hides_workers: false,
         }
     }
 
@@ -196,37 +190,7 @@ impl Concurrency {
 
     /// Takes in that the functions did not answer. Asking again at once would only spin.
     pub fn on_failure(&mut self, now: Duration) {
-        self.paused_until = (now + self.tuning.probe_period).max(self.paused_until);
-    }
-
-    /// Takes in that an invocation which `started` then has failed, and may have started no worker.
-    pub fn on_doubt(&mut self, now: Duration, started: Duration) {
-        if self.hides_workers {
-            return;
-        }
-        let pause = match self.trial {
-            Some((began, ..)) if started < began => return,
-            Some((_, pause, _)) => (2 * pause).min(self.tuning.longest_invoke_pause),
-            None => self.tuning.probe_period,
-        };
-        self.trial = Some((now + pause, pause, false));
-        self.paused_until = now + pause;
-    }
-
-    /// Takes in that such an invocation has started its worker.
-    pub fn on_hidden_worker(&mut self) {
-        (self.hides_workers, self.trial) = (true, None);
-    }
-
-    /// Takes in that a worker is invoked. A trial is alone until it could have failed.
-    pub fn on_invoke(&mut self, now: Duration) {
-        match &mut self.trial {
-            Some((.., true)) => self.trial = None,
-            Some((.., is_sent)) => {
-                (*is_sent, self.paused_until) = (true, now + self.tuning.probe_period)
-            }
-            None => {}
-        }
+        self.paused_until = now + self.tuning.probe_period;
     }
 
     pub fn assert_invariants(&self) {

@@ -210,7 +210,6 @@ impl Scheduler<'_> {
             let size = self.concurrency.size_of(step);
             self.concurrency.on_start(self.now, size);
         }
-        self.concurrency.on_invoke(self.now);
         self.schedule_check(ticket);
         Action::Invoke(Assignment {
             ticket,

@@ -14,7 +14,7 @@ use crate::attempts::{Attempt, Event, Role};
 use crate::report::{Phase, Report};
 use crate::safeguard::Safeguard;
 use crate::task::Stop;
-use crate::tuning::{HEARTBEAT_PERIOD, VANISHED, tries};
+use crate::tuning::{HEARTBEAT_PERIOD, VANISHED};
 
 impl Scheduler<'_> {
     /// Takes in the end of an invocation.
@@ -58,10 +58,6 @@ impl Scheduler<'_> {
             Reply::Lost(error) => {
                 info!(%ticket, error, "a reply was lost");
                 self.concurrency.on_failure(now);
-                let attempt = &self.table.open[&ticket];
-                if tries("breaker") && !attempt.is_heard() && attempt.launch.keeps_record {
-                    self.concurrency.on_doubt(now, attempt.started);
-                }
             }
         }
         self.table.apply(ticket, Event::Replied(&reply));
@@ -231,12 +227,7 @@ impl Scheduler<'_> {
             self.patience.on_outage(None);
         }
         let (has_replaced, started) = (attempt.replace, attempt.started);
-        if attempt.is_doubtful() {
-            self.concurrency.on_hidden_worker();
-        }
         self.table.apply(ticket, Event::Heard(report));
-        self.speculation.on_jam(report.is_jammed);
-        (self.speculation).on_witness(self.table.open[&ticket].reported_at());
         self.speeds
             .on_report(ticket, &self.board.steps()[span.step], &span, report);
         for &(series, cell) in &report.lost {
@@ -333,13 +324,7 @@ impl Scheduler<'_> {
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
         // Lambda most likely started none, and only another try can show whether it works again.
         let is_unlikely = attempt.is_doubtful() && silence >= Some(self.config.patience / 2);
-        let is_answered = self.now.saturating_sub(asked) < self.tuning.tolerated_wait;
-        let is_passed = self.speculation.has_witness_since(self.silent_at(attempt));
-        let is_lost = tries("doubtful") && attempt.is_doubtful()
-            || tries("witness") && is_answered && is_passed;
-        if has_cells
-            && (has_vanished || is_gone || is_lost || self.speculation.take_budget(self.now))
-        {
+        if has_cells && (has_vanished || is_gone || self.speculation.take_budget(self.now)) {
             info!(%ticket, span = ?attempt.span, "replacing a silent worker");
             // What became of another driver's workers says nothing of the services now.
             if self.config.has_records && ticket.session == self.table.session() {
@@ -350,9 +335,6 @@ impl Scheduler<'_> {
             }
             self.has_faults = true;
             self.revoke(ticket, Reason::Retry);
-            if self.table.can_spare_slot(ticket) {
-                self.table.apply(ticket, Event::Overdue);
-            }
         }
         if is_gone {
             if !self.config.has_records {

@@ -23,10 +23,6 @@ pub(super) struct Speculation {
     refilled: Duration,
     /// A moving average of how late the records have been that did come.
     lateness: Duration,
-    /// The latest time at which a worker is known to have stored a record.
-    witnessed: Duration,
-    /// A moving average of the share of records that show a jam.
-    jammed_share: f64,
 }
 
 /// How the rest of the job stands, when one attempt is judged.
@@ -48,8 +44,6 @@ impl Speculation {
             most_budget: budget,
             refilled: Duration::ZERO,
             lateness: Duration::ZERO,
-            witnessed: Duration::ZERO,
-            jammed_share: 0.0,
         }
     }
 
@@ -60,7 +54,7 @@ impl Speculation {
         // Only the store's refusals and outages excuse a worker. Its streams also stall when its link is slow.
         let is_refused = fleet.is_refusing && report.usage.throttled > 0;
         let awaits_store = report.is_jammed || is_refused && report.trouble.is_some();
-        if speeds.basis(step) == Basis::Guess || awaits_store || self.is_store_jammed() {
+        if speeds.basis(step) == Basis::Guess || awaits_store {
             return false;
         }
         let cells = attempt.span.count();
@@ -99,7 +93,7 @@ impl Speculation {
         step: &Step,
         speeds: &Speeds,
     ) -> bool {
-        if attempt.report.is_jammed || self.is_store_jammed() {
+        if attempt.report.is_jammed {
             return false;
         }
         let mut end = attempt.estimated_end(step, speeds);
@@ -122,26 +116,6 @@ impl Speculation {
             self.lateness = self.lateness.mul_f64(1.0 - self.tuning.lateness_smoothing)
                 + lateness.mul_f64(self.tuning.lateness_smoothing);
         }
-    }
-
-    /// Takes in that some worker has stored a record `at` that time.
-    pub fn on_witness(&mut self, at: Duration) {
-        self.witnessed = self.witnessed.max(at);
-    }
-
-    /// Takes in whether a worker's latest record `is_jammed`.
-    pub fn on_jam(&mut self, is_jammed: bool) {
-        self.jammed_share += (f64::from(is_jammed) - self.jammed_share) / 128.0;
-    }
-
-    /// Whether so many workers have lately been that a slow one most likely is too.
-    pub fn is_store_jammed(&self) -> bool {
-        crate::tuning::tries("crowd") && self.jammed_share > 0.05
-    }
-
-    /// Whether one has since `time`, so that the store has not kept the others from it.
-    pub fn has_witness_since(&self, time: Duration) -> bool {
-        self.witnessed >= time
     }
 
     /// When `attempt` counts as silent, unless it has a newer record by then. The store has lately

@@ -31,7 +31,7 @@ pub(crate) struct Backoff<'a> {
     pub(super) request: u64,
     pub(super) failures: u32,
     doubts: u32,
-    pub(super) waited: Duration,
+    waited: Duration,
     holdup: Option<Holdup<'a>>,
     /// What may end the request before its patience does.
     pub(super) doubt: Option<Doubt<'a>>,

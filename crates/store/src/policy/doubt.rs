@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use skysort_core::tuning::tries;
 use tokio::time::Instant;
 
 use super::{Op, Policy};
@@ -94,24 +93,6 @@ impl<'a> Doubt<'a> {
             Fault::Missing | Fault::Condition | Fault::Range | Fault::Unaffordable => return false,
             Fault::Throttled if !self.is_terse || *waited < TERSE_REFUSALS => return false,
             Fault::NoBucket => return true,
-            // A silent home may only have a queue, so a read keeps its place unless the object has moved.
-            Fault::Unanswered(cause)
-                if tries("keep")
-                    && cause == super::TIMED_OUT
-                    && self.proof == Proof::None
-                    && *waited < policy.patience / (if tries("long") { 2 } else { 4 }) =>
-            {
-                let answer = self.ask_witness(policy, waited).await;
-                self.case = answer.map(|_| (0, None));
-                return answer == Some(true);
-            }
-            Fault::Unanswered(cause)
-                if tries("move")
-                    && cause == super::upload::STALLED
-                    && self.proof == Proof::Brief =>
-            {
-                return self.hear_witness(policy, waited).await;
-            }
             _ if self.proof == Proof::None => return true,
             // There will be no further try, so the only question is whether all homes fare so.
             Fault::Refused(_) => {
@@ -137,11 +118,6 @@ impl<'a> Doubt<'a> {
 
     /// Whether the witness answers. If not, the next home takes its place.
     async fn hear_witness(&mut self, policy: &Policy, waited: &mut Duration) -> bool {
-        self.ask_witness(policy, waited).await.is_some()
-    }
-
-    /// Whether the witness has the object, if it answers.
-    async fn ask_witness(&mut self, policy: &Policy, waited: &mut Duration) -> Option<bool> {
         let home = self.stripes.home(self.name, self.witness);
         let head = policy.counted(Op::Get, home.stripe.backend.head(&home.name));
         let limit = (policy.limit(Op::Get, 0))
@@ -156,6 +132,6 @@ impl<'a> Doubt<'a> {
                 self.witness = (self.witness + 1) % HOMES;
             }
         }
-        has_answered.then_some(answer.is_ok())
+        has_answered
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::{Op, lock};
-use skysort_core::tuning::tries;
 
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST`.
 const FACTOR: u32 = 5;
@@ -28,9 +27,6 @@ struct Seen {
     latency: Option<Duration>,
     tries: u64,
     hedges: u64,
-    /// How many second tries have been answered before the first, and how many have not.
-    wins: u64,
-    losses: u64,
     /// The store limits reads and writes separately.
     last_refused_read: Option<Instant>,
     last_refused_write: Option<Instant>,
@@ -61,23 +57,6 @@ impl Hedging {
         (usual * FACTOR).max(EARLIEST)
     }
 
-    /// Takes in whether a second try `has_won` its race with the first.
-    pub fn note_race(&self, has_won: bool) {
-        let mut seen = lock(&self.0);
-        seen.wins += u64::from(has_won);
-        seen.losses += u64::from(!has_won);
-    }
-
-    /// Whether second tries have been seen to pass the first. At a server with a queue none does.
-    pub fn helps(&self) -> bool {
-        let seen = lock(&self.0);
-        seen.wins > seen.losses || !tries("two")
-    }
-
-    pub fn has_won(&self) -> bool {
-        lock(&self.0).wins > 0
-    }
-
     /// Waits until a hedge of `op` may be made, and counts it.
     pub async fn permission(&self, op: Op) {
         while !self.try_take(op) {
@@ -90,11 +69,7 @@ impl Hedging {
         let mut seen = lock(&self.0);
         let refused = *seen.last_refused(op);
         let may = refused.is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)
-            && seen.hedges
-                < FIRST_HEDGES
-                    + seen.tries / TRIES_PER_HEDGE
-                    + seen.wins * u64::from(tries("refund")) * (1 + u64::from(tries("double")));
-        let may = may && !(tries("first") && seen.wins == 0 && seen.hedges > seen.tries / 100);
+            && seen.hedges < FIRST_HEDGES + seen.tries / TRIES_PER_HEDGE;
         seen.hedges += u64::from(may);
         may
     }

@@ -229,11 +229,7 @@ impl Holdup<'_> {
     /// Says whether it counts among the [`jammed`](Traffic::jammed).
     pub(super) fn set_jammed(&mut self, is_jammed: bool) {
         let was_jammed = std::mem::replace(&mut self.is_jammed, is_jammed);
-        let counts = &mut *lock(&self.meter.counts);
-        if is_jammed && skysort_core::tuning::tries("excuse") {
-            counts.troubled_since.get_or_insert_with(Instant::now);
-        }
-        let jammed = &mut counts.traffic.jammed;
+        let jammed = &mut lock(&self.meter.counts).traffic.jammed;
         *jammed = *jammed + u32::from(is_jammed) - u32::from(was_jammed);
     }
 
@@ -248,13 +244,12 @@ impl Drop for Holdup<'_> {
     fn drop(&mut self) {
         let mut counts = lock(&self.meter.counts);
         counts.troubles.remove(&self.request);
-        counts.traffic.jammed -= u32::from(self.is_jammed);
         if counts.troubles.is_empty()
-            && (counts.traffic.jammed == 0 || !skysort_core::tuning::tries("excuse"))
             && let Some(since) = counts.troubled_since.take()
         {
             counts.traffic.troubled += since.elapsed();
         }
+        counts.traffic.jammed -= u32::from(self.is_jammed);
         counts.holdups -= 1;
         if counts.holdups == 0
             && let Some(since) = counts.held_up_since.take()

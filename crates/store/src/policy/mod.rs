@@ -33,7 +33,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 pub(super) use silence::within;
 use silence::{SilenceLimit, is_crowded, listen};
-use skysort_core::tuning::tries as rule;
 use tokio::time::Instant;
 pub(super) use upload::Upload;
 use window::{Turn, Window};
@@ -58,8 +57,6 @@ const CROWDED_LIMITS: u32 = 4;
 const SILENCES: u32 = 4;
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
 const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
-
-const TIMED_OUT: &str = "the request timed out";
 
 /// A kind of request, by how it is billed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,11 +133,6 @@ impl Policy {
         }
     }
 
-    /// Takes in that a new stream has spoken before a silent one.
-    pub fn note_replaced(&self) {
-        self.hedging.note_race(true);
-    }
-
     pub fn notify(&self, message: String) {
         (self.notify)(message);
     }
@@ -201,16 +193,7 @@ impl Policy {
                 if backoff.failures > 0 {
                     backoff.hold_up().set_jammed(is_late);
                 }
-                let is_queued = is_late
-                    && !self.hedging.helps()
-                    && (backoff.doubt.is_some() || backoff.failures > 1)
-                    && backoff.waited < self.time_limit() * (if rule("long") { 2 } else { 1 });
-                let second = pin!(async {
-                    if is_queued {
-                        return None;
-                    }
-                    self.second_try(op, limit, &attempt, is_late).await
-                });
+                let second = pin!(self.second_try(op, limit, &attempt, is_late));
                 let race = pin!(self.race(op, limit, eldest.as_mut(), second));
                 match op {
                     Op::Delete { .. } => race.await,
@@ -297,10 +280,7 @@ impl Policy {
             tokio::select! {
                 biased;
                 result = first => result,
-                Some(result) = second => {
-                    self.hedging.note_race(true);
-                    result
-                }
+                Some(result) = second => result,
             }
         };
         let awaited = Awaited::default();
@@ -340,12 +320,6 @@ impl Policy {
         let result = self.counted(op, attempt()).await;
         // A try that took longer than it was allowed was asleep with the laptop.
         let took = started.elapsed().min(limit);
-        let took = match op {
-            _ if !rule("cap") => took,
-            Op::Get if !self.hedging.knows_latency() => took,
-            Op::Get => took.min(2 * self.hedging.delay()),
-            _ => took.min(2 * self.bulk_silence.get()),
-        };
         match (&result, op) {
             (Ok(_) | Err(Fault::Missing), Op::Get) => {
                 // Streams that wait this long for their first bytes wait as long for their next.
@@ -385,21 +359,17 @@ impl Policy {
             listen(more).await;
             waited += more;
         }
-        let mut stall = Backoff::new(self);
-        let result = loop {
-            let mut second = pin!(self.sampled(op, limit, attempt));
-            if let Some((result, _)) = within(waited, &mut second).await {
-                break result;
-            }
-            if rule("third") && self.hedging.has_won() && self.hedging.try_take(op) {
-                waited *= 2;
-                continue;
-            }
-            // All requests for this name are slow, so a copy of the worker would only add its own.
-            if op == Op::Post || rule("jamget") {
-                stall.hold_up().set_jammed(true);
-            }
-            break second.await;
+        let (mut second, mut stall) = (pin!(self.sampled(op, limit, attempt)), Backoff::new(self));
+        let result = match op {
+            Op::Post => match within(hedging::EARLIEST, &mut second).await {
+                Some((result, _)) => result,
+                // All requests for this name are slow, so a copy of the worker would only add its upload.
+                None => {
+                    stall.hold_up().set_jammed(true);
+                    second.await
+                }
+            },
+            _ => second.await,
         };
         // The first try of a completion may be what has ended the upload.
         let is_missing = matches!(result, Err(Fault::Missing)) && op != Op::Post;
@@ -435,7 +405,7 @@ impl Policy {
 }
 
 fn timed_out() -> Fault {
-    Fault::Unanswered(TIMED_OUT.to_owned())
+    Fault::Unanswered("the request timed out".to_owned())
 }
 
 /// No update that is made under these locks can be left half done.

@@ -21,7 +21,7 @@ const SMALL_BYTES: u64 = 64 << 10;
 
 /// However short the patience, an upload's first try may be silent this long.
 const SHORTEST_LIMIT: Duration = Duration::from_secs(4);
-pub(super) const STALLED: &str = "an upload stalled";
+const STALLED: &str = "an upload stalled";
 
 /// One object to write.
 pub(crate) struct Upload<'a> {
@@ -124,15 +124,6 @@ impl Policy {
     /// Until then all requests for that name are slow, and a second body would only make them slower.
     async fn until_prompt(&self, upload: &Upload<'_>, stall: &mut Backoff<'_>) {
         let mut pause = Duration::ZERO;
-        if !self.hedging.helps() {
-            let mut look = pin!(self.look(upload, self.time_limit()));
-            if within(self.hedging.delay(), &mut look).await.is_none() {
-                stall.hold_up().set_jammed(true);
-                look.await;
-                sleep(self.hedging.delay()).await;
-            }
-            return stall.hold_up().set_jammed(false);
-        }
         while self.look(upload, self.hedging.delay()).await.is_none() {
             stall.hold_up().set_jammed(true);
             sleep(pause).await;
@@ -163,20 +154,10 @@ impl Policy {
                 biased;
                 result = &mut first => Some(result),
                 () = moves(&progress, silence / TICKS) => None,
-                result = self.send_again(upload, silence, limit - silence, url) => {
-                    if result.is_ok() {
-                        self.hedging.note_race(true);
-                    }
-                    return result;
-                }
-            };
-            let most = if skysort_core::tuning::tries("cap") {
-                2 * silence
-            } else {
-                limit
+                result = self.send_again(upload, silence, limit - silence, url) => return result,
             };
             self.upload_silence
-                .observe((silence + stalled.elapsed()).min(most));
+                .observe((silence + stalled.elapsed()).min(limit));
             if let Some(result) = ended {
                 return result;
             }
@@ -231,15 +212,10 @@ impl Policy {
                 break;
             }
             let progress = Progress::default();
-            let wait = if self.hedging.helps() {
-                silence * 2
-            } else {
-                left()
-            };
             tokio::select! {
                 biased;
                 result = self.send(upload, progress.clone()) => return result,
-                () = stands_still(&progress, wait.min(left())) => silence *= 2,
+                () = stands_still(&progress, (silence * 2).min(left())) => silence *= 2,
             }
         }
         Err(stalled())
