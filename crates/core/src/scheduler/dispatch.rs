@@ -24,6 +24,7 @@ impl Scheduler<'_> {
             self.stop_surplus_strays();
         }
         if !self.leads
+            || !self.breaker.admits(self.now, &self.tuning)
             || !self
                 .concurrency
                 .has_room(self.now, running + self.lingering())
@@ -210,6 +211,7 @@ impl Scheduler<'_> {
             let size = self.concurrency.size_of(step);
             self.concurrency.on_start(self.now, size);
         }
+        self.breaker.on_invoke(self.now);
         self.schedule_check(ticket);
         Action::Invoke(Assignment {
             ticket,

@@ -18,7 +18,7 @@
 //! | question | module |
 //! | --- | --- |
 //! | Which cells are stored, and which can run? | `board` |
-//! | May another worker run? | `concurrency`, `turns` |
+//! | May another worker run? | `concurrency`, `turns`, `breaker` |
 //! | Can the store take its reads? | `admission`, `congestion`, `input_bucket`, `readers`, `refusals` |
 //! | How many cells should it get? | `sizing`, `slots`, `speeds` |
 //! | Can the job pay for it? | `spending` |
@@ -44,6 +44,7 @@
 mod admission;
 mod adoption;
 mod board;
+mod breaker;
 mod checks;
 mod concurrency;
 mod congestion;
@@ -79,6 +80,7 @@ use std::time::Duration;
 use admission::Admission;
 use board::Board;
 pub use board::PassProgress;
+use breaker::Breaker;
 use checks::Checks;
 use concurrency::Concurrency;
 use flags::Flags;
@@ -133,6 +135,7 @@ pub struct Scheduler<'t> {
     tuning: Tuning,
     board: Board,
     concurrency: Concurrency,
+    breaker: Breaker,
     admission: Admission,
     sizing: Sizing,
     speeds: Speeds,
@@ -187,6 +190,7 @@ impl<'t> Scheduler<'t> {
             tuning,
             board: Board::new(steps, stored, config.keeps_sources),
             concurrency,
+            breaker: Breaker::default(),
             admission: Admission::new(platform, tuning),
             sizing,
             speeds: Speeds::new(platform, tuning),

@@ -58,6 +58,10 @@ impl Scheduler<'_> {
             Reply::Lost(error) => {
                 info!(%ticket, error, "a reply was lost");
                 self.concurrency.on_failure(now);
+                let attempt = &self.table.open[&ticket];
+                if attempt.launch.keeps_record && !attempt.is_heard() {
+                    (self.breaker).on_failure(self.now, attempt.started, &self.tuning);
+                }
             }
         }
         self.table.apply(ticket, Event::Replied(&reply));
@@ -212,6 +216,9 @@ impl Scheduler<'_> {
         if attempt.has_ended() {
             return;
         }
+        if attempt.is_doubtful() {
+            self.breaker.on_verdict(true);
+        }
         if attempt.role == Role::Stray {
             return self.table.apply(ticket, Event::Heard(report));
         }
@@ -324,13 +331,17 @@ impl Scheduler<'_> {
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
         // Lambda most likely started none, and only another try can show whether it works again.
         let is_unlikely = attempt.is_doubtful() && silence >= Some(self.config.patience / 2);
-        if has_cells && (has_vanished || is_gone || self.speculation.take_budget(self.now)) {
+        // The budget guards against a storm of needless copies, so it is not for those that are surely needed.
+        let is_lost = has_vanished || is_gone || attempt.is_doubtful();
+        if has_cells && (is_lost || self.speculation.take_budget(self.now)) {
             info!(%ticket, span = ?attempt.span, "replacing a silent worker");
             // What became of another driver's workers says nothing of the services now.
             if self.config.has_records && ticket.session == self.table.session() {
                 self.patience.on_outage(attempt.lost.clone());
             }
-            if attempt.launch.keeps_record && !attempt.is_doubtful() {
+            if attempt.is_doubtful() {
+                self.breaker.on_verdict(false);
+            } else if attempt.launch.keeps_record {
                 (self.table.shortages).on_silence(self.now, ticket, attempt.launch);
             }
             self.has_faults = true;

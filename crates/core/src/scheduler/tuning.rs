@@ -73,6 +73,8 @@ tuning! {
     /// The first probe after a refusal adds one part in this many of the quota. Each one doubles
     /// the last.
     probe_parts: u32 = 256,
+    /// While Invoke fails, one invocation at a time is tried, and at most this long apart.
+    longest_invoke_pause: Duration = Duration::from_secs(2),
     /// How long a job that met others takes to count the whole quota as its own again.
     reclaim: Duration = Duration::from_secs(300),
     /// How long a job keeps its claim in the queue to slots that it leaves idle.
