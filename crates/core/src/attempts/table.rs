@@ -265,6 +265,11 @@ impl AttemptTable {
         self.is_limited_by_quota && attempt.is_unanswered() && attempt.is_silent()
     }
 
+    /// The same for a silent worker that has been replaced and stopped.
+    pub(crate) fn can_spare_replaced(&self, ticket: Ticket) -> bool {
+        self.is_limited_by_quota && self.open[&ticket].is_stopped
+    }
+
     /// Whether there are workers that keep records, and all of those have fallen silent.
     pub(crate) fn is_all_silent(&self) -> bool {
         let mut recorded = (self.open.values().filter(|it| it.launch.keeps_record)).peekable();

@@ -155,6 +155,8 @@ pub struct Scheduler<'t> {
     recent_needs: VecDeque<(Duration, u32)>,
     actions: VecDeque<Action>,
     now: Duration,
+    /// The latest time at which a worker is known to have stored a record.
+    latest_record: Duration,
     next_search: Duration,
     /// The attempts that the last search found could be shortened, by when they will end.
     victims: BinaryHeap<(Duration, Ticket)>,
@@ -208,6 +210,7 @@ impl<'t> Scheduler<'t> {
             dead: BTreeSet::new(),
             recent_needs: VecDeque::new(),
             actions: VecDeque::new(),
+            latest_record: Duration::ZERO,
             next_search: Duration::ZERO,
             victims: BinaryHeap::new(),
             has_faults: false,

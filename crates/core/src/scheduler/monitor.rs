@@ -2,7 +2,7 @@
 //!
 //! A final record says all that a reply does. An attempt holds its slot until its reply comes, or that
 //! record if no reply can; until it has been silent for so long that it must have vanished; or until
-//! the function's timeout. Where the quota is the only limit, a silent one that cannot reply holds none.
+//! the function's timeout. Where the quota is the only limit, a silent one that is replaced or cannot reply holds none.
 
 use std::time::Duration;
 
@@ -235,6 +235,7 @@ impl Scheduler<'_> {
         }
         let (has_replaced, started) = (attempt.replace, attempt.started);
         self.table.apply(ticket, Event::Heard(report));
+        self.latest_record = (self.table.open[&ticket].reported_at()).max(self.latest_record);
         self.speeds
             .on_report(ticket, &self.board.steps()[span.step], &span, report);
         for &(series, cell) in &report.lost {
@@ -332,7 +333,8 @@ impl Scheduler<'_> {
         // Lambda most likely started none, and only another try can show whether it works again.
         let is_unlikely = attempt.is_doubtful() && silence >= Some(self.config.patience / 2);
         // The budget guards against a storm of needless copies, so it is not for those that are surely needed.
-        let is_lost = has_vanished || is_gone || attempt.is_doubtful();
+        let is_lost =
+            has_vanished || is_gone || attempt.is_doubtful() || self.is_alone(attempt, asked);
         if has_cells && (is_lost || self.speculation.take_budget(self.now)) {
             info!(%ticket, span = ?attempt.span, "replacing a silent worker");
             // What became of another driver's workers says nothing of the services now.
@@ -352,9 +354,17 @@ impl Scheduler<'_> {
                 self.patience.on_outage(None);
             }
             self.forget(ticket);
-        } else if has_vanished || is_unlikely {
+        } else if has_vanished || is_unlikely || self.table.can_spare_replaced(ticket) {
             self.table.apply(ticket, Event::Overdue);
         }
+    }
+
+    /// Whether the silence of `attempt`, whose record was `asked` for then, is neither the store's doing nor the
+    /// driver's link's: the answer came promptly, and another worker has stored a record since it fell silent.
+    fn is_alone(&self, attempt: &Attempt, asked: Duration) -> bool {
+        self.now.saturating_sub(asked) < self.tuning.tolerated_wait
+            && attempt.launch.keeps_record
+            && self.latest_record >= self.silent_at(attempt)
     }
 
     pub(super) fn silent_at(&self, attempt: &Attempt) -> Duration {

@@ -270,7 +270,7 @@ tuning! {
     /// A record that is later than this came from a worker that was paused, and says nothing of the
     /// others.
     most_lateness: Duration = Duration::from_secs(15),
-    /// At most one worker in this many is replaced in a `budget_period`.
+    /// At most one worker in this many is replaced in a `budget_period`, besides those that are surely lost.
     workers_per_copy: f64 = 8.0,
     /// In a small job, this many may be.
     least_budget: f64 = 4.0,
