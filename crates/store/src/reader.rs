@@ -185,6 +185,7 @@ impl Reader {
                 () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
                 download = Box::pin(self.store.get(&self.name, rest, self.etag.as_deref())) => {
                     self.download = download?;
+                    policy.hedging.note_win();
                     return Ok(Wait::Replaced);
                 }
             }

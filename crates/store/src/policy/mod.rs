@@ -55,6 +55,9 @@ const GIVE_UP_FACTOR: u32 = 10;
 const CROWDED_LIMITS: u32 = 4;
 /// A home is doubted only after this many times the silence that calls for a second try.
 const SILENCES: u32 = 4;
+/// A wait teaches a limit as if it had lasted at most this many times that limit. So one stall does not
+/// keep the next from its second try, and a slow link is still learnt in a few requests.
+const MOST_LESSON: u32 = 2;
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
 const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
 
@@ -96,7 +99,7 @@ pub(super) struct Policy {
     pub pacer: Pacer,
     /// How many have been begun.
     requests: AtomicU64,
-    hedging: Hedging,
+    pub hedging: Hedging,
     /// Whether a silent create gets a second try, which can land after the object's deletion.
     hedges_creates: bool,
     started: Instant,
@@ -280,7 +283,12 @@ impl Policy {
             tokio::select! {
                 biased;
                 result = first => result,
-                Some(result) = second => result,
+                Some(result) = second => {
+                    if matches!(result, Ok(_) | Err(Fault::Missing)) {
+                        self.hedging.note_win();
+                    }
+                    result
+                }
             }
         };
         let awaited = Awaited::default();
@@ -320,6 +328,12 @@ impl Policy {
         let result = self.counted(op, attempt()).await;
         // A try that took longer than it was allowed was asleep with the laptop.
         let took = started.elapsed().min(limit);
+        let most = match op {
+            Op::Get if !self.hedging.knows_latency() => took,
+            Op::Get => self.hedging.delay() * MOST_LESSON,
+            _ => self.bulk_silence.get() * MOST_LESSON,
+        };
+        let took = took.min(most);
         match (&result, op) {
             (Ok(_) | Err(Fault::Missing), Op::Get) => {
                 // Streams that wait this long for their first bytes wait as long for their next.
@@ -359,17 +373,21 @@ impl Policy {
             listen(more).await;
             waited += more;
         }
-        let (mut second, mut stall) = (pin!(self.sampled(op, limit, attempt)), Backoff::new(self));
-        let result = match op {
-            Op::Post => match within(hedging::EARLIEST, &mut second).await {
-                Some((result, _)) => result,
+        let mut stall = Backoff::new(self);
+        let result = loop {
+            let mut second = pin!(self.sampled(op, limit, attempt));
+            if let Some((result, _)) = within(waited, &mut second).await {
+                break result;
+            }
+            if self.hedging.has_won() && self.hedging.try_take(op) {
+                waited *= 2;
+                continue;
+            }
+            if op == Op::Post {
                 // All requests for this name are slow, so a copy of the worker would only add its upload.
-                None => {
-                    stall.hold_up().set_jammed(true);
-                    second.await
-                }
-            },
-            _ => second.await,
+                stall.hold_up().set_jammed(true);
+            }
+            break second.await;
         };
         // The first try of a completion may be what has ended the upload.
         let is_missing = matches!(result, Err(Fault::Missing)) && op != Op::Post;

@@ -7,7 +7,7 @@ use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::time::{Instant, sleep};
 
 use super::silence::{TICKS, within};
-use super::{Backoff, Doubt, Op, Policy, SILENCES};
+use super::{Backoff, Doubt, MOST_LESSON, Op, Policy, SILENCES};
 use crate::uploads::ABANDONED;
 use crate::{Backend, Condition, Fault, Payload, Progress, Result};
 
@@ -154,10 +154,12 @@ impl Policy {
                 biased;
                 result = &mut first => Some(result),
                 () = moves(&progress, silence / TICKS) => None,
-                result = self.send_again(upload, silence, limit - silence, url) => return result,
+                result = self.send_again(upload, silence, limit - silence, url) => {
+                    return result.inspect(|_| self.hedging.note_win());
+                }
             };
-            self.upload_silence
-                .observe((silence + stalled.elapsed()).min(limit));
+            let lesson = (silence + stalled.elapsed()).min(silence * MOST_LESSON);
+            self.upload_silence.observe(lesson);
             if let Some(result) = ended {
                 return result;
             }
