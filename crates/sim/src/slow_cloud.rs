@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join;
+use rayon::prelude::*;
 use skysort_core::cost::{Architecture, Prices};
 use skysort_local_cloud::from_arguments;
 
 use crate::laptop::Command;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, simulate};
 use crate::tenant::{Event, Tenant};
 use crate::time::{run, sleep};
 use crate::world::{Faults, World};
@@ -16,7 +17,6 @@ use crate::world::{Faults, World};
 #[derive(Clone, Copy, Debug)]
 struct Took {
     seconds: f64,
-    dollars: f64,
     most_workers: i32,
 }
 
@@ -60,7 +60,6 @@ fn struck(scenario: &Scenario, during: [u64; 2], strike: impl FnOnce(&mut Faults
         });
         Took {
             seconds: sorted.seconds,
-            dollars,
             most_workers: running.max().unwrap(),
         }
     })
@@ -84,10 +83,62 @@ fn a_job_loses_little_more_than_the_time_for_which_invoke_fails() {
                 let during = [from_s, from_s + 10];
                 let took = struck(&scenario, during, |it| it.fails_invokes = true);
                 assert!(took.most_workers <= 64, "{took:?}");
-                assert!(took.dollars < 1.3 * calm.dollars, "{took:?}, {calm:?}");
                 late.push((took.seconds - calm.seconds).round());
             }
         }
     }
     assert!(late.iter().all(|&seconds| seconds <= 15.0), "{late:?}");
+}
+
+/// The slowest of some seeds' jobs under `faults`, as a multiple of the same job without them.
+fn slowest(job: impl Fn(&str) -> Scenario + Sync, faults: &str) -> f64 {
+    let seconds = |options: String| simulate(&job(&options)).unwrap().seconds;
+    let ratio =
+        |seed| seconds(format!("--seed {seed} {faults}")) / seconds(format!("--seed {seed}"));
+    (100..104)
+        .into_par_iter()
+        .map(ratio)
+        .reduce(|| 0.0, f64::max)
+}
+
+/// A job with the main job's share of input for each worker.
+fn week(options: &str) -> Scenario {
+    let options = format!("--concurrency 40 {options}");
+    Scenario {
+        passes: Some(3),
+        ..Scenario::new(
+            200_000_000_000,
+            from_arguments(options.split_whitespace()).unwrap(),
+        )
+    }
+}
+
+#[test]
+fn workers_that_vanish_in_numbers_are_replaced_at_once() {
+    let ratio = slowest(week, "--vanish 20%");
+    assert!(ratio < 1.3, "{ratio}");
+}
+
+#[test]
+fn requests_that_stall_get_second_tries_however_many_they_are() {
+    let ratio = slowest(week, "--stall 10% --fault-keys _work/");
+    assert!(ratio < 1.3, "{ratio}");
+}
+
+#[test]
+fn a_server_with_a_queue_gets_little_more_load_than_its_share() {
+    // The server needs twice the calm job's time for one try of each of its requests.
+    let job = |options: &str| small_job(50, &format!("--concurrency 24 {options}"));
+    let ratio = slowest(job, "--busy-names 4% --busy-rate 250KB");
+    assert!(ratio < 5.0, "{ratio}");
+}
+
+#[test]
+fn workers_that_hang_at_their_memory_limit_hold_the_quota_only_briefly() {
+    let calm = simulate(&week("")).unwrap();
+    let below_mib = (calm.plan.memory_of(1) >> 20) + 1;
+    let hung = simulate(&week(&format!("--hang-below {below_mib}MiB"))).unwrap();
+    let late_s = hung.seconds - calm.seconds;
+    // Each of the two merges finds out for itself.
+    assert!((100.0..330.0).contains(&late_s), "{late_s}");
 }

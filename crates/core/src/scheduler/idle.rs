@@ -17,6 +17,9 @@ use crate::tuning::UPLOADS_AT_ONCE;
 
 impl Scheduler<'_> {
     pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
+        if self.speculation.is_store_jammed(self.now) {
+            return None;
+        }
         if !self.admission.is_idle(self.now) {
             // Between two passes the store refuses writes because of deletions, and has reads to spare.
             let is_busy = |attempt: &Attempt| attempt.owns() && attempt.launch.kind.is_bulk();

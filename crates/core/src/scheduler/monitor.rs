@@ -235,6 +235,7 @@ impl Scheduler<'_> {
         }
         let (has_replaced, started) = (attempt.replace, attempt.started);
         self.table.apply(ticket, Event::Heard(report));
+        self.speculation.on_jam(self.now, report.is_jammed);
         self.latest_record = (self.table.open[&ticket].reported_at()).max(self.latest_record);
         self.speeds
             .on_report(ticket, &self.board.steps()[span.step], &span, report);
@@ -275,6 +276,7 @@ impl Scheduler<'_> {
         } else if self
             .speculation
             .is_slow(attempt, step, &self.speeds, self.fleet())
+            && !self.speculation.is_store_jammed(self.now)
             && self.speculation.take_budget(self.now)
         {
             self.replace_slow(ticket);

@@ -23,6 +23,8 @@ pub(super) struct Speculation {
     refilled: Duration,
     /// A moving average of how late the records have been that did come.
     lateness: Duration,
+    /// A moving average of the share of records that show a jam, and when the latest one came.
+    jams: (f64, Duration),
 }
 
 /// How the rest of the job stands, when one attempt is judged.
@@ -44,6 +46,7 @@ impl Speculation {
             most_budget: budget,
             refilled: Duration::ZERO,
             lateness: Duration::ZERO,
+            jams: (0.0, Duration::ZERO),
         }
     }
 
@@ -116,6 +119,22 @@ impl Speculation {
             self.lateness = self.lateness.mul_f64(1.0 - self.tuning.lateness_smoothing)
                 + lateness.mul_f64(self.tuning.lateness_smoothing);
         }
+    }
+
+    /// Takes in whether a record that comes `now` shows that its worker `is_jammed`.
+    pub fn on_jam(&mut self, now: Duration, is_jammed: bool) {
+        let (share, latest) = &mut self.jams;
+        *share += (f64::from(is_jammed) - *share) * self.tuning.jam_smoothing;
+        if is_jammed {
+            *latest = now;
+        }
+    }
+
+    /// Whether so many workers have lately been jammed that a slow one has most likely waited too. Its
+    /// copy would ask for the same names, and lengthen their queue.
+    pub fn is_store_jammed(&self, now: Duration) -> bool {
+        let (share, latest) = self.jams;
+        share > self.tuning.most_jammed && now < latest + self.tuning.jam_memory
     }
 
     /// When `attempt` counts as silent, unless it has a newer record by then. The store has lately

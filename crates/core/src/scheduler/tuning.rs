@@ -276,6 +276,12 @@ tuning! {
     least_budget: f64 = 4.0,
     /// The time in which the budget of replacements fills again.
     budget_period: Duration = Duration::from_secs(10),
+    /// No slow worker is copied while more than this share of records show a jam.
+    most_jammed: Share = 0.05,
+    /// The weight of one record in the moving average of that share.
+    jam_smoothing: Share = 1.0 / 128.0,
+    /// A jam is over once no record has shown it for this long.
+    jam_memory: Duration = Duration::from_secs(30),
     /// A worker that has been copied races its copy if it has at most this many cells left.
     raced_cells: u32 = 2,
 

@@ -31,7 +31,7 @@ pub(crate) struct Backoff<'a> {
     pub(super) request: u64,
     pub(super) failures: u32,
     doubts: u32,
-    waited: Duration,
+    pub(super) waited: Duration,
     holdup: Option<Holdup<'a>>,
     /// What may end the request before its patience does.
     pub(super) doubt: Option<Doubt<'a>>,
@@ -91,7 +91,7 @@ impl<'a> Backoff<'a> {
         url: impl Fn() -> String,
     ) -> Result<()> {
         if let Some(doubt) = &mut self.doubt
-            && Box::pin(doubt.is_proven(self.policy, &fault, &mut self.waited)).await
+            && Box::pin(doubt.is_proven(self.policy, &fault, took, &mut self.waited)).await
         {
             return Err(match self.cause_if_passing(fault, &url) {
                 Ok(cause) => StoreError::Dead(url(), cause.into_owned()),

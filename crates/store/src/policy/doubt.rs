@@ -18,12 +18,14 @@ use crate::stripes::{HOMES, Stripes};
 const TERSE_REFUSALS: Duration = Duration::from_secs(2);
 /// How long a home may be silent before a witness is asked, and how long that may take to answer.
 const SILENCE: Duration = Duration::from_secs(4);
+/// A try that went unanswered for less time lost its connection, and was in no queue.
+const LEAST_SILENCE: Duration = Duration::from_secs(1);
 
 /// How strong the case against a home must be, which depends on what a mistake would cost. Each
 /// round adds a point, and so does each second, so that slow failures take fewer rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Proof {
-    /// The first failure is enough, for a request that will come back.
+    /// The first error is enough, for a read that will come back.
     None = 0,
     /// About a fifth of a second, for a request that another home serves as well.
     Brief = 2,
@@ -71,18 +73,24 @@ impl<'a> Doubt<'a> {
         Self { is_terse, ..self }
     }
 
+    /// Whether failures count against the home, so that each must be of a new try.
+    pub(super) fn needs_tries(&self) -> bool {
+        self.proof != Proof::None
+    }
+
     /// How long the next try may be silent, after so many `failures`. Once a witness has been as slow
     /// there is no such limit, since the whole store may be.
     pub(super) fn silence(&self, failures: u32) -> Option<Duration> {
         (failures == 0 || self.case.is_some()).then_some(SILENCE)
     }
 
-    /// Whether the home is to be given up after this `fault`, of a request that has `waited` so long.
-    /// The time that witnesses take is added to that.
+    /// Whether the home is to be given up after this `fault`, of a try that `took` some time and a request
+    /// that has `waited` so long before it. The time that witnesses take is added to that.
     pub(super) async fn is_proven(
         &mut self,
         policy: &Policy,
         fault: &Fault,
+        took: Duration,
         waited: &mut Duration,
     ) -> bool {
         // The time for which a home may have been busy is not held against it, nor one slow try after that.
@@ -93,6 +101,16 @@ impl<'a> Doubt<'a> {
             Fault::Missing | Fault::Condition | Fault::Range | Fault::Unaffordable => return false,
             Fault::Throttled if !self.is_terse || *waited < TERSE_REFUSALS => return false,
             Fault::NoBucket => return true,
+            // A silent home may only have a queue, so a read keeps its place unless the object has moved.
+            Fault::Unanswered(_)
+                if self.proof == Proof::None
+                    && took >= LEAST_SILENCE
+                    && *waited < policy.longest_queue() =>
+            {
+                let has_moved = self.ask_witness(policy, waited).await;
+                self.case = has_moved.map(|_| (0, None));
+                return has_moved == Some(true);
+            }
             _ if self.proof == Proof::None => return true,
             // There will be no further try, so the only question is whether all homes fare so.
             Fault::Refused(_) => {
@@ -116,8 +134,13 @@ impl<'a> Doubt<'a> {
         false
     }
 
-    /// Whether the witness answers. If not, the next home takes its place.
+    /// Whether the witness answers.
     async fn hear_witness(&mut self, policy: &Policy, waited: &mut Duration) -> bool {
+        self.ask_witness(policy, waited).await.is_some()
+    }
+
+    /// Whether the witness has the object. If it does not answer, the next home takes its place.
+    async fn ask_witness(&mut self, policy: &Policy, waited: &mut Duration) -> Option<bool> {
         let home = self.stripes.home(self.name, self.witness);
         let head = policy.counted(Op::Get, home.stripe.backend.head(&home.name));
         let limit = (policy.limit(Op::Get, 0))
@@ -132,6 +155,6 @@ impl<'a> Doubt<'a> {
                 self.witness = (self.witness + 1) % HOMES;
             }
         }
-        has_answered
+        has_answered.then_some(answer.is_ok())
     }
 }

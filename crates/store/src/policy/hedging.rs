@@ -76,6 +76,17 @@ impl Hedging {
         (lock(&self.0).last_win).is_some_and(|at| at.elapsed() < WIN_MEMORY)
     }
 
+    /// How many tries have ended.
+    pub fn tries(&self) -> u64 {
+        lock(&self.0).tries
+    }
+
+    /// Whether a request that has been silent since so many `tries` most likely waits in a queue: the
+    /// store has answered others meanwhile, and no second try has won.
+    pub fn suspects_queue(&self, tries: u64) -> bool {
+        self.tries() > tries && !self.has_won()
+    }
+
     /// Waits until a hedge of `op` may be made, and counts it.
     pub(super) async fn permission(&self, op: Op) {
         while !self.try_take(op) {

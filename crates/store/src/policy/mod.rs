@@ -58,6 +58,10 @@ const SILENCES: u32 = 4;
 /// A wait teaches a limit as if it had lasted at most this many times that limit. So one stall does not
 /// keep the next from its second try, and a slow link is still learnt in a few requests.
 const MOST_LESSON: u32 = 2;
+/// A longer queue passes for a dead home, whose audits and repairs lengthen it. But a home that is dead and
+/// silent costs this much more (`journal/silence-is-load.md`).
+const LONGEST_QUEUE: Duration = Duration::from_secs(30);
+const AFTER_QUEUE: Duration = Duration::from_secs(20);
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
 const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
 
@@ -157,6 +161,12 @@ impl Policy {
         (self.patience / 3).clamp(TIME_LIMIT.start, TIME_LIMIT.end)
     }
 
+    /// How long a silent read is taken to wait in a queue. Enough of the patience is left to find
+    /// that its home is dead.
+    fn longest_queue(&self) -> Duration {
+        self.patience.saturating_sub(AFTER_QUEUE).min(LONGEST_QUEUE)
+    }
+
     /// Calls `attempt` until it succeeds, fails for good, or has failed for as long as patience
     /// lasts.
     pub async fn run<'a, T>(
@@ -177,6 +187,13 @@ impl Policy {
         attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Result<T> {
         let mut turn = self.window.turn(backoff.request);
+        // How many tries are unanswered since the eldest began, and how many of any request had ended by then.
+        let (unanswered, mut tries_before) = (AtomicU64::new(0), 0);
+        let attempt = || {
+            unanswered.fetch_add(1, Relaxed);
+            let answered = |_: &_| _ = unanswered.fetch_sub(1, Relaxed);
+            attempt().inspect(answered).boxed()
+        };
         let mut eldest = pin!(Fuse::terminated());
         loop {
             let limit = backoff.within_patience(self.limit(op, backoff.failures));
@@ -191,12 +208,24 @@ impl Policy {
                 // A try that has timed out is kept. At a store with a queue, each new one would time out too.
                 let is_late = !eldest.is_terminated();
                 if !is_late {
+                    unanswered.store(0, Relaxed);
+                    tries_before = self.hedging.tries();
                     eldest.set(self.sampled(op, limit, &attempt).fuse());
                 }
                 if backoff.failures > 0 {
                     backoff.hold_up().set_jammed(is_late);
                 }
-                let second = pin!(self.second_try(op, limit, &attempt, is_late));
+                let is_queued = op == Op::Get
+                    && unanswered.load(Relaxed) >= 2
+                    && backoff.waited < self.longest_queue()
+                    && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
+                    && self.hedging.suspects_queue(tries_before);
+                let second = pin!(async {
+                    match is_queued {
+                        true => None,
+                        false => self.second_try(op, limit, &attempt, is_late).await,
+                    }
+                });
                 let race = pin!(self.race(op, limit, eldest.as_mut(), second));
                 match op {
                     Op::Delete { .. } => race.await,

@@ -120,14 +120,17 @@ impl Policy {
         Some((head.is_ok(), took))
     }
 
-    /// Returns once the store answers a look at the name of `upload` as promptly as it usually answers a read.
+    /// Returns once the store answers a look at the name of `upload`, and so has passed over the upload.
     /// Until then all requests for that name are slow, and a second body would only make them slower.
-    async fn until_prompt(&self, upload: &Upload<'_>, stall: &mut Backoff<'_>) {
-        let mut pause = Duration::ZERO;
-        while self.look(upload, self.hedging.delay()).await.is_none() {
+    async fn until_passed_over(&self, upload: &Upload<'_>, stall: &mut Backoff<'_>) {
+        let head = || self.counted(Op::Get, upload.backend.head(upload.name));
+        let (mut look, mut limit) = (pin!(head()), self.hedging.delay());
+        while within(limit, &mut look).await.is_none() {
             stall.hold_up().set_jammed(true);
-            sleep(pause).await;
-            pause = pause * 2 + self.hedging.delay();
+            limit *= 2;
+            if self.hedging.has_won() {
+                look.set(head());
+            }
         }
         stall.hold_up().set_jammed(false);
     }
@@ -206,18 +209,24 @@ impl Policy {
                     return std::future::pending().await;
                 }
                 if upload.is_large() {
-                    self.until_prompt(upload, &mut stall).await;
+                    self.until_passed_over(upload, &mut stall).await;
                 }
                 self.hedging.permission(Op::Put).await;
             };
             if within(left(), permission).await.is_none() {
                 break;
             }
-            let progress = Progress::default();
+            let (progress, tries) = (Progress::default(), self.hedging.tries());
+            let stalls = async {
+                stands_still(&progress, (silence * 2).min(left())).await;
+                if !upload.is_large() && self.hedging.suspects_queue(tries) {
+                    stands_still(&progress, left()).await;
+                }
+            };
             tokio::select! {
                 biased;
                 result = self.send(upload, progress.clone()) => return result,
-                () = stands_still(&progress, (silence * 2).min(left())) => silence *= 2,
+                () = stalls => silence *= 2,
             }
         }
         Err(stalled())
