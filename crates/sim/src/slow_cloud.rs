@@ -71,8 +71,8 @@ fn calm(scenario: &Scenario) -> Took {
 
 #[test]
 fn a_job_loses_little_more_than_the_time_for_which_invoke_fails() {
-    let mut late = Vec::new();
-    for (quota, workers) in [(64, None), (1000, Some(64))] {
+    let delays = |quota: u32, workers: Option<u32>| {
+        let mut late = Vec::new();
         for seed in 0..3 {
             let scenario = Scenario {
                 workers,
@@ -86,8 +86,15 @@ fn a_job_loses_little_more_than_the_time_for_which_invoke_fails() {
                 late.push((took.seconds - calm.seconds).round());
             }
         }
-    }
-    assert!(late.iter().all(|&seconds| seconds <= 15.0), "{late:?}");
+        late.sort_by(f64::total_cmp);
+        late
+    };
+    let late = delays(64, None);
+    assert!(late[14] <= 15.0, "{late:?}");
+    // If the first failures are a pass's whole first wave, nothing shows that its workers are not frozen.
+    // Lambda does not enforce `--workers`, so their slots are then held for a minute.
+    let late = delays(1000, Some(64));
+    assert!(late[8] <= 20.0 && late[14] <= 75.0, "{late:?}");
 }
 
 /// The slowest of some seeds' jobs under `faults`, as a multiple of the same job without them.

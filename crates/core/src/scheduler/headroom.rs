@@ -48,8 +48,8 @@ pub(crate) struct Shortages {
     killed: Vec<Launch>,
     /// The workers that were replaced for their silence, and when.
     silent: BTreeMap<Ticket, (Launch, Duration)>,
-    /// How many workers of each kind, pass and size have hung.
-    hangs: BTreeMap<(Kind, u8, u64), u32>,
+    /// How many workers of each size have hung.
+    hangs: BTreeMap<u64, u32>,
 }
 
 impl Shortages {
@@ -70,8 +70,7 @@ impl Shortages {
             && (is_timeout(error) || now >= since + VANISHED)
         {
             self.killed.push(launch);
-            let alike = (launch.kind, launch.pass, launch.memory_bytes);
-            *self.hangs.entry(alike).or_default() += 1;
+            *self.hangs.entry(launch.memory_bytes).or_default() += 1;
         }
     }
 
@@ -85,7 +84,7 @@ impl Shortages {
         let is_too_small = |size: u64| {
             let has_size = |other: &&Launch| other.memory_bytes >= size;
             let silent = self.silent.values().map(|(launch, _)| launch);
-            let hangs = self.hangs.get(&(launch.kind, launch.pass, size));
+            let hangs = self.hangs.get(&size);
             hangs.is_some_and(|&count| count >= tuning.most_hangs)
                 || self.killed.iter().filter(has_size).any(|it| overlaps(&it))
                 || launch.reason != Reason::First

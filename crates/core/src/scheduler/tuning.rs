@@ -310,7 +310,7 @@ tuning! {
     audit_pause: Duration = Duration::from_secs(10),
     /// Cells get a larger worker once this many of one size have fallen silent at them.
     most_silences: usize = 2,
-    /// A whole pass does once this many have hung. Its workers are alike, and each hang costs minutes.
+    /// A size is used no more once this many of its workers have hung, since each hang costs minutes.
     most_hangs: u32 = 3,
 
     // Idle slots
