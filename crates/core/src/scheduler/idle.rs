@@ -47,7 +47,12 @@ impl Scheduler<'_> {
 
     /// Once workers have been seen to fail, a short span that has just started is given to a second
     /// worker too. That saves the time to notice a failure. A step can ask for it from the start.
+    ///
+    /// While many workers are lost, some pair of a pass's last hundreds is lost too, round after round.
+    /// So retries and brief steps then get several.
     fn start_backup(&mut self) -> Option<Action> {
+        let is_mass_loss = self.lost >= self.tuning.least_lost
+            && self.lost as f64 > self.tuning.mass_loss * self.table.opened() as f64;
         let is_young = |attempt: &&mut Attempt| {
             let usual = || {
                 let step = &self.board.steps()[attempt.span.step];
@@ -59,14 +64,24 @@ impl Scheduler<'_> {
                     || self.now < attempt.started + usual().mul_f64(self.tuning.young_share))
         };
         let mut young = self.table.open.values_mut().rev().take_while(is_young);
+        let mut backed_up = Vec::new();
         let owner = young.find(|attempt| {
+            if is_mass_loss && attempt.role == Role::Backup {
+                backed_up.push(attempt.span.clone());
+            }
             (self.has_faults || self.board.steps()[attempt.span.step].is_backed_up)
                 && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && !attempt.replace
                 && self.board.count_done(&attempt.span) == 0
         })?;
-        owner.role = Role::Owner { has_backup: true };
+        let backups = 1 + backed_up.iter().filter(|it| **it == owner.span).count();
+        let wants_more = is_mass_loss
+            && (owner.tries > 0 || !owner.launch.kind.is_bulk())
+            && backups < self.tuning.most_backups;
+        owner.role = Role::Owner {
+            has_backup: !wants_more,
+        };
         let claim = Claim {
             span: owner.span.clone(),
             tries: owner.tries + 1,

@@ -164,6 +164,8 @@ pub struct Scheduler<'t> {
     leads: bool,
     /// Whether any worker has died, fallen silent or been slow.
     has_faults: bool,
+    /// How many have died or fallen silent.
+    lost: u64,
     /// What each pass is expected to be, for as long as steps are still to be added.
     outlook: Vec<PassOutlook>,
 }
@@ -214,6 +216,7 @@ impl<'t> Scheduler<'t> {
             next_search: Duration::ZERO,
             victims: BinaryHeap::new(),
             has_faults: false,
+            lost: 0,
             outlook: Vec::new(),
         };
         scheduler.concurrency.begin(scheduler.now);

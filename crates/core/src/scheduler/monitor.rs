@@ -45,6 +45,7 @@ impl Scheduler<'_> {
             }
             Reply::Died(error) => {
                 self.dead.insert(ticket.number);
+                self.lost += 1;
                 self.has_faults = true;
                 self.dismiss(ticket, Reason::Retry, Some(Stop::Retry(error.clone())));
             }
@@ -346,6 +347,7 @@ impl Scheduler<'_> {
             if attempt.is_doubtful() {
                 self.breaker.on_verdict(false);
             } else if attempt.launch.keeps_record {
+                self.lost += 1;
                 (self.table.shortages).on_silence(self.now, ticket, attempt.launch);
             }
             self.has_faults = true;

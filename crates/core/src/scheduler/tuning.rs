@@ -317,6 +317,12 @@ tuning! {
 
     /// The longest span that is worth a backup.
     most_backup_cells: u32 = 4,
+    /// A job that has lost more than this share of its workers gives some spans several backups.
+    mass_loss: Share = 0.1,
+    /// Fewer losses than this say too little about that share.
+    least_lost: u64 = 8,
+    /// How many backups such a span gets.
+    most_backups: usize = 3,
     /// A span gets a backup only until it has run for this share of the time of one cell's span.
     young_share: Share = 0.5,
     /// The least time by which an attempt must be overdue for an idle slot to copy it.
