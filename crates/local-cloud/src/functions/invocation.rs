@@ -4,7 +4,6 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use rand::Rng;
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
@@ -20,6 +19,8 @@ use crate::options::{FunctionConditions, Strike};
 const PROCESSOR_BYTES: u64 = 1769 << 20;
 /// How often a fault that waits for its moment is looked at.
 const FAULT_POLL: Duration = Duration::from_millis(2);
+/// A worker that has too little memory works this long before it hangs. One that has replied by then needed no more.
+const AGE_AT_HANG: Duration = Duration::from_millis(300);
 
 /// What an invocation needs from the launcher that runs it.
 pub trait Host {
@@ -78,6 +79,7 @@ pub struct Invocation {
     pub started: Instant,
     pub hits: Vec<Hit>,
     pace: Pace,
+    hangs_at: Option<Instant>,
     /// What the worker has posted. It counts once the worker asks for its next event.
     result: Option<Ending>,
 }
@@ -93,6 +95,7 @@ impl Invocation {
             draw,
             started,
             hits: vec![],
+            hangs_at: None,
             result: None,
         }
     }
@@ -109,7 +112,7 @@ impl Invocation {
             }
         }
         if worker.version.memory_bytes < conditions.hang_below_bytes {
-            (self.draw.timed).push((Fault::HangBelow, self.draw.rng.random()));
+            self.hangs_at = Some(self.started + AGE_AT_HANG);
         }
         worker.pass.handle.set_slowdown(if self.draw.slow {
             FunctionConditions::SLOWDOWN.into()
@@ -186,6 +189,7 @@ impl Invocation {
                 (!self.draw.timed.is_empty())
                     .then_some(now + FAULT_POLL.max(self.started.elapsed() / 200)),
                 self.mass_kill_at(host),
+                self.hangs_at,
                 self.draw.strike.map(|(_, after)| self.started + after),
             ];
             let wake_at = wake_at
@@ -244,6 +248,11 @@ impl Invocation {
             self.note(Fault::MassKill);
             return Some(self.killed());
         }
+        let is_due = self.hangs_at.take_if(|at| *at <= Instant::now()).is_some();
+        if is_due && self.result.is_none() {
+            self.note(Fault::HangBelow);
+            (self.pace).pause_until(Instant::now() + host.conditions().timeout);
+        }
         let age = self.started.elapsed();
         match self.draw.strike.take_if(|(_, after)| *after <= age) {
             Some((Strike::Kill, _)) => {
@@ -280,9 +289,6 @@ impl Invocation {
                     host.invoke_again(self.request_id.clone(), self.request.clone())
                 }
                 Fault::Pause => self.pause(host),
-                Fault::HangBelow => {
-                    (self.pace).pause_until(Instant::now() + host.conditions().timeout)
-                }
                 Fault::OutOfMemory => return Some(self.out_of_memory()),
                 Fault::Vanish => return Some((Fate::Vanished, Bytes::new())),
                 _ => return Some(self.killed()),

@@ -64,7 +64,7 @@ pub struct FunctionConditions {
     #[arg(long, value_name = "SHARE", default_value = "0%", value_parser = parse_share)]
     pub out_of_memory: f64,
 
-    /// Workers with less memory than this hang for good at a random moment, as Lambda's can at their limit
+    /// Workers with less memory than this hang for good after 0.3 s of work, as Lambda's can at their limit
     #[arg(long = "hang-below", value_name = "SIZE", default_value = "0B", value_parser = parse_size)]
     pub hang_below_bytes: u64,
 

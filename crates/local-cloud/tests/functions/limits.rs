@@ -164,7 +164,8 @@ pub async fn memory_and_descriptors_are_capped() {
 
 pub async fn a_worker_that_is_too_small_can_hang_until_its_timeout() {
     let rig = Rig::start("--hang-below 3GiB --timeout 2s").await;
-    assert_eq!(rig.error_type(json!({})).await, "Sandbox.Timedout");
+    let long = json!({"wait_for": rig.path("never")});
+    assert_eq!(rig.error_type(long).await, "Sandbox.Timedout");
     assert_eq!(rig.log(1).await[0]["faults"][0]["fault"], "hang-below");
 }
 
