@@ -34,6 +34,9 @@ A result's file is downloaded and checked by its CRC before a byte is printed. I
 A table's file is read by row groups, and the first wanted one is found by bisection. A test allows a lookup 8 distinct ranges of a file of 16 groups.
 Parquet's own statistics would make that one group; the decoder does not give them out yet.
 
+I took it that a table has no checksums. A tester (a model) overwrote four bytes of a file, and `verify` and `cat` passed a wrong id. Each sort's own manifest lies beside its files, so the resolver now takes the CRCs from there.
+As pins' proofs they also keep `compact` from copying damage into new files. The price is that `sort --select` of a table reads whole files, as it does of a result. A lookup that reads a part of a file still checks nothing; Parquet's CRCs of pages would.
+
 Old files have old names and types. Printing them by field id would have been a second copy of the sort's rules for that. So the wanted rows are converted and encoded as a sort would, in memory, and that file is printed.
 The model of `tests/interop/table_model.py` compares `cat` of the table with `cat` of its sort, through renamed, dropped and widened columns.
 

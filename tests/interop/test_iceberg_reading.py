@@ -150,6 +150,8 @@ def test_verify_names_a_file_that_is_not_as_the_table_lists_it(lake, harm):
     path = Path(file.file_path)
     rows = pq.read_table(path)
     path.unlink()
+    # Its checksum would show any of these.
+    path.with_name("_manifest.json").unlink()
     if harm == "garbled":
         path.write_bytes(bytes(file.file_size_in_bytes))
     elif harm != "deleted":
@@ -210,3 +212,17 @@ def test_a_key_is_found_as_it_is_printed_after_its_column_was_widened(lake, narr
     rows = cat(lake)
     assert rows == sorted(lake.rows(), key=lambda it: it["k"])
     assert [cat(lake, f"--key={it['k']}") for it in rows] == [[it] for it in rows]
+
+
+@pytest.mark.parametrize("options", [[], ["--partition-by=k"]], ids=["flat", "partitioned"])
+def test_a_changed_value_is_found_by_the_checksum_of_its_sort_while_that_is_kept(lake, options):
+    for week in range(2):
+        lake.put(f"{week}.jsonl", [{"id": week, "k": "a", "v": f"sound{week}"}])
+        (job,) = lake.append("--compress=none", *options)["outputs"]
+    assert json.loads(run(lake, "verify", "--json"))["unchecked_files"] == 0
+    (path,) = Path(job).rglob("*.parquet")
+    path.write_bytes(path.read_bytes().replace(b"sound1", b"wrong1"))
+    for command in (["verify"], ["cat"], ["cat", "--key=1"], ["compact"], ["sort", lake.folder / "out", "--by=id"]):
+        assert path.name in run(lake, *command, fails=True)
+    Path(job, "_manifest.json").unlink()
+    assert "No checksum is stored for 1 file" in run(lake, "verify")

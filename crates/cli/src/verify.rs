@@ -100,16 +100,23 @@ fn print_table(dataset: &Dataset, Verification { seconds, bill }: Verification, 
         Extent::of(&dataset.runs),
         Bill::new(&bill, dataset.folder.starts_with("s3://")),
     );
+    let unchecked_files = dataset.files().filter(|it| it.crc32.is_none()).count();
     if json {
         #[derive(serde::Serialize)]
         struct Json {
             #[serde(flatten)]
             all: Extent,
+            unchecked_files: usize,
             seconds: f64,
             #[serde(flatten)]
             bill: Bill,
         }
-        return figures::print_json(&Json { all, seconds, bill });
+        return figures::print_json(&Json {
+            all,
+            unchecked_files,
+            seconds,
+            bill,
+        });
     }
     println!(
         "Verified {} in {}{}.",
@@ -122,4 +129,11 @@ fn print_table(dataset: &Dataset, Verification { seconds, bill }: Verification, 
         human::count(all.files, "data file"),
         human::count(all.sorted_runs, "sorted run")
     );
+    match unchecked_files {
+        0 => println!("Each has the checksum that its sort stored."),
+        files => println!(
+            "No checksum is stored for {}, so a changed value there would not show.",
+            human::count(files, "file")
+        ),
+    }
 }

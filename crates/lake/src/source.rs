@@ -6,10 +6,11 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{TableMetadata, Transform};
 use skysort_core::dataset::Dataset;
-use skysort_core::input::{Refusal, Roster, StoredRoster};
+use skysort_core::input::{Proof, Refusal, Roster, StoredRoster, is_part};
 use skysort_engine::job::RECORDS;
+use skysort_engine::result::{MANIFEST, Manifest};
 use skysort_engine::spec::{Filter, Format, JobSpec, SourceFormat};
-use skysort_engine::store::READS_AT_ONCE;
+use skysort_engine::store::{END, READS_AT_ONCE, StoreError};
 use skysort_engine::{Client, Error, ErrorKind, KeyBounds, Location, Result, Verification};
 
 use crate::catalog::is_table;
@@ -17,6 +18,9 @@ use crate::manifest::Entry;
 use crate::objects::{Objects, join};
 use crate::runs::Scan;
 use crate::{Lake, schema, snapshot};
+
+/// A sort's manifest can take many megabytes.
+const MANIFESTS_AT_ONCE: usize = 8;
 
 impl Lake<'_> {
     /// Whether `location` is the folder of a table that needs no catalog.
@@ -47,8 +51,8 @@ impl Lake<'_> {
         self.client.interruptible(resolve).await
     }
 
-    /// Has workers read every data file of the current snapshot, and checks its size, its number of rows and any order
-    /// that the table claims for it.
+    /// Has workers read every data file of the current snapshot, and checks its size, its number of rows, and any CRC
+    /// and order that are known of it.
     pub async fn verify(&self) -> Result<(Dataset, Verification)> {
         let resolve = async {
             let version = self.existing().await?;
@@ -155,6 +159,40 @@ impl Scan<'_> {
             let mut stored = stored.ok_or_else(|| ErrorKind::Input.error(missing()))?;
             stored.path = std::mem::take(&mut file.pin.path);
             file.pin = stored;
+        }
+        self.add_crcs(dataset).await
+    }
+
+    /// Gives each file of `dataset` the CRC-32 that its sort's own manifest lists. Iceberg keeps none, so the files of
+    /// other writers stay without, and so do those whose manifest a cleaner has removed.
+    async fn add_crcs(&self, dataset: &mut Dataset) -> Result<()> {
+        let output_of = |url: String| {
+            let mut folders = url.rmatch_indices('/').map(|(slash, _)| &url[..slash]);
+            let output =
+                folders.find(|it| !it.rsplit('/').next().is_some_and(|it| it.contains('=')))?;
+            is_part(url.rsplit('/').next()?).then(|| format!("{output}/"))
+        };
+        let outputs =
+            BTreeSet::from_iter(dataset.files().filter_map(|it| output_of(dataset.url(it))));
+        let read = async |output: String| {
+            let store = self.objects.folder(&output)?;
+            let files = match store.fetch(MANIFEST, 0..END, Manifest::decode).await {
+                Err(StoreError::Missing(_) | StoreError::Damaged(..)) => Vec::new(),
+                manifest => manifest?.files,
+            };
+            let crcs = (files.into_iter())
+                .filter_map(|it| Some((format!("{output}{}", it.path), it.crc32?)));
+            Ok::<_, Error>(Vec::from_iter(crcs))
+        };
+        let reads = stream::iter(outputs)
+            .map(read)
+            .buffer_unordered(MANIFESTS_AT_ONCE);
+        let crcs = HashMap::<_, _>::from_iter(reads.try_concat().await?);
+        for file in dataset.runs.iter_mut().flat_map(|it| &mut it.files) {
+            file.crc32 = crcs
+                .get(&format!("{}{}", dataset.folder, file.pin.path))
+                .copied();
+            file.pin.proof = file.crc32.map(|it| Proof::Crc32(it).into());
         }
         Ok(())
     }

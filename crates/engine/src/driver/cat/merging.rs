@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use skysort_core::dataset::{Dataset, Run};
+use skysort_core::dataset::{DataFile, Dataset, Run};
+use skysort_core::formats::manifest::Hashed;
 use skysort_core::input::InputFile;
 use skysort_core::table::Table;
 use skysort_tables::{File, KeyedLine, keyed_lines, stretches};
@@ -111,17 +112,19 @@ struct Cursor {
     lines: VecDeque<KeyedLine>,
     /// The unread stretches of the first of the `files`, once that has been opened.
     stretches: Option<VecDeque<Range<u64>>>,
-    files: VecDeque<Arc<dyn File>>,
+    files: VecDeque<Arc<Remote>>,
 }
 
 impl Cursor {
     fn new(store: &Store, run: &Run, shared: &Arc<(Table, KeyBounds)>) -> Self {
-        let open = |pin: &InputFile| -> Arc<dyn File> {
+        let open = |DataFile { pin, crc32, .. }: &DataFile| {
             Arc::new(Remote {
                 url: store.url(&pin.path),
                 store: store.clone(),
                 pin: pin.clone(),
                 runtime: Handle::current(),
+                crc32: *crc32,
+                start: Mutex::default(),
                 tail: Mutex::default(),
             })
         };
@@ -130,7 +133,7 @@ impl Cursor {
             is_sorted: run.is_sorted,
             lines: VecDeque::new(),
             stretches: None,
-            files: run.files.iter().map(|it| open(&it.pin)).collect(),
+            files: run.files.iter().map(open).collect(),
         }
     }
 
@@ -145,6 +148,7 @@ impl Cursor {
             && let Some(file) = self.files.front()
         {
             let (table, bounds) = &*self.shared;
+            let file: &Arc<dyn File> = &(file.clone() as _);
             let unread = match &mut self.stretches {
                 Some(unread) => unread,
                 unopened => {
@@ -215,6 +219,9 @@ struct Remote {
     store: Store,
     pin: InputFile,
     runtime: Handle,
+    crc32: Option<u32>,
+    /// As much of it as has been read in order from its start.
+    start: Mutex<Hashed>,
     tail: Mutex<Bytes>,
 }
 
@@ -229,6 +236,19 @@ impl Remote {
             .map(Bytes::from)
             .map_err(io::Error::other)
     }
+
+    /// The bytes in `range`, from the kept end if that has them.
+    fn recall(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = (range.end - range.start) as usize;
+        if range.end < self.bytes() || bytes > Self::MOST_KEPT {
+            return self.fetch(range);
+        }
+        let mut tail = self.tail.lock().unwrap_or_else(PoisonError::into_inner);
+        if tail.len() < bytes {
+            *tail = self.fetch(range)?;
+        }
+        Ok(tail.slice(tail.len() - bytes..))
+    }
 }
 
 impl File for Remote {
@@ -240,15 +260,22 @@ impl File for Remote {
         self.pin.bytes
     }
 
+    /// The read that completes the file fails, unless that has its CRC.
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let bytes = (range.end - range.start) as usize;
-        if range.end < self.bytes() || bytes > Self::MOST_KEPT {
-            return self.fetch(range);
+        let bytes = self.recall(range.clone())?;
+        let mut start = self.start.lock().unwrap_or_else(PoisonError::into_inner);
+        if range.start == start.bytes {
+            *start = start.then(Hashed::of(&bytes));
+        } else if range.start == 0 && range.end > start.bytes {
+            *start = Hashed::of(&bytes);
         }
-        let mut tail = self.tail.lock().unwrap_or_else(PoisonError::into_inner);
-        if tail.len() < bytes {
-            *tail = self.fetch(range)?;
+        if start.bytes == self.bytes() && self.crc32.is_some_and(|it| it != start.crc32) {
+            let cause = "its CRC-32 is not that in its sort's manifest".to_owned();
+            return Err(io::Error::other(StoreError::Damaged(
+                self.url.clone(),
+                cause,
+            )));
         }
-        Ok(tail.slice(tail.len() - bytes..))
+        Ok(bytes)
     }
 }
