@@ -383,6 +383,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 ## The stand-in cloud
 
+- [A lone stand-in started on half a journal, and deleted the rest of its objects](stand-in-starts-on-a-damaged-journal.md)
 - [After a restore, one disk from before it erased the writes made since](stand-in-disk-from-before-a-restore.md)
 - [A store on another fleet's folder had its objects erased, and was sent uploads](stand-in-foreign-folder-takes-part.md)
 - [Audits vouched for an emptied store that still counted as a holder](stand-in-audit-misses-copies.md)
@@ -420,7 +421,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 [The summary](../mending-0.9.1.md) says which are still open.
 
-- [A merge with JSON loosens declared strings in a struct (open)](merge-with-json-loosens-nested-strings.md)
+- [A merge with JSON loosens declared strings in a struct](merge-with-json-loosens-nested-strings.md)
 - [Several commands pass `--max-cost` in an outage (open)](many-sorts-pass-max-cost.md)
 - [`cancel` and `status` outlasted their patience](cancel-outlasts-its-patience.md)
 - [The clean-up of a local partitioned result deleted other programs' hidden files](clean-up-deletes-others-hidden-files.md)
