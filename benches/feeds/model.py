@@ -5,7 +5,7 @@ import json
 from decimal import Decimal
 from typing import Any
 
-from .generate import COMPARISONS, Bare, Cell, Condition, Feed, Row, kind
+from .generate import COMPARISONS, Cell, Condition, Feed, Row, kind
 
 Record = dict[str, Any]
 MISSING = Cell(None, "")
@@ -18,19 +18,25 @@ def passes(condition: Condition, row: Row) -> bool:
     return value is not None and bool(COMPARISONS[condition.operator](value, condition.value))
 
 
+def key(row: Row, name: str) -> Any:
+    """A word for null is one among numbers and times. Among booleans it makes text of the key."""
+    cell = row[name]
+    return (cell.text if cell.value is None else str(cell.value).upper()) or None if kind(name) == "bool" else cell.value
+
+
 def partition(feed: Feed, row: Row) -> Any:
     if feed.partition == "dt=day(ts)":
         return row["ts"].value and row["ts"].value.date()
-    return row[feed.partition].value if feed.partition else None
+    return key(row, feed.partition) if feed.partition else None
 
 
 def ordered(feed: Feed, rows: list[Row]) -> list[Row]:
     """Sorts by partition and key, with nulls last and ties as they came."""
     for name, descends in reversed(feed.keys):
         present = sorted(
-            (it for it in rows if it[name].value is not None), key=lambda it: it[name].value, reverse=descends
+            (it for it in rows if key(it, name) is not None), key=lambda it: key(it, name), reverse=descends
         )
-        rows = present + [it for it in rows if it[name].value is None]
+        rows = present + [it for it in rows if key(it, name) is None]
     return sorted(rows, key=lambda it: (partition(feed, it) is None, partition(feed, it)))
 
 
@@ -42,7 +48,7 @@ def expected(feed: Feed, rejected: set[int]) -> list[Row]:
     for batch in batches:
         kept: dict[Any, Row] = {}
         for row in ordered(feed, [row for row in batch if all(passes(it, row) for it in feed.conditions)]):
-            kept.setdefault((partition(feed, row), row[feed.keys[0][0] if feed.is_unique else "row"].value), row)
+            kept.setdefault((partition(feed, row), key(row, feed.keys[0][0] if feed.is_unique else "row")), row)
         result += kept.values()
     return result
 
@@ -55,7 +61,7 @@ def holds(name: str, stored: Any, cell: Cell, is_json: bool, null_words: set[str
         return (cell.value is None and not cell.is_junk) or cell.text in null_words
     if isinstance(stored, str):
         return stored == cell.text or (cell.value is not None and stored == str(cell.value))
-    if isinstance(cell.value, Bare):
+    if isinstance(cell.value, str):
         return str(stored) == cell.text
     if isinstance(stored, dt.datetime):
         stored = stored.replace(tzinfo=None)

@@ -25,7 +25,7 @@ ENVIRONMENT = os.environ | {
     "AWS_ENDPOINT_URL": "http://127.0.0.1:9",
 }
 MOST_WAYS_ON = 4
-WAY_ON = re.compile(r"--(type|null|by) ('[^']*'|[^\s`,]*[^\s`,.])|--(max-bad-rows)")
+WAY_ON = re.compile(r"(--type(?= \S+=)|--null|--by|--max-bad-rows) ('[^']*'|[^\s`]*[^\s`,.;])")
 
 
 @dataclass
@@ -66,20 +66,18 @@ def with_ways_on(step: list[str], ways_on: list[list[str]]) -> list[str]:
     step = list(step)
     for option, value in ways_on if step[0] != "compact" else []:
         if option == "--by":
-            at, name = step.index("--by") + 1, value.split(":")[0]
-            step[at] = re.sub(rf"\b{name}\b(:(text|number|timestamp))?", ":".join(value.split(":")[:2]), step[at])
-        elif option == "--max-bad-rows" or not step[1].startswith("sorted") or "--to" in step or option == "--type":
+            at, typed = step.index("--by") + 1, {it.split(":")[0]: it for it in value.split(",")}
+            step[at] = ",".join(typed.get(it.split(":")[0], it) for it in step[at].split(","))
+        elif option != "--type" or step[0] == "append" or "--to" in step or "--where" in step:
             step += [option, value]
     return step
 
 
 def way_on(error: str, tried: list[list[str]]) -> list[str] | None:
-    """The first option that an error names, and that has not been tried."""
-    for option, value, bad_rows in WAY_ON.findall(error):
-        way = ["--max-bad-rows", "100%"] if bad_rows else [f"--{option}", value.strip("'")]
-        if way not in tried and not re.search(r"\b(TYPE|WORD|COLUMN)\b", way[1]):
-            return way
-    return None
+    """The first option that an error names, and that has not been tried. One that makes text of a column comes last."""
+    named = [[option, "100%" if option == "--max-bad-rows" else it.strip("'")] for option, it in WAY_ON.findall(error)]
+    ways = [it for it in named if it not in tried and not re.search(r"\b(TYPE|WORD|COLUMN)\b", it[1])]
+    return min(ways, key=lambda it: bool(re.search(r"[:=](text|json)", it[1])), default=None)
 
 
 def play(feed: Feed, program: Path, folder: Path, follows_ways_on: bool) -> Outcome:
@@ -100,7 +98,7 @@ def play(feed: Feed, program: Path, folder: Path, follows_ways_on: bool) -> Outc
         if not follows_ways_on or not way or len(outcome.ways_on) == MOST_WAYS_ON:
             return outcome
         outcome.ways_on.append(way)
-        if re.search(r"[Cc]onvert.* again", error) and step[0] == "sort":
+        if re.search(r"[Cc]onvert.* again|sort all that text", error) and step[0] == "sort":
             for earlier in folder.glob("sorted*"):
                 shutil.rmtree(earlier)
             at = 0
@@ -142,7 +140,8 @@ def read_table(feed: Feed, path: Path, outcome: Outcome) -> set[str]:
     outcome.types = {it.name: str(it.field_type) for it in table.schema().fields}
     runs = [read_parquet(Path(it.file.file_path.removeprefix("file://")), {}) for it in table.scan().plan_files()]
     outcome.runs = sorted(runs, key=lambda run: [int(it["row"]) for it in run])
-    return {it.name for it in table.schema().fields if "JSON" in (it.doc or "").upper()}
+    json_ids = json.loads(table.properties.get("skysort.json-ids", "[]"))
+    return {it.name for it in table.schema().fields if it.field_id in json_ids}
 
 
 def rejected_rows(feed: Feed, folder: Path) -> set[int]:
