@@ -21,7 +21,8 @@ def passes(condition: Condition, row: Row) -> bool:
 def key(row: Row, name: str) -> Any:
     """A word for null is one among numbers and times. Among booleans it makes text of the key."""
     cell = row[name]
-    return (cell.text if cell.value is None else str(cell.value).upper()) or None if kind(name) == "bool" else cell.value
+    is_word = kind(name) == "bool" and cell.value is None and cell.text
+    return (0.5 if cell.text == "NA" else -1) if is_word else cell.value
 
 
 def partition(feed: Feed, row: Row) -> Any:

@@ -26,6 +26,7 @@ ENVIRONMENT = os.environ | {
 }
 MOST_WAYS_ON = 4
 WAY_ON = re.compile(r"(--type(?= \S+=)|--null|--by|--max-bad-rows) ('[^']*'|[^\s`]*[^\s`,.;])")
+QUOTED_NULL = re.compile(r"""(['"]?)--null=\S+?\1(?=[;.,]?(\s|$))""")
 
 
 @dataclass
@@ -62,13 +63,21 @@ def steps(feed: Feed) -> list[list[str]]:
     return appends + [["compact", "out"]] * (feed.workflow == "compact")
 
 
-def with_ways_on(step: list[str], ways_on: list[list[str]]) -> list[str]:
+def reads_text(feed: Feed, step: list[str], option: str) -> bool:
+    """Whether `--null` or `--type` has any text to act on."""
+    formats = [it.format for index, it in enumerate(feed.weeks) if "raw" in step or f"raw/week{index}" in step]
+    if feed.workflow in ("sort", "merge text"):
+        return option == "--null" or "--where" in step
+    return any(it != "parquet" for it in formats)
+
+
+def with_ways_on(feed: Feed, step: list[str], ways_on: list[list[str]]) -> list[str]:
     step = list(step)
     for option, value in ways_on if step[0] != "compact" else []:
         if option == "--by":
             at, typed = step.index("--by") + 1, {it.split(":")[0]: it for it in value.split(",")}
             step[at] = ",".join(typed.get(it.split(":")[0], it) for it in step[at].split(","))
-        elif option != "--type" or step[0] == "append" or "--to" in step or "--where" in step:
+        elif option == "--max-bad-rows" or reads_text(feed, step, option):
             step += [option, value]
     return step
 
@@ -76,6 +85,7 @@ def with_ways_on(step: list[str], ways_on: list[list[str]]) -> list[str]:
 def way_on(error: str, tried: list[list[str]]) -> list[str] | None:
     """The first option that an error names, and that has not been tried. One that makes text of a column comes last."""
     named = [[option, "100%" if option == "--max-bad-rows" else it.strip("'")] for option, it in WAY_ON.findall(error)]
+    named = [shlex.split(it[0])[0].split("=", 1) for it in QUOTED_NULL.finditer(error)] + named
     ways = [it for it in named if it not in tried and not re.search(r"\b(TYPE|WORD|COLUMN)\b", it[1])]
     return min(ways, key=lambda it: bool(re.search(r"[:=](text|json)", it[1])), default=None)
 
@@ -85,7 +95,7 @@ def play(feed: Feed, program: Path, folder: Path, follows_ways_on: bool) -> Outc
         write(feed, index, folder / "raw" / f"week{index}")
     outcome, plan, at = Outcome(), steps(feed), 0
     while at < len(plan):
-        step = with_ways_on(plan[at], outcome.ways_on)
+        step = with_ways_on(feed, plan[at], outcome.ways_on)
         step += ["--restart"] * (bool(outcome.errors) and step[0] != "compact")
         outcome.commands.append(shlex.join(step))
         ran = subprocess.run([program, *step], cwd=folder, env=ENVIRONMENT, capture_output=True, text=True, timeout=300)
