@@ -1,98 +1,125 @@
-"""Says what a feed's result must hold, from what its fields mean and with no guess of a type."""
+"""Says what a feed's result must hold, from what its fields mean."""
 
 import datetime as dt
 import json
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from decimal import Decimal
+from itertools import combinations
 from typing import Any
 
 from .generate import COMPARISONS, Cell, Condition, Feed, Row, kind
 
 Record = dict[str, Any]
+Reading = Callable[[Cell], Any]
 MISSING = Cell(None, "")
 
 
-def passes(condition: Condition, row: Row) -> bool:
-    value = row[condition.column].value
-    if condition.operator not in COMPARISONS:
-        return (value is None) == (condition.operator == "IS NULL")
-    return value is not None and bool(COMPARISONS[condition.operator](value, condition.value))
+def other_readings(feed: Feed) -> dict[str, Reading]:
+    """The keys that have a second order which the docs allow. Numbers never have that of text for a stray word."""
+    readings: dict[str, Reading] = {
+        "zip": lambda it: int(it.text) if it.text.isdigit() else None,
+        "paid": lambda it: it.text or None,
+    }
+    for name in {name for week in feed.weeks for row in week.rows for name, it in row.items() if it.is_junk}:
+        if kind(name) in ("time", "date") or "numbers become text" in feed.traits:
+            readings[name] = lambda it: it.text or None
+    return {name: it for name, it in readings.items() if name in dict(feed.keys) or name == feed.partition}
 
 
-def key(row: Row, name: str) -> Any:
-    """A word for null is one among numbers and times. Among booleans it makes text of the key."""
-    cell = row[name]
-    is_word = kind(name) == "bool" and cell.value is None and cell.text
-    return (0.5 if cell.text == "NA" else -1) if is_word else cell.value
+@dataclass
+class Model:
+    feed: Feed
+    rejected: set[int]  # the rows that the commands set aside
+    null_words: set[str]  # those that were given with --null
+    readings: dict[str, Reading] = field(default_factory=dict)
 
+    def value(self, cell: Cell) -> Any:
+        return None if cell.text in self.null_words else cell.value
 
-def partition(feed: Feed, row: Row) -> Any:
-    if feed.partition == "dt=day(ts)":
-        return row["ts"].value and row["ts"].value.date()
-    return key(row, feed.partition) if feed.partition else None
+    def key(self, row: Row, name: str) -> Any:
+        return self.readings.get(name, self.value)(row[name])
 
+    def passes(self, condition: Condition, row: Row) -> bool:
+        cell = row[condition.column]
+        value = self.value(cell)
+        if condition.operator not in COMPARISONS:
+            is_null = value is None and (not cell.is_junk or cell.text in self.null_words)
+            return is_null == (condition.operator == "IS NULL")
+        return value is not None and bool(COMPARISONS[condition.operator](value, condition.value))
 
-def ordered(feed: Feed, rows: list[Row]) -> list[Row]:
-    """Sorts by partition and key, with nulls last and ties as they came."""
-    for name, descends in reversed(feed.keys):
-        present = sorted(
-            (it for it in rows if key(it, name) is not None), key=lambda it: key(it, name), reverse=descends
-        )
-        rows = present + [it for it in rows if key(it, name) is None]
-    return sorted(rows, key=lambda it: (partition(feed, it) is None, partition(feed, it)))
+    def partition(self, row: Row) -> Any:
+        if self.feed.partition == "dt=day(ts)":
+            return row["ts"].value and row["ts"].value.date()
+        return self.key(row, self.feed.partition) if self.feed.partition else None
 
+    def ordered(self, rows: list[Row]) -> list[Row]:
+        """Sorts by partition and key, with nulls last and ties as they came."""
+        for name, descends in reversed(self.feed.keys):
+            present = [it for it in rows if self.key(it, name) is not None]
+            present.sort(key=lambda it: self.key(it, name), reverse=descends)
+            rows = present + [it for it in rows if self.key(it, name) is None]
+        return sorted(rows, key=lambda it: (self.partition(it) is None, self.partition(it)))
 
-def expected(feed: Feed, rejected: set[int]) -> list[Row]:
-    weeks = [[row for row in week.rows if row["row"].value not in rejected] for week in feed.weeks]
-    # Each `append` sees only its own week's rows.
-    batches = weeks if feed.workflow in ("append", "compact") else [[row for week in weeks for row in week]]
-    result: list[Row] = []
-    for batch in batches:
-        kept: dict[Any, Row] = {}
-        for row in ordered(feed, [row for row in batch if all(passes(it, row) for it in feed.conditions)]):
-            kept.setdefault((partition(feed, row), key(row, feed.keys[0][0] if feed.is_unique else "row")), row)
-        result += kept.values()
-    return result
+    def expected(self) -> list[int]:
+        feed = self.feed
+        weeks = [[row for row in week.rows if row["row"].value not in self.rejected] for week in feed.weeks]
+        # Each `append` sees only its own week's rows.
+        batches = weeks if feed.workflow in ("append", "compact") else [[row for week in weeks for row in week]]
+        unique_by = feed.keys[0][0] if feed.is_unique else "row"
+        kept: dict[Any, int] = {}
+        for index, batch in enumerate(batches):
+            for row in self.ordered([row for row in batch if all(self.passes(it, row) for it in feed.conditions)]):
+                kept.setdefault((index, self.partition(row), self.key(row, unique_by)), row["row"].value)
+        return list(kept.values())
 
+    def holds(self, stored: Any, cell: Cell) -> bool:
+        """Whether a stored value is the field's own: what it means, or its text."""
+        if stored is None:
+            return (cell.value is None and not cell.is_junk) or cell.text in self.null_words
+        if isinstance(stored, str):
+            return stored == cell.text or (cell.value is not None and stored == str(cell.value))
+        if isinstance(cell.value, str):
+            return str(stored) == cell.text
+        if isinstance(stored, dt.datetime):
+            stored = stored.replace(tzinfo=None)
+        if isinstance(stored, Decimal):
+            stored = float(stored)
+        return bool(stored == cell.value) and isinstance(stored, bool) == isinstance(cell.value, bool)
 
-def holds(name: str, stored: Any, cell: Cell, is_json: bool, null_words: set[str]) -> bool:
-    """Whether a stored value is the field's own: what it means, or its text."""
-    if is_json and stored is not None:
-        stored = json.loads(stored)
-    if stored is None:
-        return (cell.value is None and not cell.is_junk) or cell.text in null_words
-    if isinstance(stored, str):
-        return stored == cell.text or (cell.value is not None and stored == str(cell.value))
-    if isinstance(cell.value, str):
-        return str(stored) == cell.text
-    if isinstance(stored, dt.datetime):
-        stored = stored.replace(tzinfo=None)
-    if isinstance(stored, Decimal):
-        stored = float(stored)
-    return bool(stored == cell.value) and isinstance(stored, bool) == (kind(name) == "bool")
+    def fault(self, runs: list[list[Record]], json_columns: set[str]) -> str | None:
+        """The first thing that is wrong with a result, whose `runs` must each be in order."""
+        rows = {row["row"].value: row for week in self.feed.weeks for row in week.rows}
+        for number in self.rejected:
+            if self.feed.is_ordinary and not any(it.is_junk for it in rows[number].values()):
+                return f"rows: {number} is sound, and was set aside"
+        wanted, found = self.expected(), [int(it["row"]) for run in runs for it in run]
+        if sorted(found) != sorted(wanted):
+            lost, extra = sorted(set(wanted) - set(found)), sorted(set(found) - set(wanted))
+            return f"rows: {len(found)} for {len(wanted)}, lost {lost[:3]}, extra {extra[:3]}"
+        for run in runs:
+            its_rows = [rows[int(it["row"])] for it in run]
+            for record, row in zip(run, its_rows, strict=True):
+                for name in (row.keys() | record.keys()) - {"dt"}:
+                    stored = record.get(name)
+                    stored = json.loads(stored) if stored and name in json_columns else stored
+                    if not self.holds(stored, row.get(name, MISSING)):
+                        return f"value: {name} of row {record['row']} is {stored!r}, for {row.get(name)}"
+            # `compact` promises no order among equal keys.
+            start = its_rows if self.feed.workflow == "compact" else sorted(its_rows, key=lambda it: it["row"].value)
+            for row, right in zip(its_rows, self.ordered(start), strict=True):
+                if row is not right:
+                    return f"order: row {row['row'].value} stands where {right['row'].value} belongs"
+        return None
 
 
 def fault(
     feed: Feed, runs: list[list[Record]], json_columns: set[str], rejected: set[int], null_words: set[str]
 ) -> str | None:
-    """The first thing that is wrong with a result, whose `runs` must each be in order."""
-    rows = {row["row"].value: row for week in feed.weeks for row in week.rows}
-    for number in rejected:
-        if feed.is_ordinary and not any(it.is_junk for it in rows[number].values()):
-            return f"rows: {number} is sound, and was set aside"
-    wanted = [it["row"].value for it in expected(feed, rejected)]
-    found = [int(it["row"]) for run in runs for it in run]
-    if sorted(found) != sorted(wanted):
-        lost, extra = sorted(set(wanted) - set(found)), sorted(set(found) - set(wanted))
-        return f"rows: {len(found)} for {len(wanted)}, lost {lost[:3]}, extra {extra[:3]}"
-    for run in runs:
-        its_rows = [rows[int(it["row"])] for it in run]
-        for record, row in zip(run, its_rows, strict=True):
-            for name in (row.keys() | record.keys()) - {"dt"}:
-                if not holds(name, record.get(name), row.get(name, MISSING), name in json_columns, null_words):
-                    return f"value: {name} of row {record['row']} is {record.get(name)!r}, for {row.get(name)}"
-        # `compact` promises no order among equal keys.
-        start = its_rows if feed.workflow == "compact" else sorted(its_rows, key=lambda it: it["row"].value)
-        for row, right in zip(its_rows, ordered(feed, start), strict=True):
-            if row is not right:
-                return f"order: row {row['row'].value} stands where {right['row'].value} belongs"
-    return None
+    """What is wrong with a result, unless it is right by some reading of its keys."""
+    first = Model(feed, rejected, null_words).fault(runs, json_columns)
+    others = other_readings(feed).items() if first else {}.items()
+    for readings in (it for count in range(len(others)) for it in combinations(others, count + 1)):
+        if not Model(feed, rejected, null_words, dict(readings)).fault(runs, json_columns):
+            return None
+    return first

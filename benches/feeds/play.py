@@ -24,8 +24,9 @@ ENVIRONMENT = os.environ | {
     "AWS_SECRET_ACCESS_KEY": "dummy",
     "AWS_ENDPOINT_URL": "http://127.0.0.1:9",
 }
+FOLDER_VALUES = {"__HIVE_DEFAULT_PARTITION__": None, "true": True, "false": False}
 MOST_WAYS_ON = 4
-WAY_ON = re.compile(r"(--type(?= \S+=)|--null|--by|--max-bad-rows) ('[^']*'|[^\s`]*[^\s`,.;])")
+WAY_ON = re.compile(r"(--type(?= \S+=)|--null(?! is )|--by|--max-bad-rows) ('[^']*'|[^\s`]*[^\s`,.;])")
 QUOTED_NULL = re.compile(r"""(['"]?)--null=\S+?\1(?=[;.,]?(\s|$))""")
 
 
@@ -132,8 +133,7 @@ def read_result(feed: Feed, result: Path, outcome: Outcome) -> set[str]:
         path = result / file["path"]
         if path.suffix == ".parquet":
             folders = [unquote(it).split("=", 1) for it in file["path"].split("/")[:-1]]
-            values = {name: None if it == "__HIVE_DEFAULT_PARTITION__" else it for name, it in folders}
-            values = {name: {"true": True, "false": False}.get(it or "", it) for name, it in values.items()}
+            values = {name: FOLDER_VALUES.get(it, it) for name, it in folders}
             records += [values | it for it in read_parquet(path, outcome.types)]
         elif path.suffix == ".jsonl":
             records += map(json.loads, path.read_text().splitlines())
