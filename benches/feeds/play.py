@@ -80,6 +80,8 @@ def with_ways_on(feed: Feed, step: list[str], ways_on: list[list[str]]) -> list[
             step[at] = ",".join(typed.get(it.split(":")[0], it) for it in step[at].split(","))
         elif option == "--max-bad-rows" or reads_text(feed, step, option):
             step += [option, value]
+        elif option == "--type" and feed.workflow == "merge" and "out" in step:
+            step += [option, value, *["--to", "parquet"] * ("--to" not in step)]
     return step
 
 
