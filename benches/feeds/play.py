@@ -80,7 +80,7 @@ def with_ways_on(feed: Feed, step: list[str], ways_on: list[list[str]]) -> list[
             step[at] = ",".join(typed.get(it.split(":")[0], it) for it in step[at].split(","))
         elif option == "--max-bad-rows" or reads_text(feed, step, option):
             step += [option, value]
-        elif option == "--type" and feed.workflow == "merge" and "out" in step:
+        elif option == "--type" and feed.workflow in ("merge", "roll") and step[1].startswith("sorted"):
             step += [option, value, *["--to", "parquet"] * ("--to" not in step)]
     return step
 
@@ -161,7 +161,9 @@ def rejected_rows(feed: Feed, folder: Path) -> set[int]:
     for path in folder.glob("**/_rejected/*.jsonl"):
         if (path.parent.parent / "_manifest.json").exists():
             for bad in map(json.loads, path.read_text().splitlines()):
-                if found := re.search(r"raw/week(\d)", bad["file"]):
+                if bad["file"].endswith(".parquet"):
+                    numbers.add(read_parquet(Path(bad["file"]), {})[bad["line"] - 1]["row"])
+                elif found := re.search(r"raw/week(\d)", bad["file"]):
                     week = feed.weeks[int(found[1])]
                     numbers.add(week.rows[bad["line"] - (2 if week.format in ("csv", "tsv") else 1)]["row"].value)
     return numbers
