@@ -38,6 +38,7 @@ TOOLS = {
 }
 TOOL_WEIGHTS = [70, 10, 10, 7, 3]
 JUNK = ["-", "unknown", "#VALUE!", "?"]
+WEEK_STRIDE = 100000  # between the first numbers of two weeks, in the column `row`
 FIRST_DAY = dt.datetime(2026, 11, 2)
 
 # Each column's kind, and how a value of it is drawn in a week.
@@ -153,7 +154,7 @@ def generate(seed: int) -> Feed:
         its_format = r.choice([format, "parquet"]) if is_mixed else format
         rows = []
         for index in range(5000 if "long week" in traits and week == long else r.randint(20, 120)):
-            row = {"row": spell(feed, "row", week * 100000 + index, its_format)}
+            row = {"row": spell(feed, "row", week * WEEK_STRIDE + index, its_format)}
             for name in (it for it in names if it != "row"):
                 is_empty = "empty week" in traits and (week, name) == (special, empty)
                 value = None if is_empty or r.random() < null_share.get(name, 0) else COLUMNS[name][1](r, week)

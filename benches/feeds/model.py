@@ -8,7 +8,7 @@ from decimal import Decimal
 from itertools import combinations
 from typing import Any
 
-from .generate import COMPARISONS, Cell, Condition, Feed, Row, kind
+from .generate import COMPARISONS, TOOLS, WEEK_STRIDE, Cell, Condition, Feed, Row, kind
 
 Record = dict[str, Any]
 Reading = Callable[[Cell], Any]
@@ -87,6 +87,13 @@ class Model:
             stored = float(stored)
         return bool(stored == cell.value) and isinstance(stored, bool) == isinstance(cell.value, bool)
 
+    def is_blank(self, name: str, row: Row) -> bool:
+        """Whether the row's week has only its tool's null in a column, which a table then does not add."""
+        rows = self.feed.weeks[row["row"].value // WEEK_STRIDE].rows
+        kept = [it for it in rows if all(self.passes(condition, it) for condition in self.feed.conditions)]
+        is_table = self.feed.workflow in ("append", "compact")
+        return is_table and all(it.get(name, MISSING).text == TOOLS[self.feed.tool][0] for it in kept)
+
     def fault(self, runs: list[list[Record]], json_columns: set[str]) -> str | None:
         """The first thing that is wrong with a result, whose `runs` must each be in order."""
         rows = {row["row"].value: row for week in self.feed.weeks for row in week.rows}
@@ -103,7 +110,8 @@ class Model:
                 for name in (row.keys() | record.keys()) - {"dt"}:
                     stored = record.get(name)
                     stored = json.loads(stored) if stored and name in json_columns else stored
-                    if not self.holds(stored, row.get(name, MISSING)):
+                    is_right = self.holds(stored, row.get(name, MISSING))
+                    if not (is_right or (stored is None and self.is_blank(name, row))):
                         return f"value: {name} of row {record['row']} is {stored!r}, for {row.get(name)}"
             # `compact` promises no order among equal keys.
             start = its_rows if self.feed.workflow == "compact" else sorted(its_rows, key=lambda it: it["row"].value)

@@ -90,6 +90,7 @@ def way_on(error: str, tried: list[list[str]]) -> list[str] | None:
     named = [[option, "100%" if option == "--max-bad-rows" else it.strip("'")] for option, it in WAY_ON.findall(error)]
     named = [shlex.split(it[0])[0].split("=", 1) for it in QUOTED_NULL.finditer(error)] + named
     ways = [it for it in named if it not in tried and not re.search(r"\b(TYPE|WORD|COLUMN)\b", it[1])]
+    ways = [it for it in ways if it[0] != "--null" or not it[1][:1].isdigit()]  # nobody would take that advice
     return min(ways, key=lambda it: bool(re.search(r"[:=](text|json)", it[1])), default=None)
 
 
