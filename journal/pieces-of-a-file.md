@@ -68,6 +68,15 @@ The shared upload is the cheapest. An emulation of its requests gave $4.56 for $
 The wrong guess in the second row was that a joined file could be checked as a part is. The joins' copies met the bucket's limit on writes, and a worker that has just been refused reads its part in place of copying it.
 For a gigabyte that takes 13 s. A joiner now tries its copy again.
 
+## Copies after a refused write
+
+A worker read its part back whenever the store had just refused one of its writes. At large sizes OUTPUT refuses some all the time, though the copy goes to another bucket.
+It now skips only a copy into OUTPUT's own bucket. One build with that rule switched, `skysort simulate --kill 1% --slow 1% --scratch-buckets 64`, random records, one seed (simulated):
+
+| size | before | after |
+| --- | --- | --- |
+| 10 TB | 243 s, $7.00 | 222 s, $6.53 |
+
 ## What remains
 
 - The join waits for the whole last merge, so it adds about 5 s to a job (simulated).

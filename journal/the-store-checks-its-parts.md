@@ -61,6 +61,7 @@ A job of small parts pays more. 1 GB in 384 parts, on eight workers of 128 MiB, 
 Each of these was found by a test of the simulator that was there already.
 
 - **A store with 446 writes a second made a job 11% slower than its limit.** Copies competed with parts. A worker now reads a part if the store has refused one of its writes since the last.
+  That now holds only where the copy goes to OUTPUT's bucket. A scratch bucket has a limit of its own, and the read takes a link that is already full ([figures](pieces-of-a-file.md#copies-after-a-refused-write)).
 - **The cost limit was passed by 2%.** The driver expected one write for each part, and so stopped its workers too late. Counting the copies left 0.5%. I then guessed that the driver's own requests
   were the rest, and kept those back, which changed nothing. The cause was that a slow worker writes more records than its course has. It is now expected to keep its own pace.
 - **A bill was 5.2% short.** A slow worker that is stopped runs until its next record, and was billed only for as long as its peers ran. The shorter job made that show.

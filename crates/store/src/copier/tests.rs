@@ -74,3 +74,30 @@ async fn an_upload_is_aborted_after_its_last_copy_has_ended() {
     let aborted_at = backend.aborted_at.lock().unwrap().unwrap();
     assert!(aborted_at >= copied_at, "known issue");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_write_stops_only_a_copy_into_the_same_bucket() {
+    for count in [0, 4] {
+        let backend = Arc::new(SlowCopies {
+            copied_at: Instant::now() + 10 * SECOND,
+            aborted_at: Mutex::default(),
+        });
+        let stores = Stores::with_backends(move |_| backend.clone(), SECOND, Box::new(drop), 0);
+        let scratch = Scratch {
+            prefix: "scratch".to_owned(),
+            count,
+            owner: None,
+        };
+        let store = stores.open(&"s3://bucket/".parse().unwrap());
+        let store = store.with_scratch(JobId([0; 6]), &scratch);
+        let refused = async { Err::<(), _>(Fault::Throttled) };
+        store.policy().counted(Op::Put, refused).await.unwrap_err();
+        let copier = Copier::new(&store, 0);
+        let copy = timeout(SECOND, copier.crc64(0, "part", "etag", 1, 1));
+        assert_eq!(
+            copy.await.is_err(),
+            count > 0,
+            "whether a copy is under way"
+        );
+    }
+}
