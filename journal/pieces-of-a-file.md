@@ -12,7 +12,9 @@ The last merge stores each cell as an ordinary intermediate, a *piece*. A *join*
 - The joiner hands that file to the code that stores any part. Its payload names ranges of objects where another holds bytes, and only the sending differs.
   So one worker opens and ends each upload, and editions, revocation, the check and the commit are as before.
 - A copied piece counts only if the store gives its CRC-32. Otherwise the worker reads, checks and sends the bytes itself. So it is on MinIO, on moto, in a local folder, and for pieces under 5 MiB.
-- The CRC of that copy speaks of the source. So the finished file is copied once more for its CRC-64, as every part is.
+- Where the store copies, the merger of a file's first piece tries the join itself, beside its next cells. It reports its last piece of that file only afterwards, with the file's receipt.
+  A file whose pieces are all done, and that has no receipt, is handed to a worker at once. So nothing waits for the whole merge, and the merger's try only ever saves time.
+- The CRC of a piece's copy speaks of the source. So the finished file is copied once more for its CRC-64, as every part is.
 
 ## What faults do
 
@@ -42,7 +44,7 @@ All were reasoned, not built. A file has N cells.
 | option | writes for a cell | verdict |
 | --- | --- | --- |
 | whole files, as before | 4 | It stays for small files. |
-| pieces as intermediates, joined by copies | 2 + 3/N, and the joiner's own | Chosen. |
+| pieces as intermediates, joined by copies | 2 + 3/N | Chosen. |
 | mergers send their cells into one shared upload | 1 + 3/N | See below. |
 | the same, with a stored note for each piece | 2 + 3/N | It cures only the first trouble below, for as many writes as a copy. |
 | one worker streams a whole file into its upload | 1 + 3/N | A fault or a slow worker costs a file, and a span cannot be shorter than one. |
@@ -79,6 +81,6 @@ It now skips only a copy into OUTPUT's own bucket. One build with that rule swit
 
 ## What remains
 
-- The join waits for the whole last merge, so it adds about 5 s to a job (simulated).
+- Files in partitions, and those that are relayed, are joined only after the whole last merge. Those in partitions are checked by reading them.
 - `--keep-together` does not join. A group may not be divided between files, and the cuts do not know which of them end one.
 - Progress and reports call the join a merge.

@@ -61,7 +61,10 @@ pub struct MergePass {
     /// The size of the records in a file of the result, if its cells are only [pieces](crate::pieces) of those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_bytes: Option<u64>,
-    /// How fast a worker is expected to join them, in percent of its link's speed.
+    /// Whether mergers [join them at once](crate::task::Pieces::are_joined_at_once).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joins_at_once: bool,
+    /// How fast a worker that does nothing else is expected to join them, in percent of its link's speed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub join_speed: Option<u32>,
     /// How many cells the workers share evenly, if the size of the records is only an estimate.

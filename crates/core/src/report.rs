@@ -121,6 +121,12 @@ impl Report {
         files > self.receipts.len() + SPARE_FILES
     }
 
+    /// The cells of the result that it has receipts for, here or in its record.
+    pub fn checked_parts(&self) -> impl Iterator<Item = u32> {
+        let here = self.receipts.iter().map(|(cell, _)| *cell);
+        here.chain(self.recorded.iter().cloned().flatten())
+    }
+
     /// Leaves its receipts to the record that has them, but for those that name later editions.
     pub fn slim(&mut self) {
         let is_first = |(_, receipt): &mut (u32, Receipt)| receipt.later_edition().is_none();

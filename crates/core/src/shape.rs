@@ -456,6 +456,7 @@ impl Shape {
                 f64::from(source_objects) / f64::from(group.cells)
             },
             overread_bytes: u64::from(fan_in) * group.block_bytes,
+            pieces: group.pieces.filter(|it| it.are_joined_at_once),
             needs: sorted.iter().copied().chain([cut]).collect(),
             ..step(Kind::Merge, group.target.series, group.cells, group.bytes)
         };
@@ -487,6 +488,7 @@ impl Shape {
                 pass: group.id.pass + 1,
                 opens: pieces.per_file,
                 speedup: self.plan.join_speedup(),
+                pieces: self.steps[merge].pieces,
                 needs: vec![merge],
                 ..step(Kind::Join, Series::Parts, files, group.bytes)
             };

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::input::Lanes;
 use crate::names::Series;
+use crate::task::Pieces;
 
 /// A step's position in its job's list, where every step comes after those that it needs.
 pub type StepId = usize;
@@ -102,6 +103,9 @@ pub struct Step {
     pub max_span: u32,
     /// Whether its spans are worth a backup even before any worker has failed.
     pub is_backed_up: bool,
+    /// How cells make files, if it is a merge that joins them at once, or the join of those that such a merge
+    /// leaves. A cell of that join can start as soon as its own pieces are done.
+    pub pieces: Option<Pieces>,
     /// The steps whose objects it reads.
     pub needs: Vec<StepId>,
     /// The steps whose objects can be deleted once this one is complete.
@@ -127,9 +131,20 @@ impl Step {
             memory_bytes: None,
             max_span,
             is_backed_up: false,
+            pieces: None,
             needs: Vec::new(),
             frees: Vec::new(),
         }
+    }
+
+    /// How its cells gather those of the step that it needs, if each waits only for its own.
+    pub fn gathers(&self) -> Option<Pieces> {
+        self.pieces.filter(|_| self.kind == Kind::Join)
+    }
+
+    /// How its cells make files, if its own workers join those.
+    pub fn joins(&self) -> Option<Pieces> {
+        self.pieces.filter(|_| self.kind == Kind::Merge)
     }
 
     /// This step, limited to spans of so many `cells`.

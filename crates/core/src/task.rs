@@ -207,9 +207,26 @@ pub enum Work {
 pub struct Pieces {
     /// How many cells each file has.
     pub per_file: u32,
+    /// Whether the merger of a file's first piece tries to join it, which needs a store that copies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_joined_at_once: bool,
 }
 
 impl Pieces {
+    /// So many for each file, which are joined only once all are stored.
+    pub fn new(per_file: u32) -> Self {
+        let are_joined_at_once = false;
+        Self {
+            per_file,
+            are_joined_at_once,
+        }
+    }
+
+    /// The files that have any of `cells`.
+    pub fn files_of(self, cells: Range<u32>) -> Range<u32> {
+        cells.start / self.per_file..cells.end.div_ceil(self.per_file)
+    }
+
     /// The cells that make `files`.
     pub fn of(self, files: Range<u32>) -> Range<u32> {
         files.start * self.per_file..files.end * self.per_file

@@ -125,6 +125,8 @@ pub struct OpenUpload {
 pub struct Payload {
     /// Its first bytes, if those lie in the store already. Only an [upload](super::Store::create_revocably) takes any.
     pub extents: Vec<Extent>,
+    /// Whether the write is refused if the store cannot copy those, since the writer has no memory to relay them.
+    pub is_only_copied: bool,
     /// The rest of its bytes, in order.
     pub chunks: Vec<Bytes>,
     /// Of all the bytes, for the store to check.
@@ -213,6 +215,7 @@ impl Payload {
     pub fn new(chunks: Vec<Bytes>, crc32: u32) -> Self {
         Self {
             extents: Vec::new(),
+            is_only_copied: false,
             chunks,
             crc32,
             crc64: None,

@@ -17,10 +17,13 @@ def _job(trial: Trial, faults: str = "") -> Job:
 
 
 def _was_joined(trial: Trial, job: Job) -> None:
-    trial.struck["joined"] += bool(job.history().stored(PIECES))
+    history = job.history()
+    makers = filter(None, (history.invocation_of(it.request) for it in history.stored(JOINED)))
+    trial.struck["joined"] += bool(history.stored(PIECES))
+    trial.struck["joined-by-merger"] += sum("merge" in it["request"]["work"] for it in makers)
 
 
-@scenario(repeats=4, needs="joined")
+@scenario(repeats=4, needs="joined-by-merger")
 def joins_outlast_twins_and_late_writes(trial: Trial) -> None:
     job = _job(trial, "--kill 10% --invoke-twice 30% --pause 10% --pause-for 4s")
     late = "--stall 5% --slow-ack 10% --lost-reply 10% --error-in-200 10% --slow-down 10% --stall-time 3s"

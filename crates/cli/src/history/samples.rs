@@ -22,6 +22,7 @@ pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> AttemptEntry {
         start_s,
         end_s,
         first_cell: 0,
+        per_file: 0,
         cells: 5,
         done: 5,
         reason: Reason::First,

@@ -196,6 +196,7 @@ impl Attempt {
             pass: 0,
             step: 0,
             first_cell: 0,
+            per_file: 0,
             cells: 0,
             reason: Default::default(),
             memory_bytes: 0,

@@ -68,11 +68,13 @@ impl Remakes {
             let mut begun = BTreeSet::new();
             for entry in table.entries_of(session) {
                 first_numbers.entry(session).or_insert(entry.ticket);
-                if !entry.kind.is_bulk() || usize::from(entry.pass) + 1 != passes {
+                if !entry.makes_parts(passes) {
                     continue;
                 }
-                let is_fresh = matches!(entry.reason, Reason::First | Reason::Repair);
-                for cell in entry.first_cell..entry.first_cell.saturating_add(entry.cells) {
+                // Neighbouring mergers share a file, and one that repairs a piece joins none.
+                let is_fresh =
+                    matches!(entry.reason, Reason::First | Reason::Repair) && entry.per_file == 0;
+                for cell in entry.parts() {
                     if begun.insert(cell) || is_fresh {
                         // A repair shows an earlier start, even one that has left no row.
                         let count = 1 + usize::from(entry.reason == Reason::Repair);

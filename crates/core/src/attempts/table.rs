@@ -451,7 +451,7 @@ impl AttemptTable {
             .chain(self.open.values().map(|it| &it.entry));
         let passes = entries
             .filter(|it| it.kind.is_bulk())
-            .map(|it| usize::from(it.pass) + 1);
+            .map(|it| usize::from(it.pass) + 1 + usize::from(it.per_file > 0));
         passes.max().unwrap_or(0)
     }
 

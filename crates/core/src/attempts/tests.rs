@@ -26,6 +26,7 @@ pub fn launch(ticket: u64, cells: u32) -> Launch {
         pass: 1,
         step: 2,
         first_cell: 0,
+        per_file: 0,
         cells,
         reason: Reason::First,
         memory_bytes: 1 << 30,

@@ -313,6 +313,9 @@ pub struct Launch {
     pub step: u32,
     /// The first of its cells.
     pub first_cell: u32,
+    /// How many of its cells make a file, if it joins those too. Otherwise 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub per_file: u32,
     /// How many cells it was given.
     pub cells: u32,
     /// Why it was started.
@@ -389,6 +392,9 @@ pub struct AttemptEntry {
     /// The first of its cells.
     #[serde(default)]
     pub first_cell: u32,
+    /// How many of its cells make a file, if it joins those too. Otherwise 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub per_file: u32,
     /// How many cells it was given.
     pub cells: u32,
     /// Why it was started.
@@ -506,6 +512,7 @@ impl From<Launch> for AttemptEntry {
             pass: launch.pass,
             step: launch.step,
             first_cell: launch.first_cell,
+            per_file: launch.per_file,
             cells: launch.cells,
             reason: launch.reason,
             memory_bytes: launch.memory_bytes,
@@ -533,6 +540,17 @@ impl From<Launch> for AttemptEntry {
 }
 
 impl AttemptEntry {
+    /// Whether it may have stored files of the result, in a job of so many `passes`.
+    pub fn makes_parts(&self, passes: usize) -> bool {
+        self.kind.is_bulk() && (self.per_file > 0 || usize::from(self.pass) + 1 == passes)
+    }
+
+    /// The numbers of those.
+    pub fn parts(&self) -> std::ops::Range<u32> {
+        let cells = self.first_cell..self.first_cell.saturating_add(self.cells);
+        crate::task::Pieces::new(self.per_file.max(1)).files_of(cells)
+    }
+
     /// The time from its invocation to its end.
     pub fn seconds(&self) -> f64 {
         f64::from(self.end_s - self.start_s).max(0.0)

@@ -13,7 +13,7 @@ const WRITE_USE: f64 = 0.8;
 /// The writes of a worker besides its files': its records, and the upload for its checks.
 const SPAN_WRITES: f64 = 4.0;
 
-/// The step that follows a last merge into pieces.
+/// The step that follows a last merge into pieces. If the mergers join at once, it has next to nothing to do.
 pub(super) struct Joining {
     pub files: f64,
     pub seconds: f64,
@@ -52,6 +52,16 @@ impl Joining {
         let seconds = invocation_s(platform, pieces / workers, 0.0)
             + (PART_WRITES - 1.0) * platform.latency_s
             + working_s;
+        if plan.merges.last()?.joins_at_once {
+            let mut usage = Usage::default();
+            (usage.requests.get, usage.requests.delete) = ((pieces + files) as u64, pieces as u64);
+            return Some(Self {
+                files,
+                seconds: 0.0,
+                usage,
+                speed,
+            });
+        }
         let mut usage = Usage {
             invocations: workers as u64,
             ..Usage::default()

@@ -28,6 +28,8 @@ pub struct PassProgress {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
+    /// For the pieces that it [gathers](Step::gathers).
+    Waiting,
     Open,
     Claimed,
     Done,
@@ -153,7 +155,42 @@ impl Board {
         for (step, cell) in stored.into_iter().chain(audits) {
             self.cells[step].set(cell, State::Done);
         }
+        if let Some(join) = self.gatherer() {
+            self.regather(join, 0..self.steps[join].cells);
+        }
         self.refresh();
+    }
+
+    /// The step that joins the files which its merge has not.
+    pub fn gatherer(&self) -> Option<StepId> {
+        let last = self.steps.iter().rposition(|it| it.kind.is_bulk())?;
+        self.steps[last].gathers().map(|_| last)
+    }
+
+    /// Opens the files whose pieces are all done, and closes the others, after a change to `cells` of `step`.
+    fn regather(&mut self, step: StepId, cells: Range<u32>) {
+        let Some(pieces) = self.steps[step].pieces else {
+            return;
+        };
+        let join = self.gatherer().expect("a join follows such a merge");
+        let merge = self.steps[join].needs[0];
+        let files = if step == join {
+            cells
+        } else {
+            pieces.files_of(cells)
+        };
+        for file in files {
+            let is_done = |cell: u32| self.cells[merge].states[cell as usize] == State::Done;
+            match (
+                self.cells[join].states[file as usize],
+                pieces.of(file..file + 1).all(is_done),
+            ) {
+                (State::Waiting, true) => self.cells[join].set(file, State::Open),
+                (State::Open, false) => self.cells[join].set(file, State::Waiting),
+                _ => {}
+            }
+        }
+        self.requeue(join);
     }
 
     pub fn steps(&self) -> &[Step] {
@@ -309,14 +346,17 @@ impl Board {
             }
             cells.set(cell, State::Open);
         }
+        self.regather(span.step, span.cells.clone());
         self.requeue(span.step);
     }
 
     /// Returns whether any of them is news.
     pub fn mark_done(&mut self, now: Duration, step: StepId, done: &[u32]) -> bool {
         let before = self.cells[step].done;
-        for &cell in done.iter().filter(|&&cell| cell < self.steps[step].cells) {
+        let count = self.steps[step].cells;
+        for &cell in done.iter().filter(|&&cell| cell < count) {
             self.cells[step].set(cell, State::Done);
+            self.regather(step, cell..cell + 1);
             if let Some(repaired) = self.repairs.get_mut(&(step, cell)) {
                 repaired.get_or_insert(now);
             }
@@ -342,6 +382,7 @@ impl Board {
         self.repairs.insert((step, cell), None);
         self.completed.retain(|&it| it != step);
         self.cells[step].set(cell, State::Open);
+        self.regather(step, cell..cell + 1);
         self.requeue(step);
         self.refresh();
         true
@@ -429,15 +470,15 @@ impl Board {
         }
     }
 
-    /// Whether all that `step` reads is stored.
+    /// Whether all that the open cells of `step` read is stored.
     fn is_supplied(&self, step: &Step) -> bool {
-        (step.needs.iter()).all(|&need| self.cells[need].is_complete())
+        step.gathers().is_some() || (step.needs.iter()).all(|&need| self.cells[need].is_complete())
     }
 
     /// Puts `id` in its place among the ready steps, or takes it out, after its cells have changed.
     fn requeue(&mut self, id: StepId) {
         let (step, cells) = (&self.steps[id], &self.cells[id]);
-        let first_try = if step.kind.is_bulk() {
+        let first_try = if step.kind.is_bulk() && step.gathers().is_none() {
             Urgency::Usual
         } else {
             Urgency::Brief
@@ -496,6 +537,31 @@ impl Board {
 mod tests {
     use super::super::testing::merge;
     use super::*;
+
+    #[test]
+    fn a_file_is_handed_out_only_while_its_pieces_are_done_and_it_is_not() {
+        let pieces = Some(crate::task::Pieces::new(2));
+        let join = Step {
+            pieces,
+            needs: vec![0],
+            ..Step::new(Kind::Join, 3, 1)
+        };
+        let mut board = Board::new(vec![Step { pieces, ..merge(6) }, join], [(0, 2)], true);
+        let joins = |board: &Board| board.ready().any(|it| it == (1, true));
+        board.mark_done(Duration::ZERO, 1, &[0]);
+        board.mark_done(Duration::ZERO, 0, &[0, 1, 4]);
+        assert!(!joins(&board));
+        board.mark_done(Duration::ZERO, 0, &[3]);
+        assert!(joins(&board));
+        let span = board.claim(1, 3.0, 0.0).span;
+        assert_eq!(span.cells, 1..2);
+        board.handle_damage(0, 2, Duration::ZERO);
+        board.unclaim(&span, Some(Reason::Retry));
+        assert!(!joins(&board));
+        board.mark_done(Duration::ZERO, 0, &[2]);
+        assert!(joins(&board));
+        board.assert_invariants();
+    }
 
     #[test]
     fn a_span_stretches_a_little_to_leave_no_scrap() {

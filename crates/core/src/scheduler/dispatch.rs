@@ -84,6 +84,7 @@ impl Scheduler<'_> {
             pass: step.pass,
             step: span.step as u32,
             first_cell: span.cells.start,
+            per_file: step.joins().map_or(0, |it| it.per_file),
             cells: span.count(),
             reason,
             memory_bytes: planned + spare,

@@ -245,6 +245,11 @@ impl Scheduler<'_> {
             let verdict = self.repair(series, cell, started, &error);
             self.stop_on(verdict.map(drop));
         }
+        if let Some(join) =
+            (self.board.steps()[span.step].joins()).and_then(|_| self.board.gatherer())
+        {
+            self.mark_done_before(join, &Vec::from_iter(report.checked_parts()), false, outage);
+        }
         self.mark_done_before(span.step, &report.done, has_replaced, outage);
         if report.phase == Phase::Ended {
             let stop = report.stop.clone().unwrap_or(Stop::Yield);

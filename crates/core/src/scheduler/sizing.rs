@@ -88,7 +88,8 @@ impl Sizing {
             }
         }
         let expected = |number: usize| outlook.get(number).copied().unwrap_or_default();
-        let last = planned.len().saturating_sub(1);
+        let joins = steps.iter().any(|step| step.kind == Kind::Join);
+        let last = planned.len().saturating_sub(1 + usize::from(joins));
         self.passes.clear();
         for (number, pass) in planned.iter().enumerate() {
             let mut reads_after = 0.0;

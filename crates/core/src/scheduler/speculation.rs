@@ -75,6 +75,7 @@ impl Speculation {
         let taken = report.elapsed.saturating_sub(excused);
         let allowed = usual.mul_f64(self.tolerance(speeds.basis(step)))
             + speeds.lead_time(step)
+            + speeds.joining_time(step)
             + self.tuning.jitter;
         if taken <= self.extended(allowed, attempt.slow_tries) {
             return false;
@@ -110,7 +111,7 @@ impl Speculation {
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = self.tuning.least_overdue + speeds.span_time(step, 1) / 2 + unseen / 8;
-        now > end + self.extended(slack, attempt.slow_tries)
+        now > end + speeds.joining_time(step) + self.extended(slack, attempt.slow_tries)
     }
 
     /// Takes in that a record has come, with this `lateness`.

@@ -12,6 +12,7 @@ use super::{Ticket, Tuning};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::{Kind, Span, Step};
+use crate::task::Pieces;
 use crate::tuning::{UPLOADS_AT_ONCE, stream_lag_bytes};
 
 /// What an estimate rests on.
@@ -109,6 +110,16 @@ impl Speeds {
         // The outcome, the cuts, the last upload and the last record, and 32 openings at a time.
         let round_trips = 4.0 + f64::from(step.opens) / 32.0;
         Duration::from_secs_f64(self.platform.invoke_s + self.platform.latency_s * round_trips)
+    }
+
+    /// How long a merger of `step` waits after its last cell, for the join and the check of a file.
+    pub fn joining_time(&self, step: &Step) -> Duration {
+        let piece_bytes = step.cell_bytes as f64;
+        let waiting_s = |it: Pieces| {
+            self.platform
+                .joining_s(piece_bytes, piece_bytes * f64::from(it.per_file))
+        };
+        Duration::from_secs_f64(step.joins().map_or(0.0, waiting_s))
     }
 
     /// How long a span of `step` whose cells take `time` waits for its slowest stream.

@@ -49,6 +49,7 @@ pub fn job() -> Job {
     let merge = MergePass {
         file_bytes: None,
         join_speed: None,
+        joins_at_once: false,
         memory_bytes: None,
         shards: 0,
         fan_in: 2,
@@ -116,6 +117,7 @@ pub fn session() -> Session {
         ticket: 0,
         step: 0,
         first_cell: 0,
+        per_file: 0,
         memory_bytes: 0,
         lease_s: 0.0,
         keeps_record: true,

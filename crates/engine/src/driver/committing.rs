@@ -175,7 +175,7 @@ impl<'a> Committer<'a> {
             comparison: open.comparison.as_ref(),
             ledger,
             parts,
-            passes: job.plan.passes(),
+            passes: job.plan.passes() + usize::from(job.plan.joins()),
             is_new: open.is_new,
             lacks_earlier_receipts: !open.is_new,
             inherits_findings: !open.is_new,

@@ -380,7 +380,7 @@ impl Output {
             let merge = steps[join].needs[0];
             let per_file = steps[merge].cells / steps[join].cells;
             let files = stored[join].iter().map(|&(_, file)| file..file + 1);
-            let pieces = files.flat_map(|file| Pieces { per_file }.of(file));
+            let pieces = files.flat_map(|file| Pieces::new(per_file).of(file));
             let pieces =
                 BTreeSet::from_iter(pieces.map(|it| (merge, it)).chain(stored[merge].clone()));
             stored[merge] = pieces.into_iter().collect();

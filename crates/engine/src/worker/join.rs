@@ -55,13 +55,7 @@ async fn join(
     number: u32,
     outbox: &Outbox,
 ) -> Result<(), Stop> {
-    let looks = pieces
-        .of(number..number + 1)
-        .map(|cell| pieces_of(invocation, cell));
-    let found: Vec<_> = stream::iter(Vec::from_iter(looks))
-        .buffered(READS_AT_ONCE)
-        .collect()
-        .await;
+    let found = look_for(invocation, pieces, number).await;
     for stop in found.iter().filter_map(|it| it.as_ref().err()) {
         if let Stop::Repair { series, cell, .. } = *stop {
             invocation.report().lost.insert((series, cell));
@@ -100,6 +94,30 @@ async fn join(
         outbox.send_files(number, files)?;
     }
     outbox.send_file_list(number, list)
+}
+
+/// The file `number` and its summary, unless any of its pieces is not there.
+pub(super) async fn whole_file(
+    invocation: &Invocation,
+    pieces: Pieces,
+    number: u32,
+) -> Result<(Summary, Payload), Stop> {
+    let found = look_for(invocation, pieces, number).await.into_iter();
+    let stored = Vec::from_iter(found.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
+    let (summary, mut payload) = file_of(invocation, &stored).await?;
+    label(number, &summary, &mut payload);
+    Ok((summary, payload))
+}
+
+/// What each cell of the file `number` has stored.
+async fn look_for(
+    invocation: &Invocation,
+    pieces: Pieces,
+    number: u32,
+) -> Vec<Result<Vec<Stored>, Stop>> {
+    let cells = pieces.of(number..number + 1);
+    let looks = Vec::from_iter(cells.map(|cell| pieces_of(invocation, cell)));
+    stream::iter(looks).buffered(READS_AT_ONCE).collect().await
 }
 
 /// The runs of `pieces` that are of one partition. A piece with no records goes with a neighbour.

@@ -49,6 +49,10 @@ impl Pending<'_> {
         let send = async {
             match self.copy_all().await? {
                 Some(copied) => self.send_after(copied).await,
+                None if self.payload.is_only_copied => Err(StoreError::Refused(
+                    self.store.url(self.name),
+                    "the store has not copied its pieces".to_owned(),
+                )),
                 None => self.relay_all().await,
             }
         };

@@ -7,14 +7,13 @@ use std::ops::Range;
 use skysort_core::budget::Budget;
 use skysort_core::commit::{CommitTask, Finding, Publishing, Tallied};
 use skysort_core::formats::manifest::{Expected, Hashed, KEY_BYTES};
-use skysort_core::formats::session::AttemptEntry;
 use skysort_core::platform::Platform;
 use skysort_core::report::Report;
 use skysort_core::step::{Kind, Span, Step, StepId};
 use skysort_core::task::{Stop, Work};
 use tokio::time::Instant;
 
-use super::tallying::{MOST_READ_ASIDE, has_receipts};
+use super::tallying::MOST_READ_ASIDE;
 use super::{Committer, MAX_REPAIRS};
 use crate::commit::{Draft, Joined, NOT_AS_COMMITTED, Sheets, Tally};
 use crate::driver::relay::{Shift, Tallies};
@@ -321,11 +320,8 @@ impl Committer<'_> {
 
     /// The records of the attempts that were to make any of `cells`.
     fn records_of(&self, cells: &Range<u32>) -> Vec<String> {
-        let overlaps = |it: &AttemptEntry| {
-            it.first_cell < cells.end && cells.start < it.first_cell.saturating_add(it.cells)
-        };
-        let has_receipts = has_receipts(self.passes);
-        (self.ledger).record_names(|it| it.kind.is_bulk() && has_receipts(it) && overlaps(it))
+        let overlaps = |parts: Range<u32>| parts.start < cells.end && cells.start < parts.end;
+        (self.ledger).record_names(|it| it.makes_parts(self.passes) && overlaps(it.parts()))
     }
 
     /// The memory that a worker needs to hold so many `parts`.

@@ -113,9 +113,7 @@ impl Workflow for Inspecting<'_, '_> {
 
     fn handle_report(&mut self, step: StepId, report: &Report) {
         if self.lot(step).is_none() {
-            self.seen
-                .extend(report.receipts.iter().map(|(cell, _)| *cell));
-            self.seen.extend(report.recorded.iter().cloned().flatten());
+            self.seen.extend(report.checked_parts());
             self.note_done(step, &report.done);
             self.stages.handle_report(step, report);
         }

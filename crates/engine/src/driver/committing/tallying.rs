@@ -137,8 +137,7 @@ impl Committer<'_> {
         let has_receipts = has_receipts(table.passes());
         let may_have_read = |it: &AttemptEntry| match it.kind {
             Kind::Tally => !remade.is_empty(),
-            _ => (remade.range(it.first_cell..).next())
-                .is_some_and(|at| at - it.first_cell < it.cells),
+            _ => remade.range(it.parts()).next().is_some(),
         };
         let mut tickets = table.tickets(|it| has_receipts(it) && may_have_read(it));
         let sessions = self.ledger.recorder.sessions();
@@ -311,5 +310,5 @@ impl Committer<'_> {
 
 /// Whether the record of an attempt can hold receipts, in a job of so many `passes`.
 pub(super) fn has_receipts(passes: usize) -> impl Fn(&AttemptEntry) -> bool {
-    move |it| usize::from(it.pass) + 1 == passes && (it.kind.is_bulk() || it.kind == Kind::Tally)
+    move |it| it.makes_parts(passes) || it.kind == Kind::Tally && usize::from(it.pass) + 1 == passes
 }

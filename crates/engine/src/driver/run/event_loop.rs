@@ -358,8 +358,9 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let destinations = self.destinations.range(span.cells.clone());
         let makes_parts = step.series == Some(Series::Parts);
         let destinations = destinations.filter(|_| makes_parts);
-        let keeps_receipts =
-            makes_parts && !replace && is_sooner_on_a_worker(&self.fleet.platform, step.cells);
+        let files = step.joins().map(|it| step.cells / it.per_file);
+        let keeps_receipts = (files.or(makes_parts.then_some(step.cells)))
+            .is_some_and(|parts| !replace && is_sooner_on_a_worker(&self.fleet.platform, parts));
         let patience = self.scheduler.workers_patience();
         let task = Task {
             allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
