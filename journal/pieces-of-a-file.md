@@ -65,10 +65,27 @@ The shared upload is the cheapest. An emulation of its requests gave $4.56 for $
 | --- | --- | --- |
 | 66 MB, the default | 14.5 | 0.33 |
 | 1 GB, joined, at first | 28.6 | 0.51 |
-| 1 GB, joined | 17.7 | 0.45 |
+| 1 GB, joined after the merge | 17.7 | 0.45 |
+| 1 GB, joined at once by any merger that finds all the pieces | 21.0 | 0.45 |
+| 1 GB, joined at once by the merger of the first piece | 20.8 | 0.34 |
 
 The wrong guess in the second row was that a joined file could be checked as a part is. The joins' copies met the bucket's limit on writes, and a worker that has just been refused reads its part in place of copying it.
 For a gigabyte that takes 13 s. A joiner now tries its copy again.
+
+In the fourth row the mergers ended together, and 490 of them joined 200 files. The last two rows also have another plan, with 768 workers for 1,329 and more pieces.
+That forecast spread the copies over the pass. But every span ends with a file's writes, all in OUTPUT's bucket, and the forecast now counts that queue. The rows were not run again with it.
+
+### By default?
+
+The planner was made to join every eight cells, unasked. `--size 10TB --keys clickstream --kill 1% --slow 1%`, one seed (simulated):
+
+| files | seconds | dollars | writes |
+| --- | --- | --- | --- |
+| 222 MB, whole | 168.8 | 5.50 | 305,766 |
+| 1.19 GB, joined at once | 178.3 | 4.98 | 289,790 |
+
+That is 9% cheaper and 6% slower, which the planner's own weights call a loss. So files are joined only if `--file-size` asks for it.
+The saving is in smaller workers more than in writes. The loss is at the end, where 2,000 workers have ten writes each for a bucket that takes 3,500 a second (reasoned).
 
 ## Copies after a refused write
 

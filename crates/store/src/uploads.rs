@@ -220,9 +220,22 @@ impl Store {
         name: &str,
         passed: Option<&OpenUpload>,
     ) -> Result<(Vec<OpenUpload>, bool)> {
-        let list = || stripe.unless_deleted(stripe.backend.uploads(name, passed));
+        // That a job's copies may not be listed says nothing of their bucket, and is not worth a wait.
+        let settle = |listed| match listed {
+            Err(Fault::Denied(cause) | Fault::Refused(cause)) if self.stripes.has_homes(name) => {
+                Ok(Err(cause))
+            }
+            listed => listed.map(Ok),
+        };
+        let list = || {
+            stripe
+                .unless_deleted(stripe.backend.uploads(name, passed))
+                .map(settle)
+                .boxed()
+        };
         let (backoff, url) = (self.deletion_backoff(name), || stripe.url(name));
-        (self.policy()).run_with(backoff, Op::List, url, list).await
+        let listed = self.policy().run_with(backoff, Op::List, url, list).await?;
+        listed.map_err(|cause| StoreError::Refused(url(), cause))
     }
 
     /// Aborts each upload that `is_chosen`, among those that are called `name`, or with no name among all.
