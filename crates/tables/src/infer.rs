@@ -293,7 +293,6 @@ fn infer_mixed(
         .retain(|name| stored.table.pruning.contains(name));
 
     table.schema.local_times = stored.table.schema.local_times;
-    table.schema.strings = stored.table.schema.strings;
     table.schema.dropped_from_strings = stored.table.schema.dropped_from_strings;
     let [text_bytes, stored_bytes] =
         [&of_text, &of_parquet].map(|it| it.iter().map(|it| it.file_bytes as f64).sum::<f64>());

@@ -41,13 +41,10 @@ pub struct Schema {
     /// The columns of delimited text that some of its files lack.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sparse_columns: Vec<String>,
-    /// The columns and nested fields of a Parquet input that are strings only because a conversion found no other type
-    /// for them. A key among them is [`Source::Converted`].
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub strings: Vec<String>,
-    /// Whether no other column of the result is such. Otherwise any of its strings may be.
+    /// Whether the input is Parquet that never was text, as far as the manifests of the results in it tell. Otherwise a
+    /// conversion may have chosen the result's strings, and a later key among them is [`Source::Converted`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub has_all_strings: bool,
+    pub is_declared: bool,
     /// The fields to drop that a result in the input has dropped from objects before it stored those as strings, under the
     /// job in its parts' names.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

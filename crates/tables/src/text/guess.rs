@@ -174,15 +174,9 @@ pub fn guess_types(
 
 /// The type of the key `name` of `table` if no sampled row has a value in it.
 fn assumed(table: &Table, listing: &Listing, name: &String) -> ColumnType {
-    // A conversion stores nulls as strings for want of a type.
-    let beside = listing
-        .beside
-        .as_ref()
-        .filter(|it| !it.schema.strings.contains(name));
-    match beside
-        .and_then(|it| it.pin(name))
-        .filter(|it| it.source == Source::Assumed)
-    {
+    let beside = listing.beside.as_ref().and_then(|it| it.pin(name));
+    // A conversion stores nulls as strings for want of a type, so only other writers' count.
+    match beside.filter(|it| it.source == Source::Assumed) {
         Some(declared) if declared.key_type() != KeyType::Number => declared.column_type,
         // Text that lacks the column widens no floats.
         _ if table.dialect.iter().any(|it| !it.names.contains(name)) => ColumnType::Float,

@@ -19,6 +19,12 @@ struct Notes {
     /// The names of the keys whose types came from the sample.
     #[serde(default)]
     key_types: Vec<String>,
+    /// The strings of a Parquet input that a conversion had chosen.
+    #[serde(default)]
+    strings: Vec<String>,
+    /// Whether it had no others of that kind. Releases up to 0.6.0 did not tell.
+    #[serde(default)]
+    has_all_strings: bool,
     #[serde(flatten)]
     schema: Schema,
     #[serde(flatten)]
@@ -50,6 +56,7 @@ pub fn read<'de, D: Deserializer<'de>>(stored: D) -> Result<Option<Cow<'static, 
                 .pins
                 .extend(evidence.resolve(table.path(&key.name)));
         }
+        notes.schema.is_declared = notes.has_all_strings && notes.strings.is_empty();
         (*table.schema, *table.doubts) = (notes.schema, notes.doubts);
     }
     Ok(Some(Cow::Owned(table)))

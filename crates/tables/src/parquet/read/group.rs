@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use skysort_core::records::{Pen, Row};
-use skysort_core::table::Table;
+use skysort_core::table::{Pin, Source, Table};
 
 use super::column::{Column, too_large};
 use super::entries::{Batch, Entries, Paged};
@@ -276,9 +276,9 @@ impl GroupReader<'_> {
             }
         }
         for (key, column) in self.layout.keys.iter().enumerate() {
-            let is_folder = column.index >= Some(batches.len() - self.constants.len());
-            let is_guess = is_folder || self.table.schema.strings.contains(&column.key.name);
-            if !is_guess || !counter.counts(key) {
+            // Strings are as their writer declared them, though the sample may have had only nulls.
+            let is_declared = |it: &Pin| it.source == Source::Assumed;
+            if !counter.counts(key) || self.table.pin(&column.key.name).is_some_and(is_declared) {
                 continue;
             }
             for &index in &kept {
