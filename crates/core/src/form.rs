@@ -1,13 +1,11 @@
 //! How a job's records are read from its input and written to its result.
 
-use std::borrow::Cow;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::facts::Census;
-use crate::formats::legacy;
 use crate::names::{JobId, PART, Series};
 use crate::records::{Fixed, Layout, RowEstimate};
+use crate::table::stored::{Plan, Whole};
 use crate::table::{Compression, Source, Table};
 
 /// How a job's records are read and written. The survey settles it once, and the job's record, each
@@ -174,17 +172,16 @@ impl Default for Form {
 
 /// A form as it is stored. `L` has its layout.
 #[derive(Serialize, Deserialize)]
-struct Stored<'a, L> {
+struct Stored<L> {
     #[serde(flatten)]
     layout: L,
     #[serde(default, skip_serializing_if = "Compression::is_none")]
     compression: Compression,
-    #[serde(
-        default,
-        skip_serializing_if = "Option::is_none",
-        deserialize_with = "legacy::table::read"
-    )]
-    table: Option<Cow<'a, Table>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    table: Option<Whole>,
+    /// A manifest has the table's plan here, so that `table` is only its description.
+    #[serde(default, skip_serializing_if = "Plan::is_empty")]
+    plan: Plan,
 }
 
 /// A layout in a field of its own.
@@ -193,12 +190,13 @@ struct Nested {
     layout: Layout,
 }
 
-impl<'a, L> Stored<'a, L> {
-    fn new(form: &'a Form, wrap: fn(Layout) -> L) -> Self {
+impl<L> Stored<L> {
+    fn new(form: &Form, wrap: fn(Layout) -> L) -> Self {
         Self {
             layout: wrap(form.layout()),
             compression: form.compression(),
-            table: form.table().map(Cow::Borrowed),
+            table: form.table().cloned().map(Whole::from),
+            plan: Plan::default(),
         }
     }
 
@@ -207,8 +205,11 @@ impl<'a, L> Stored<'a, L> {
             (Layout::Fixed(fixed), None, compression @ (Compression::None | Compression::Zstd)) => {
                 Ok(Form::Fixed { fixed, compression })
             }
-            (Layout::Rows { rows }, Some(table), Compression::None) => {
-                Ok(Form::rows(rows, table.into_owned()))
+            (Layout::Rows { rows }, Some(mut table), Compression::None) => {
+                if !self.plan.is_empty() {
+                    table.plan = self.plan;
+                }
+                Ok(Form::rows(rows, table.into()))
             }
             (Layout::Fixed(_), None, _) | (Layout::Rows { .. }, Some(_), _) => {
                 Err(E::custom("its compression does not fit its format"))
@@ -237,7 +238,11 @@ pub(crate) mod flat {
     use super::{Deserialize, Deserializer, Form, Serialize, Serializer, Stored};
 
     pub fn serialize<S: Serializer>(form: &Form, serializer: S) -> Result<S::Ok, S::Error> {
-        Stored::new(form, identity).serialize(serializer)
+        let mut stored = Stored::new(form, identity);
+        if let Some(table) = &mut stored.table {
+            stored.plan = std::mem::take(&mut table.plan);
+        }
+        stored.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Form, D::Error> {

@@ -13,6 +13,7 @@ pub mod key;
 mod kind;
 mod partition;
 mod schema;
+pub(crate) mod stored;
 mod words;
 
 use std::borrow::Cow;
@@ -29,6 +30,7 @@ pub use self::folders::FolderColumn;
 pub use self::kind::ValueKind;
 pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
 pub use self::schema::{Evidence, Pin, Schema, Source};
+pub use self::stored::Description;
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,101 +160,78 @@ pub struct Key {
     pub descending: bool,
 }
 
-/// How the rows of one input are read and ordered, and how its result is written.
+/// How the rows of one input are read and ordered, and how its result is written. It is stored as a [`Description`],
+/// which every release reads, and a plan, which only its own does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "stored::Whole", into = "stored::Whole")]
 pub struct Table {
     /// The input's format.
     pub format: Format,
     /// The fields that are kept, if it is CSV or TSV.
     pub dialect: Option<Dialect>,
     /// All its fields, if those are not all kept.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub input_dialect: Option<Box<Dialect>>,
     /// Whether some of its files are Parquet, though its format is one of text.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_parquet: bool,
     /// What is done to each row.
-    #[serde(default, rename = "transform", skip_serializing_if = "Edits::is_empty")]
     pub edits: Box<Edits>,
     /// Where the input has each column that a key or an edit names, unless that is at the top level and
     /// by that very name.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub paths: BTreeMap<String, Vec<String>>,
     /// How many of the keys tell whether a row is a duplicate, if not all of them do.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unique_keys: Option<usize>,
     /// Whether the user said that they are in quotes where they need it. Then no backslash escapes
     /// the end of a line.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_quoted: bool,
     /// How many lines are left out at the start of each file that is no part of a result.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skip_lines: Option<NonZeroU32>,
     /// The columns that folders give. A dialect names these too.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folders: Vec<FolderColumn>,
     /// Whether the user asked for none of those.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub no_folder_columns: bool,
     /// How the parts of earlier results are written, where their own bytes do not tell. Each is
     /// under the job in its parts' names.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub parts: BTreeMap<String, Parts>,
     /// The words that are null only in the parts of earlier results of text, under the job in those parts' names.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub nulls_of_parts: BTreeMap<String, Vec<String>>,
     /// The columns to sort by.
     pub keys: Vec<Key>,
     /// The levels of the result's folders. They take their values from the first keys.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub partitions: Vec<Partition>,
     /// Whether files of Parquet have the columns that their folders give, as files of text always do.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_partition_columns: bool,
     /// The result's format.
     pub output: Format,
     /// The result's compression.
     pub compression: Compression,
     /// The types that the user gave columns of a Parquet result, which are spelt as in the input.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub types: Vec<GivenType>,
     /// The columns of the input, if that is a Parquet result with no rows, and so with no files.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub columns_of_no_rows: Vec<Column>,
     /// The Iceberg table whose columns the result is to have.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target: Option<Box<Target>>,
     /// The types of its sorted and filtered columns, and what else the sample showed of its columns.
-    #[serde(default, skip_serializing_if = "Schema::is_empty")]
     pub schema: Box<Schema>,
     /// What the sample left open about its dialect.
-    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
     pub doubts: Box<Doubts>,
     /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
     /// not read.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pruning: Vec<String>,
     /// What a user might not expect: the lines that are left out as a title, and the values for
     /// which a key may need a type.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
     /// For JSON that goes to Parquet, the text that stood before values, such as `,"id":`, and a number
     /// for where. Rows refer to these by their places. They affect no result.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leads: Vec<(u16, String)>,
     /// The size that the files of a Parquet result are to have. A sample cannot tell how many sorted rows make
     /// that, so sorters encode [specimens](crate::facts::Specimen).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_bytes: Option<u64>,
     /// The partitions that the table is to have. Until the sample has been read, only advice knows of them.
-    #[serde(skip)]
     pub unsettled_partitions: Vec<Partition>,
     /// Whether the files are [a result](Self::of_result). Its rows were accepted when they were
     /// sorted, so none is refused for looking like a mistake.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_result: bool,
     /// The [version](Self::ORDER_VERSION) of the order that its keys give.
-    #[serde(default)]
     pub order_version: u32,
 }
 

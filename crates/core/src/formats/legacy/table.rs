@@ -1,21 +1,12 @@
 //! The tables in the manifests and job records of releases up to 0.9.1.
 
-use std::borrow::Cow;
-
-use serde::{Deserialize, Deserializer};
+use serde::Deserialize;
 
 use crate::table::{ColumnType, Doubts, Evidence, KeyType, Schema, Table};
 
-#[derive(Deserialize)]
-struct Stored {
-    #[serde(flatten)]
-    table: Table,
-    guesses: Option<Notes>,
-}
-
 /// The notes of those releases that can still stop a merge. The others changed values, and are ignored.
 #[derive(Deserialize)]
-struct Notes {
+pub struct Notes {
     /// The names of the keys whose types came from the sample.
     #[serde(default)]
     key_types: Vec<String>,
@@ -31,33 +22,27 @@ struct Notes {
     doubts: Doubts,
 }
 
-/// Reads a table of any release.
-pub fn read<'de, D: Deserializer<'de>>(stored: D) -> Result<Option<Cow<'static, Table>>, D::Error> {
-    let Some(Stored { mut table, guesses }) = Deserialize::deserialize(stored)? else {
-        return Ok(None);
-    };
-    if let Some(mut notes) = guesses {
+impl Notes {
+    /// Gives `table` the schema and the doubts that these notes on it stand for.
+    pub fn add_to(self, table: &mut Table) {
+        (*table.schema, *table.doubts) = (self.schema, self.doubts);
+        table.schema.is_declared = self.has_all_strings && self.strings.is_empty();
         for key in table
             .keys
             .iter()
-            .filter(|it| notes.key_types.contains(&it.name))
+            .filter(|it| self.key_types.contains(&it.name))
         {
             let sampled = Some(match key.key_type {
                 KeyType::Text => ColumnType::Text,
                 KeyType::Number => ColumnType::Double,
                 KeyType::Timestamp => ColumnType::Timestamp,
             });
-            let evidence = Evidence {
+            let pin = Evidence {
                 sampled,
                 ..Evidence::default()
-            };
-            notes
-                .schema
-                .pins
-                .extend(evidence.resolve(table.path(&key.name)));
+            }
+            .resolve(table.path(&key.name));
+            table.schema.pins.extend(pin);
         }
-        notes.schema.is_declared = notes.has_all_strings && notes.strings.is_empty();
-        (*table.schema, *table.doubts) = (notes.schema, notes.doubts);
     }
-    Ok(Some(Cow::Owned(table)))
 }
