@@ -4,7 +4,7 @@
 
 The feeds are those of `table_feeds.py`. Each is sorted by one of its columns, and half are filtered by another. Either
 the weeks are converted one by one and then merged, or each week's text joins the result of those before it.
-A refusal counts as passed if the first `--type` or key's type that it names lets the command go on.
+A refusal counts as passed if the first `--type`, key's type or `--max-bad-rows` that it names lets the command go on.
 """
 
 import argparse
@@ -53,10 +53,13 @@ def merge_all(program: str, seed: int) -> tuple[list[str], list[dict[str, Any]] 
                 if done.returncode == 0:
                     break
                 refusals.append(done.stderr[done.stderr.find("error:") :].replace(folder, ""))
-                way = re.search(r"--type '([^']*)'|--by (\w+:\w+)", refusals[-1])
+                way = re.search(r"--type '([^']*)'|--by (\w+:\w+)|--max-bad-rows", refusals[-1])
                 if not way or tries == 2:
                     return refusals, None
-                given = [*given, f"--type={way[1]}"] if way[1] else [f"--by={way[2]},id", *given[1:]]
+                if way[2]:
+                    given[0] = f"--by={way[2]},id"
+                else:
+                    given.append(f"--type={way[1]}" if way[1] else "--max-bad-rows=1")
         parts = sorted(Path(folder, "all").glob("part-*"))
         return refusals, [row for part in parts for row in pq.ParquetFile(part).read().to_pylist()]
 

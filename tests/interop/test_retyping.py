@@ -46,6 +46,19 @@ def test_a_converted_week_of_words_joins_numbers_as_nulls_if_asked(place):
         assert [it["x"] for it in rows] == [9, 10, None]
 
 
+@pytest.mark.parametrize(
+    ("first", "given", "merged"),
+    [(7, "int64", [7, 8, 9, None]), ("a", "text", ["a", "8", "9", ""])],
+)
+def test_a_week_that_was_left_as_json_joins_the_others(place, first, given, merged):
+    place.put("0/a.jsonl", [{"id": 0, "x": first}])
+    place.put("1/a.jsonl", [{"id": n, "x": it} for n, it in enumerate([8, "9", ""], 1)])
+    for week in "01":
+        place.sort("--by id --to parquet", inputs=[f"in/{week}"], output=week)
+    assert f"--type 'x={given}' to read" in place.refusal("--by id", inputs=["0", "1"])
+    assert place.table(f"{TYPED} x={given}", inputs=["0", "1"])["x"].to_pylist() == merged
+
+
 def test_integers_join_strings_as_text(place):
     place.put("a.parquet", {"id": [1, 2, 3], "x": pa.array([-7, 10, None], pa.int16())})
     place.put("b.parquet", {"id": [4], "x": pa.array([2**64 - 1], pa.uint64())})

@@ -186,8 +186,13 @@ fn way_on(a: &Type, b: &Type, is_result: bool) -> Option<String> {
             .and_then(|(a, b)| a.widen(b))
             .unwrap_or(ColumnType::Text),
     };
-    let is_string = |it: &Type| logical(it) == Some(LogicalType::String);
-    if shared != ColumnType::Text && (is_string(&ours) || is_string(&theirs)) {
+    let is_string =
+        |it: &Type| matches!(logical(it), Some(LogicalType::String | LogicalType::Json));
+    let strings = [&ours, &theirs]
+        .into_iter()
+        .filter(|it| is_string(it))
+        .count();
+    if strings == 2 || strings == 1 && shared != ColumnType::Text {
         let or_text = match shared {
             ColumnType::Int64 => format!(
                 ", or {} to write the integers as strings",

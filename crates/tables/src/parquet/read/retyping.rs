@@ -2,6 +2,7 @@
 //!
 //! It happens as a file is read, so keys, the condition and the result all see only the new type.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use parquet::basic::{LogicalType, Repetition};
@@ -18,6 +19,7 @@ use crate::parquet::folders::{Typed, column_of_type};
 use crate::parquet::meaning::{Meaning, column_type, logical, sign_extended};
 use crate::parquet::schema::Schema;
 use crate::parquet::union::rebuild_as;
+use crate::text::json;
 use crate::types::{Types, given, value};
 
 /// A top-level column of one file that is stored in another type than it was given.
@@ -30,12 +32,13 @@ pub(super) struct Retyped {
     example: &'static str,
 }
 
-/// Whether `--type` turns the values of `field` into the `given` type: strings into figures, integers into strings, and
-/// any of those numbers into doubles that they hold exactly.
+/// Whether `--type` turns the values of `field` into the `given` type: strings and JSON into any other, integers into
+/// strings, and integers and floats into doubles.
 pub(super) fn is_retyped(table: &Table, field: &Type, given: ColumnType) -> bool {
     let is_integer = matches!(logical(field), None | Some(LogicalType::Integer(_)));
     match (column_type(field), given) {
         (_, ColumnType::Json) | (Some(ColumnType::Text), ColumnType::Text) => false,
+        (Some(ColumnType::Json), _) => true,
         (Some(ColumnType::Text), _) => logical(field) == Some(LogicalType::String),
         (Some(ColumnType::Int64), ColumnType::Text) => is_integer,
         // An Iceberg table widens them to its own type.
@@ -115,6 +118,17 @@ impl Retyped {
         )?)?)
     }
 
+    /// The text of a `stored` string or value of JSON, unless it is a null in the new type.
+    fn text<'a>(&self, stored: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let text = match (column_type(&self.stored), stored.trim_ascii()) {
+            (Some(ColumnType::Json), b"null") => return None,
+            (Some(ColumnType::Json), string @ [b'"', .., b'"']) => json::unescape(string),
+            _ => stored.into(),
+        };
+        let is_null = text.is_empty() || value::is_null_word(&text);
+        (self.given.column_type == ColumnType::Text || !is_null).then_some(text)
+    }
+
     /// The new datums of the `stored` ones, which are of this `leaf`. One that does not fit becomes a null, and `misfits`
     /// then has its fault, under its row and this leaf.
     pub fn convert(
@@ -124,10 +138,12 @@ impl Retyped {
         misfits: &mut BTreeMap<(usize, usize), Fault>,
     ) -> Result<Pieces> {
         let (mut typed, mut datums) = (self.typed()?, Pieces::default());
-        let (cast, meaning) = (
+        let (mut cast, meaning) = (
             Cast::new(&self.stored, &typed.field),
             Meaning::of(&self.stored),
         );
+        // A cast would leave JSON's strings in their quotes.
+        cast.take_if(|_| meaning == Meaning::Bytes);
         let GivenType { name, column_type } = &self.given;
         for index in 0..stored.spans.len() {
             let out = &mut datums.bytes;
@@ -145,9 +161,9 @@ impl Retyped {
                     Leaf::TOP_LEVEL.put_bytes(digits.as_bytes(), out);
                     Ok(())
                 }
-                Entry::Value(text) if !text.is_empty() && !value::is_null_word(text) => {
-                    let fits = given::fitting(*column_type, text, false) != Types::NONE;
-                    let text = String::from_utf8_lossy(text);
+                Entry::Value(stored) if let Some(text) = self.text(stored) => {
+                    let fits = given::fitting(*column_type, &text, false) != Types::NONE;
+                    let text = String::from_utf8_lossy(&text);
                     let datum = fits.then(|| typed.datum(Some(&text)).ok()).flatten();
                     datum
                         .map(|it| out.extend(it))
