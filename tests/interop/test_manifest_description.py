@@ -1,4 +1,4 @@
-"""A manifest's `table` describes the result. How the input was read is in `plan`, which no reader of the result needs."""
+"""A manifest's `table` describes the result. How the input was read is in `plan`, which no reader of it needs."""
 
 import json
 import shutil

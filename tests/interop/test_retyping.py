@@ -2,7 +2,7 @@
 
 import re
 import shlex
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import pandas as pd
@@ -57,6 +57,19 @@ def test_a_week_that_was_left_as_json_joins_the_others(place, first, given, merg
         place.sort("--by id --to parquet", inputs=[f"in/{week}"], output=week)
     assert f"--type 'x={given}' to read" in place.refusal("--by id", inputs=["0", "1"])
     assert place.table(f"{TYPED} x={given}", inputs=["0", "1"])["x"].to_pylist() == merged
+
+
+def test_a_column_of_no_type_and_a_word_that_is_named_are_nulls_in_any_type(place):
+    for name, value in enumerate([7, "-", None]):
+        place.put(f"{name}.parquet", {"id": [name], "x": [value]})
+    assert place.table(f"{TYPED} x=int64 --null -")["x"].to_pylist() == [7, None, None]
+
+
+def test_dates_become_timestamps_and_durations_keep_their_unit(place):
+    place.put("a.parquet", {"id": [1], "day": [date(2026, 3, 1)], "took": [timedelta(1)]})
+    for given in ("text", "double"):
+        assert "`took`" in place.refusal(f"{TYPED} took={given}")
+    assert place.table(f"{TYPED} day=timestamp")["day"].to_pylist() == [datetime(2026, 3, 1)]
 
 
 def test_integers_join_strings_as_text(place):

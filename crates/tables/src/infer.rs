@@ -155,9 +155,13 @@ fn infer_as_asked(
         )));
     }
     // The one weekly command of a table may meet either format.
-    if *format == Format::Parquet && !request.edits.nulls.is_empty() && request.target.is_none() {
+    if *format == Format::Parquet
+        && !request.edits.nulls.is_empty()
+        && request.target.is_none()
+        && request.types.is_empty()
+    {
         return Err(Error::Input(
-            "--null is for text, and the input is Parquet. Leave it out".to_owned(),
+            "--null is for text and for strings that --type reads, and the input is Parquet. Leave it out".to_owned(),
         ));
     }
     if *format == Format::Parquet && request.skip_lines.is_some() {

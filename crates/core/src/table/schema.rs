@@ -45,6 +45,9 @@ pub struct Schema {
     /// conversion may have chosen the result's strings, and a later key among them is [`Source::Converted`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_declared: bool,
+    /// The strings whose type those conversions were told, so that they need no check.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub told_strings: Vec<String>,
     /// The fields to drop that a result in the input has dropped from objects before it stored those as strings, under the
     /// job in its parts' names.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

@@ -17,6 +17,7 @@ use crate::parquet::fault::{Fault, Result};
 use crate::parquet::field_ids::field_id;
 use crate::parquet::folders::{Typed, column_of_type};
 use crate::parquet::meaning::{Meaning, column_type, logical, sign_extended};
+use crate::parquet::notes::has_noted_unit;
 use crate::parquet::schema::Schema;
 use crate::parquet::union::rebuild_as;
 use crate::text::json;
@@ -30,19 +31,24 @@ pub(super) struct Retyped {
     stored: TypePtr,
     /// A value of the new type, which tells whether its times have a zone.
     example: &'static str,
+    /// The words of `--null`.
+    nulls: Vec<String>,
 }
 
 /// Whether `--type` turns the values of `field` into the `given` type: strings and JSON into any other, integers into
-/// strings, and integers and floats into doubles.
-pub(super) fn is_retyped(table: &Table, field: &Type, given: ColumnType) -> bool {
-    let is_integer = matches!(logical(field), None | Some(LogicalType::Integer(_)));
+/// strings, integers and floats into doubles, and dates into timestamps.
+pub(super) fn is_retyped(table: &Table, schema: &Schema, field: &Type, given: ColumnType) -> bool {
+    // A duration would lose its unit.
+    let is_integer = matches!(logical(field), None | Some(LogicalType::Integer(_)))
+        && !has_noted_unit(schema, field.name()).unwrap_or(true);
     match (column_type(field), given) {
         (_, ColumnType::Json) | (Some(ColumnType::Text), ColumnType::Text) => false,
         (Some(ColumnType::Json), _) => true,
         (Some(ColumnType::Text), _) => logical(field) == Some(LogicalType::String),
         (Some(ColumnType::Int64), ColumnType::Text) => is_integer,
         // An Iceberg table widens them to its own type.
-        (_, ColumnType::Double) if table.target.is_some() => false,
+        _ if table.target.is_some() => false,
+        (Some(ColumnType::Date), ColumnType::Timestamp | ColumnType::TimestampMicros) => true,
         (Some(ColumnType::Int64), ColumnType::Double) => is_integer,
         (own, given) => (own, given) == (Some(ColumnType::Float), ColumnType::Double),
     }
@@ -66,7 +72,8 @@ impl Retyped {
             .filter(|it| !table.is_result && !is_folder(&it.name))
         {
             let found = stored.find(std::slice::from_ref(&given.name));
-            let Some(found) = found.filter(|it| is_retyped(table, it.field, given.column_type))
+            let Some(found) =
+                found.filter(|it| is_retyped(table, stored, it.field, given.column_type))
             else {
                 continue;
             };
@@ -80,6 +87,7 @@ impl Retyped {
                 leaf: found.leaf,
                 given: given.clone(),
                 stored: column.clone(),
+                nulls: table.edits.nulls.clone(),
                 example: match given.column_type.key_type() {
                     Some(KeyType::Timestamp) if is_local(&given.name) => "2000-01-01",
                     Some(KeyType::Timestamp) => "2000-01-01T00:00:00Z",
@@ -126,7 +134,8 @@ impl Retyped {
             _ => stored.into(),
         };
         let is_null = text.is_empty() || value::is_null_word(&text);
-        (self.given.column_type == ColumnType::Text || !is_null).then_some(text)
+        let is_named = self.nulls.iter().any(|it| *it.as_bytes() == *text);
+        (!is_named && (self.given.column_type == ColumnType::Text || !is_null)).then_some(text)
     }
 
     /// The new datums of the `stored` ones, which are of this `leaf`. One that does not fit becomes a null, and `misfits`
