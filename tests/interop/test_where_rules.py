@@ -145,6 +145,12 @@ def test_numbers_are_not_compared_with_a_date_or_ordered_against_a_word(place, n
     assert place.ids(f"--by id {options} --where", "ts >= 1793664000000") == [2]
 
 
+def test_a_dash_among_compared_numbers_is_offered_as_a_null(place):
+    place.put("a.csv", "id,bytes\n1,900\n2,-\n3,90\n")
+    assert "--null=-" in place.refusal("--by id --where bytes>100", output="refused")
+    assert place.ids("--by id --null=- --where bytes>100") == [1]
+
+
 def test_columns_of_unlike_types_are_not_ordered(place):
     place.put("a.csv", "id,ms,day\n1,1793577600000,2026-11-01\n")
     assert "`day`" in place.refusal("--by id --where", "ms >= day")

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use skysort_core::table::{ColumnType, Format, KeyType, Quote, Table, is_same_name};
+use skysort_core::word;
 
 use super::csv::header::repeats_header;
 use super::csv::{Syntax, quoting};
@@ -12,7 +13,7 @@ use super::json::{Found, Outline};
 use super::keys::{REPEATED_HEADER, Value};
 use super::own_values::OwnValues;
 use super::scanner::Record;
-use super::{json, lines, printed};
+use super::{json, lines};
 use crate::MAX_RECORD_BYTES;
 use crate::listing::job_of;
 use crate::transform::{Account, Filter, Projection, Written, unknown_twin};
@@ -478,12 +479,14 @@ impl Editor {
     #[inline]
     fn check_outers(&self, record: &[u8]) -> Result<(), String> {
         for (name, place) in &self.outers {
-            let member = name.rsplit('.').next().unwrap_or_default();
-            let has_member = |it: Written<'_>| printed::has_member(it.text(), member);
-            if place.read(&self.table, place.find(&self.table, record)?, has_member) {
+            // It may be printed as JSON, or as Python, DuckDB or Trino do.
+            let has_object = |it: Written<'_>| matches!(it.text().trim_ascii(), text @ [b'{' | b'[', ..] if text.contains(&b'{'));
+            if place.read(&self.table, place.find(&self.table, record)?, has_object) {
                 return Err(format!(
-                    "`{}` is JSON in one field, so no option can reach `{name}`. Write the file again as JSON Lines",
-                    place.path[0]
+                    "`{}` is JSON in one field, so no option can reach `{name}`. Write the file again as JSON Lines, or \
+                     pass --drop {}",
+                    place.path[0],
+                    word!("{}", place.path[0])
                 ));
             }
         }

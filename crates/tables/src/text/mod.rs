@@ -25,7 +25,6 @@ mod keys;
 pub(crate) mod lines;
 mod names;
 mod own_values;
-mod printed;
 mod resume;
 mod scanner;
 mod shortcut;
