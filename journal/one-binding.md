@@ -1,5 +1,7 @@
 # One binding for each column
 
+[One pinned type](one-type-for-a-filtered-column.md) has replaced this design.
+
 The filter, the key, the folders and the conversion each decided what a name meant and what type it had. Some sixty scripts showed lost rows, wrong order and changed values from that.
 Each bug has its page in [bugs/](bugs/README.md). This one has what they share.
 
