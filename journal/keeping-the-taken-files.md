@@ -14,6 +14,7 @@ A weekly job's list is always old enough. After such a removal, `append` and `co
 | Iceberg, `TableMetadata.Builder` | no statistics file of a snapshot that it removes |
 | pyiceberg (run) | the snapshots of tags and branches |
 
+`tests/spark` has Spark 3.5 expire snapshots and then remove the orphans of `_skysort/` itself, during a year of appends. Trino was not run; a test does what its source says.
 Trino and Spark expire snapshots through Iceberg's own code (recalled for Trino). Athena's `VACUUM` and Glue's retention are closed, and Glue's pages on retention say nothing of tags. Neither was run.
 If one of them drops the tag, the next `append` sets it again. If the list has gone by then, `append` stops and asks for `--mark-taken`. It never takes a lost list for an empty one.
 
@@ -39,6 +40,7 @@ The entries claim Parquet and no rows. That is the one untruth: an engine that o
 - The commit removes the tag's earlier snapshot, so a table has one such snapshot and not one a week. Old lists become plain orphans.
 - The tag has the greatest age, since a table's `history.expire.max-ref-age-ms` would otherwise expire it.
 - The migration is the next `append`. If that finds nothing new, it commits the tag with an empty snapshot.
+- The tag shows in `refs` and `snapshots`. A test that took the first row of `refs` for the main branch broke, and so can a user's query.
 
 It costs a commit two more writes and their read-backs, side by side with its others.
 
