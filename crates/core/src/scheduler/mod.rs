@@ -164,7 +164,7 @@ pub struct Scheduler<'t> {
     leads: bool,
     /// Whether any worker has died, fallen silent or been slow.
     has_faults: bool,
-    /// How many have died or fallen silent.
+    /// How many have fallen silent. A death that is reported costs no wait, so it does not count.
     lost: u64,
     /// What each pass is expected to be, for as long as steps are still to be added.
     outlook: Vec<PassOutlook>,

@@ -45,7 +45,6 @@ impl Scheduler<'_> {
             }
             Reply::Died(error) => {
                 self.dead.insert(ticket.number);
-                self.lost += 1;
                 self.has_faults = true;
                 self.dismiss(ticket, Reason::Retry, Some(Stop::Retry(error.clone())));
             }
