@@ -1,5 +1,7 @@
 # A store that is overloaded and refuses nothing
 
+[Silence is load](silence-is-load.md) has the later rules for reads, homes and the whole fleet.
+
 ## The problem
 
 Near the end of [1 TB on 500 machines](across-machines.md#c2-1-tb-on-500-machines), two slow stores stayed full for minutes. Silent uploads were sent again, and their workers were copied. Every brake that the product had needed a 503.
