@@ -33,9 +33,10 @@ ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 LEASE = re.compile(r"/_job/\d+\.session-lease\.json$")
 #: The records that cloud drivers share.
 RELAY = re.compile(r"/_job/relay-\w+\.")
+CONTROL = re.compile(r"/_job/relay-control\.json$")
 BULLETIN = re.compile(rf"{RELAY.pattern}bulletin\.json$")
 #: Those of them that do not decide who drives, and so need no condition.
-NOTICE = re.compile(rf"{RELAY.pattern}(brief|standby|events|log-\d+)\.json$")
+NOTICE = re.compile(rf"{RELAY.pattern}(standby|events|log-\d+)\.json$")
 TICKET = re.compile(r"(^|/)_queue/[^/]+$")
 #: What follows an intermediate's name in each of its homes but the first.
 HOME = re.compile(r"\.home\d+$")

@@ -12,6 +12,7 @@ from .history import (
     ATTEMPT,
     BULLETIN,
     CELL,
+    CONTROL,
     LEASE,
     NOTICE,
     OCCASIONAL,
@@ -296,8 +297,8 @@ def _has_failed(request: Json) -> bool:
 def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     """An object is created only where there is none, replaced only with If-Match, and always has the same bytes.
 
-    The lease, the ticket and the bulletin are the only conditional records that are meant to change. An
-    intermediate may have a copy in a second home only if a request for it has failed.
+    The lease, the ticket, the bulletin and the control record are the only conditional ones that are meant to change.
+    An intermediate may have a copy in a second home only if a request for it has failed.
     """
     writes: dict[str, list[Json]] = defaultdict(list)
     for change in history.stored(""):
@@ -309,7 +310,7 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     for key, requests in writes.items():
         if any(request.get("if_none_match") != "*" and not request.get("if_match") for request in requests):
             yield f"{key} was written unconditionally"
-        if any(changing.search(key) for changing in (LEASE, TICKET, BULLETIN)):
+        if any(changing.search(key) for changing in (LEASE, TICKET, BULLETIN, CONTROL)):
             continue
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
         may_differ = misread and "/_work/" in key

@@ -86,16 +86,19 @@ def idle_drivers(history: History, until: float) -> list[Json]:
     They count in the bill of the sort that started them, which is the one that ends at `until`.
     """
     declared = history.earliest_write("/_SUCCESS$") or math.inf
-    own = {it["key"] for sort in history.record.sorts if sort.end == until for it in sort.traffic if it["op"] == "put"}
+    own = {it["key"] for sort in history.record.sorts if sort.end == until for it in sort.traffic}
     writers = [history.invocation_of(change.request) for change in history.stored(SESSION)]
     last_invoked = max((it["start"] for it in history.invocations_asked_for()), default=0.0)
     relays = defaultdict(list)
     for driver in history.cloud_drivers:
-        relays[f"{history.record.output}_job/relay-{driver['request']['drive']['relay']:08x}.brief.json"].append(driver)
+        relays[f"{history.record.output}_job/relay-{driver['request']['drive']['relay']:08x}.bulletin.json"].append(
+            driver
+        )
     return [
         driver
-        for brief, drivers in relays.items()
-        if brief not in own and all(it["start"] > max(declared, last_invoked) and it not in writers for it in drivers)
+        for key, drivers in relays.items()
+        if key not in own
+        and all(it["start"] > max(declared, last_invoked) and it not in writers for it in drivers)
         for driver in drivers
     ]
 

@@ -193,12 +193,17 @@ pub async fn watch(
     }
     match result {
         Ok(sorted) => print_sorted(output, &sorted, json),
-        Err(error) if error.is_resumable() && display.saw_plan() => {
+        Err(error) if error.is_resumable() && (display.saw_plan() || goes_on(&error)) => {
             return Err(Unfinished(error).into());
         }
         Err(error) => return Err(error.into()),
     }
     Ok(())
+}
+
+/// Whether the job goes on in the cloud, which the user must hear even before its plan has been shown.
+fn goes_on(error: &skysort_engine::Error) -> bool {
+    matches!(error.remedies(), [skysort_engine::Remedy::Wait(_)])
 }
 
 pub fn print_detached(output: &Location, adviser: &Adviser, json: bool) {

@@ -39,6 +39,8 @@ pub const PART: &str = "part-";
 pub const RECORDS: &str = "_job/";
 /// What the names of a relay's records start with.
 pub const RELAYS: &str = "_job/relay-";
+/// The record by which commands tell drivers whether to run, and within which limits.
+pub const CONTROL: &str = "_job/relay-control.json";
 /// The folder of intermediates.
 pub const WORK: &str = "_work/";
 /// The folder of flags, within a job's.

@@ -1,23 +1,22 @@
-//! The rules of a *relay*: the drivers in functions that carry out one command, one after another.
+//! The rules of a *relay*: the drivers in functions that work in one OUTPUT, one after another.
 //!
 //! One of them is *on duty*, and another *stands by*. The time for which one is on duty is its *shift*.
 
+mod control;
 mod crowding;
 mod endurance;
-mod mortality;
 mod silence;
 
 use std::time::Duration;
 
+pub use control::{Approach, Bounds, Control, Ending, Incumbent, Order, Stop, Terms};
 pub use crowding::{Crowding, Room, has_room};
 pub use endurance::{Endurance, Exhaustion};
-pub use mortality::Mortality;
 use serde::{Deserialize, Serialize};
 pub use silence::{Moment, Silence, Slowness, Version};
 
 use crate::cost::{Architecture, Prices, Requests, Usage};
 use crate::functions::DRIVER_MEMORY_MIB;
-use crate::tuning::TAKEOVER;
 
 /// The slots of the quota that a relay takes.
 pub const DRIVER_SLOTS: u32 = 2;
@@ -34,7 +33,10 @@ pub const BEAT: Duration = Duration::from_millis(500);
 pub const WARY_BEAT: Duration = Duration::from_secs(2);
 /// How often the standby rewrites its own record.
 pub const STANDBY_BEAT: Duration = Duration::from_secs(2);
-/// The silence after which a driver is replaced. Its lease lapses at the same time.
+/// For how long after it has sent a write of its record a driver may invoke workers.
+pub const TERM: Duration = Duration::from_secs(5);
+/// The silence after which a driver is replaced. Beyond the term, that allows for a worker's first record,
+/// and for the store's clock, which tells only whole seconds.
 pub const SILENT: Duration = Duration::from_secs(7);
 /// The silence after which no standby is left to take over.
 pub const LOST: Duration = Duration::from_secs(10);
@@ -47,11 +49,15 @@ pub const WINDING_UP: Duration = LOST.saturating_mul(2);
 /// It leaves a job its forecast under the limit that errors advise.
 pub const SILENCE_SHARE: f64 = 0.2;
 
+/// So many deaths of drivers within so much time leave a job hardly moving. Each costs it 4 to 10 s, and the
+/// replies of all its running workers.
+const TOO_MANY_DEATHS: (usize, Duration) = (3, Duration::from_secs(40));
+
 /// A handover begins this long before a driver's time limit, or a quarter of that limit if less.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(60);
 
 /// An invocation of a driver by its watcher, which hears if it dies. The next of a chain is made
-/// [`TAKEOVER`] after the death of the last that led, and so need wait for no silence.
+/// [`TAKEOVER`](crate::tuning::TAKEOVER) after the death of the last, and so need wait for no silence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     /// The Unix time of the chain's first.
@@ -66,14 +72,11 @@ impl Call {
         other.is_some_and(|it| it.chain == self.chain && it.number < self.number)
     }
 
-    /// How long the next call waits, if this one's driver has died and the lease has since been found to be
-    /// `leader`'s. A driver that never led has started no worker, but one that cannot start must not be
-    /// called in a hurry.
-    pub fn pause_after_death(self, leader: Option<Self>) -> Duration {
-        match leader.filter(|_| self.outlives(leader)) {
-            Some(leader) => (BEAT / 4 * (1 << (self.number - leader.number).min(8))).min(TAKEOVER),
-            None => TAKEOVER,
-        }
+    /// The call that follows the death of this one's driver.
+    #[must_use]
+    pub fn next(self) -> Self {
+        let number = self.number + 1;
+        Self { number, ..self }
     }
 }
 
@@ -116,6 +119,16 @@ pub fn beat(deaths: u32, on_duty: Duration) -> Duration {
     }
 }
 
+/// Whether a job would be better off under another kind of driver `now`, after `deaths` at these times.
+pub fn keep_dying(deaths: &[Duration], now: Duration) -> bool {
+    let (count, time) = TOO_MANY_DEATHS;
+    let latest = deaths
+        .len()
+        .checked_sub(count)
+        .map(|first| &deaths[first..]);
+    latest.is_some_and(|it| it[count - 1] < it[0] + time && now < it[count - 1] + time)
+}
+
 /// The slots that workers must leave to so many `relays`. One more lets the next job's driver start,
 /// and so join the queue.
 pub fn reserved_slots(relays: u32) -> u32 {
@@ -127,7 +140,7 @@ pub fn expected_usage(seconds: f64) -> Usage {
     let times = |period: Duration| (seconds / period.as_secs_f64()).ceil() as u64;
     let mut usage = Usage {
         requests: Requests {
-            // Each driver looks for the brief, and at the other's record.
+            // Each driver looks at the control record, and at the other's record.
             get: 4 * times(BEAT),
             put: times(BEAT) + times(STANDBY_BEAT),
             ..Requests::default()
@@ -153,8 +166,6 @@ fn affordable_time(sum: f64) -> Duration {
 mod tests {
     use super::*;
 
-    const SECOND: Duration = Duration::from_secs(1);
-
     #[test]
     fn a_standby_that_is_handed_the_duty_has_time_to_hand_it_on() {
         for limit in [1, 30, 240, 900].map(Duration::from_secs) {
@@ -162,20 +173,6 @@ mod tests {
             let ages = [times.retires, times.hands_over, times.resigns, times.leaves];
             assert!(ages.is_sorted() && times.leaves < limit, "{times:?}");
             assert!(times.hands_over - times.retires >= limit - times.hands_over);
-        }
-    }
-
-    #[test]
-    fn only_a_driver_that_is_known_not_to_have_led_is_followed_early() {
-        let call = |chain: u32, number| Call {
-            chain: chain * SECOND,
-            number,
-        };
-        let pause = |leader| call(1, 9).pause_after_death(leader);
-        assert_eq!(pause(Some(call(1, 8))), BEAT / 2);
-        assert_eq!(pause(Some(call(1, 7))), BEAT);
-        for leader in [None, Some(call(1, 9)), Some(call(2, 8)), Some(call(1, 0))] {
-            assert_eq!(pause(leader), TAKEOVER);
         }
     }
 }

@@ -131,6 +131,11 @@ fn they_hold_for_drivers_in_functions_and_every_relay_ends() {
 }
 
 #[test]
+fn they_hold_for_many_sorts_of_one_job_in_a_slow_store() {
+    assert_all_pass(Family::Slow);
+}
+
+#[test]
 fn drivers_in_functions_are_in_the_bill() {
     assert_all_pass(Family::RelayedBilled);
 }

@@ -52,7 +52,7 @@ def second_driver_joins(trial: Trial) -> None:
     _join(trial, *_job_and_control(trial))
 
 
-@scenario(repeats=6, known_issues=("scenario: it cost 1.2",))
+@scenario(repeats=6)
 def second_cloud_driver_joins(trial: Trial) -> None:
     job, control = _job_and_control(trial)
     job.env["SKYSORT_DRIVER"] = control.env["SKYSORT_DRIVER"] = "cloud"

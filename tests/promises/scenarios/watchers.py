@@ -39,7 +39,7 @@ def watcher_is_interrupted(trial: Trial) -> None:
     variant = trial.seed % 3
     job = relayed_job(trial, f"{SHORT_LIVES} {BAD_EVENTS}" if variant == 1 else "")
     run = job.start("sort")
-    wait_until(lambda: writes(job, ".brief.json"), every=0.005)
+    wait_until(lambda: writes(job, "/relay-control.json"), every=0.005)
     time.sleep(trial.rng.uniform(5, 11) if variant else trial.rng.uniform(0, 0.2))
     frozen = strike(trial, job, ON_DUTY, signal.SIGSTOP) if variant == 2 else []
     run.signal(signal.SIGINT)

@@ -38,6 +38,17 @@ fn drivers(world: &World) -> Vec<Value> {
     invocations
 }
 
+/// The record whose name has `text`, or null if there is none.
+fn record(world: &World, text: &str) -> Value {
+    let name = world.names(text).pop();
+    name.map_or(Value::Null, |it| unseal(&world.get(&it)).unwrap())
+}
+
+/// Returns once a second command has joined the relay.
+fn await_join(world: &World) {
+    until(|| record(world, "relay-control")["terms"]["joins"] == 1);
+}
+
 fn sessions(world: &World) -> Vec<Session> {
     let names = world.names(".session-").into_iter();
     let sessions = names.filter_map(|name| unseal(&world.get(&name)).ok());
@@ -48,7 +59,7 @@ fn sessions(world: &World) -> Vec<Session> {
 fn a_job_commits_across_three_handovers_after_its_laptop_is_killed() {
     let (world, sort, expected) = slow(60, "--timeout 30s --double-event 50%");
     start(&world, &sort).signal(Signal::KILL);
-    until(|| world.names(".brief").is_empty());
+    until(|| !record(&world, ".bulletin")["end"].is_null());
     world.assert_result("out", &expected);
     world.assert_tidy();
     let sessions = sessions(&world);
@@ -126,7 +137,7 @@ fn a_refusal_reaches_the_laptop_with_its_remedy_and_leaves_nothing() {
 fn the_standby_takes_over_from_a_killed_driver() {
     let (world, sort, expected) = slow(8, "--kill-first-drivers 1 --strike-drivers-after 6s");
     start(&world, &sort).signal(Signal::KILL);
-    until(|| world.names(".brief").is_empty());
+    until(|| !record(&world, ".bulletin")["end"].is_null());
     world.assert_result("out", &expected);
     assert!(drivers(&world).iter().any(|it| it["fate"] == "killed"));
 }
@@ -155,7 +166,7 @@ fn ctrl_c_stops_every_driver_of_the_job_and_leaves_it_to_resume() {
     let (world, sort, expected) = slow(12, "");
     drop(start(&world, &sort));
     let again = world.start(&sort);
-    until(|| sessions(&world).len() == 2);
+    await_join(&world);
     again.signal(Signal::INT);
     again
         .wait()
@@ -169,16 +180,18 @@ fn ctrl_c_stops_every_driver_of_the_job_and_leaves_it_to_resume() {
 }
 
 #[test]
-fn so_it_does_just_as_its_own_driver_has_left_the_job_to_another() {
+fn so_it_does_just_as_its_command_has_joined_the_job() {
     let (world, sort, _) = slow(60, "");
     drop(start(&world, &sort));
     let again = world.start(&sort);
-    until(|| world.names(".bulletin").len() == 2 || !drivers(&world).is_empty());
+    await_join(&world);
     again.signal(Signal::STOP);
-    until(|| !drivers(&world).is_empty());
     again.signal(Signal::INT);
     again.wake().fails(130, &["the job holds", "To resume"]);
-    assert_eq!(world.names(".brief"), [""; 0]);
+    assert_eq!(
+        record(&world, "relay-control")["relay"]["stop"],
+        "withdrawn"
+    );
     assert_eq!(status(&world)["running"], false);
 }
 
@@ -187,7 +200,7 @@ fn a_sort_goes_on_when_another_on_the_same_job_is_interrupted() {
     let (world, sort, expected) = slow(8, "");
     let first = start(&world, &sort);
     let second = world.start(&sort);
-    until(|| sessions(&world).len() == 2);
+    await_join(&world);
     second.signal(Signal::INT);
     second.wait().fails(130, &[]);
     first.wait().ok();
@@ -222,7 +235,7 @@ fn a_resume_detaches_and_ctrl_c_on_a_sort_that_joins_it_leaves_it_running() {
     first.wait().fails(130, &["To resume"]);
     world.run("resume @out/ --detach").ok();
     let joined = world.start(&sort);
-    until(|| sessions(&world).len() == 3);
+    await_join(&world);
     joined.signal(Signal::INT);
     joined.wait().fails(130, &["has not stopped the job"]);
     world.run("wait @out/").ok();

@@ -102,7 +102,7 @@ impl DriverLine {
             _ => Duration::ZERO,
         };
         let mut usage = self.after(time);
-        // It looks for the brief, and at the other driver's record.
+        // It looks at the control record, and at the other driver's record.
         usage.requests.get += (2.0 * time.div_duration_f64(BEAT)) as u64;
         usage
     }

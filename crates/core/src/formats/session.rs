@@ -11,11 +11,10 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::attempts::Roster;
-use crate::bounds::Bounds;
 use crate::cost::{InputReads, Prices, Requests, Usage};
 use crate::input::Filter;
 use crate::names::{JobId, Scratch, Series};
-use crate::relay::Call;
+use crate::relay::Bounds;
 use crate::spec::JobSpec;
 use crate::step::Kind;
 
@@ -131,15 +130,9 @@ pub struct Leader {
     pub since: f64,
     /// How much longer than usual that term is, because the store is slow to answer its driver.
     pub extra: Duration,
-    /// What started that driver, if its death would be heard of.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub call: Option<Call>,
     /// Its relay, if it runs in a function.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay: Option<u32>,
-    /// What later commands have added for that driver to find.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub asked: Bounds,
 }
 
 /// What one command asked of a job.
@@ -160,10 +153,10 @@ pub struct Request {
     pub max_dollars: Option<f64>,
     /// The most workers that were to run at once.
     pub workers: Option<u32>,
-    /// One more than that of any command which this one found at the job. All its drivers have the same.
+    /// The [number](crate::relay::Terms::number) of those limits. The highest among a job's sessions are its latest.
     #[serde(default, skip_serializing_if = "is_default")]
     pub number: u32,
-    /// Whether the command may yet be refused for its input, and so binds no other.
+    /// Whether the command may yet be refused for its input.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_unchecked: bool,
 }
@@ -185,9 +178,8 @@ impl Request {
         }
     }
 
-    /// Lowers them to those of a `later` command.
-    pub fn keep_to(&mut self, later: Bounds) {
-        let bounds = self.bounds().within(later);
+    /// Replaces them with the job's.
+    pub fn set_bounds(&mut self, bounds: Bounds) {
         (self.max_dollars, self.workers) = (bounds.dollars, bounds.workers);
         if let Asked::Spec { spec } = &mut self.asked {
             spec.transform.max_bad_rows = bounds.bad_rows;
@@ -285,18 +277,6 @@ pub struct PageWithDrivers {
     /// The drivers.
     #[serde(default)]
     pub drivers: Roster,
-    /// The limit of its writer's command, if that was refused and so has no session.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub refused: Option<Refused>,
-}
-
-/// A command whose cost limit the job had already spent.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Refused {
-    /// As in a [`Request`].
-    pub number: u32,
-    /// What it asks of the earlier commands.
-    pub bounds: Bounds,
 }
 
 /// What the driver knows of an invocation when it starts it. The worker repeats this in its

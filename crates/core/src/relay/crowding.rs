@@ -79,11 +79,6 @@ impl Crowding {
     pub fn lacks_room(&self) -> bool {
         self.room == Room::Neither || self.room == Room::Unknown && self.starved >= STARVATION.1
     }
-
-    /// Whether there is nothing to tell.
-    pub fn is_clear(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
 #[cfg(test)]

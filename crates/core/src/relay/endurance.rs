@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DRIVER_SLOTS, LONGEST_LIFE, LOST, SILENCE_SHARE, Slowness, WINDING_UP, affordable_time, dollars,
+    DRIVER_SLOTS, LONGEST_LIFE, LOST, SILENCE_SHARE, Slowness, Terms, Version, WINDING_UP,
+    affordable_time, dollars,
 };
 use crate::attempts::Roster;
 use crate::cost::{Architecture, Prices};
@@ -17,6 +18,9 @@ const OUTAGE_SHARE: f64 = 0.1;
 /// The same if no laptop would start others after it.
 const DETACHED_OUTAGE_SHARE: f64 = 0.5;
 
+/// The longest that Lambda lets a driver run.
+const LONGEST_INVOCATION: Duration = Duration::from_secs(900);
+
 /// What a relay has lived through. A driver's own patience begins anew with its shift, so this is
 /// what ends a relay whose drivers get nowhere.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,23 +30,18 @@ pub struct Endurance {
     /// The most work that has been seen done.
     done_bytes: u64,
     /// The most [revisits](crate::attempts::AttemptTable::revisits) that have been.
-    #[serde(default)]
     revisits: u32,
     /// The time since either grew.
     idle: Duration,
     /// The shifts that have begun since.
     idle_shifts: u32,
     /// The job's last bill. There is news of that only while workers run.
-    #[serde(default)]
     billed_dollars: f64,
     /// What silent drivers may add to it.
-    #[serde(default)]
     feared_dollars: f64,
     /// And those that a later driver has found silent.
-    #[serde(default)]
     silent_dollars: f64,
     /// The time since.
-    #[serde(default)]
     unbilled: Duration,
 }
 
@@ -113,14 +112,8 @@ impl Endurance {
         self.silent_dollars = self.silent_dollars.max(unseen);
     }
 
-    /// Takes in for how many `seconds` other relays have worked on a job that has no bill yet.
-    pub fn note_rivals(&mut self, seconds: impl Iterator<Item = f64>) {
-        let until_stopped =
-            |it| dollars(Duration::try_from_secs_f64(it).unwrap_or_default() + LOST / 2);
-        self.feared_dollars = self.feared_dollars.max(seconds.map(until_stopped).sum());
-    }
-
-    fn dollars(&self) -> f64 {
+    /// What the job has cost.
+    pub fn dollars(&self) -> f64 {
         self.billed_dollars + dollars(self.unbilled)
     }
 
@@ -135,29 +128,35 @@ impl Endurance {
         Some(Exhaustion::Dear(self.dollars(), limit.filter(is_near)?))
     }
 
-    /// Whether the `limit` forbids a watcher to start another driver. The last two have been `silent` for so long,
-    /// and those that it has started since have run for the time that is `unheard`, and have stored nothing.
+    /// The job's known cost and its limit, if these `terms` forbid a watcher to call another driver `now`. The bulletin
+    /// of this `version` has been `silent` for so long, and none of the drivers that were called since has written.
     pub fn forbids_call(
         mut self,
-        (limit, is_detached): (f64, bool),
+        terms: &Terms,
+        version: Option<Version>,
         silent: Duration,
-        unheard: Duration,
-    ) -> Option<Exhaustion> {
-        let wait = self.outage_wait(limit, is_detached);
-        self.pass(silent.min(wait) + unheard / DRIVER_SLOTS);
+        now: Duration,
+    ) -> Option<(f64, f64)> {
+        let (calls, limit) = (terms.calls_since(version), terms.bounds.dollars?);
+        let wait = self.outage_wait(terms)?.min(LONGEST_INVOCATION);
+        let unheard = calls
+            .iter()
+            .map(|(_, at)| now.saturating_sub(*at).min(wait));
+        let known = self.dollars();
+        self.pass(silent.min(wait) + unheard.sum::<Duration>() / DRIVER_SLOTS);
         // The next may be as unlucky, and then leaves after that wait.
         let next = dollars(wait) / f64::from(DRIVER_SLOTS);
-        let is_near = !unheard.is_zero() && self.dollars() + self.feared_dollars + next > limit;
-        is_near.then_some(Exhaustion::Dear(self.dollars(), limit))
+        let is_near = !calls.is_empty() && self.dollars() + self.feared_dollars + next > limit;
+        is_near.then_some((known, limit))
     }
 
-    /// How long a driver under a cost `limit` stays while it can store nothing.
-    pub fn outage_wait(&self, limit: f64, is_detached: bool) -> Duration {
-        let share = match is_detached {
+    /// How long a driver stays while it can store nothing, if these `terms` have a cost limit.
+    pub fn outage_wait(&self, terms: &Terms) -> Option<Duration> {
+        let share = match terms.is_detached() {
             true => DETACHED_OUTAGE_SHARE,
             false => OUTAGE_SHARE,
         };
-        affordable_time((limit - self.dollars()) * share).max(WINDING_UP)
+        Some(affordable_time((terms.bounds.dollars? - self.dollars()) * share).max(WINDING_UP))
     }
 
     /// Whether enough shifts in a row have been wasted to end the relay, if the present one is too.

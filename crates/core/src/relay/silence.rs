@@ -69,9 +69,11 @@ impl Silence {
         self.age + self.until.time.saturating_sub(self.since.time)
     }
 
-    /// Whether it has stood for `limit`, although the store has taken the observer's writes.
+    /// Whether the record was as old as `limit` when it was first seen, or has stood for that long although the store
+    /// has taken the observer's writes.
     pub fn outlasts(&self, limit: Duration) -> bool {
-        self.length() >= limit && self.until.writes >= self.since.writes + OWN_WRITES
+        let has_written = self.until.writes >= self.since.writes + OWN_WRITES;
+        self.age >= limit || self.length() >= limit && has_written
     }
 }
 

@@ -8,11 +8,12 @@
 //!
 //! A leader that has yet to compare its input gets the job no further. So it leaves the lease to any driver that
 //! has, and compares with no worker.
+//!
+//! The drivers of one relay hold no election here. The lease goes at once to whichever has the duty.
 
 use std::pin::pin;
 use std::time::Duration;
 
-use skysort_core::bounds::Bounds;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::input::Waivers;
 use skysort_core::lifecycle::{Command, State};
@@ -21,10 +22,9 @@ use tokio::time::sleep;
 use super::committing::{Committer, Ending};
 use super::lease::{Lease, PERIOD};
 use super::ledger::Ledger;
-use super::limit::is_unheeded;
 use super::opening::OpenJob;
 use super::sessions::{Purpose, Sessions};
-use super::{Client, Event};
+use super::{Client, Event, Settings};
 use crate::error::Result;
 
 /// The least time between two looks at the lease.
@@ -42,33 +42,48 @@ impl Client {
         let mut is_following = false;
         // Whether another driver has been at work since the outcome was looked for.
         let mut is_behind = false;
+        // The limits are given once it is known whether another driver is at work.
+        let mut has_limited = open.is_new;
         loop {
-            self.heed_later(ledger);
             if !open.owes_comparison() {
                 ledger.note_comparison();
             }
             let now = ledger.recorder.clock.now();
             let left = watch.time_left(ledger.recorder.sessions(), now);
-            let leaders_call = ledger.recorder.sessions().leaders_call();
-            let is_orphaned = self.call().is_some_and(|it| it.outlives(leaders_call));
-            if let Some(left) = left.filter(|_| !open.is_new && !is_orphaned) {
-                if !std::mem::replace(&mut is_following, true) {
+            let sessions = ledger.recorder.sessions();
+            let holder = match sessions.lease {
+                Some(_) => sessions.leaders_relay(),
+                None => open.stored.job()?.relay,
+            };
+            let is_own = holder.is_some() && holder == self.relay_id();
+            let left = match self.shift.as_ref().filter(|_| is_own) {
+                Some(shift) => (!shift.has_term()).then_some(LEAST_PAUSE),
+                None => left,
+            };
+            if let Some(left) = left.filter(|_| !open.is_new) {
+                if !is_own && !std::mem::replace(&mut is_following, true) {
                     (self.observer)(Event::OtherDriver);
                 }
                 self.show_leaders_progress(ledger);
                 // The heir of a dead leader will soon have workers to compare, and to stop.
                 if watch.has_seen_renewal {
                     open.compare_here().await?;
-                    let (record, sessions) =
-                        (ledger.request().cloned(), ledger.recorder.sessions());
-                    if let Some(record) = record.filter(|it| is_unheeded(it, sessions)) {
-                        Box::pin(self.tell_bounds(open, &record, sessions)).await?;
+                    if !std::mem::replace(&mut has_limited, true) {
+                        Box::pin(self.settle_bounds(open, ledger, true)).await?;
                     }
                     if ledger.table.is_at_limit() && open.stored.outcome.is_none() {
                         return Err(ledger.recorder.cost_limit(&ledger.table));
                     }
                 }
                 sleep(left.clamp(LEAST_PAUSE, PERIOD)).await;
+                if has_limited {
+                    let change = self.changed_bounds(
+                        &open.output.store,
+                        open.stored.job()?.id,
+                        ledger.bounds(),
+                    );
+                    (change.await.iter()).for_each(|it| ledger.set_bounds(it.number, it.bounds));
+                }
             } else if std::mem::take(&mut is_behind) {
                 match catch_up(open, ledger.recorder.sessions()).await? {
                     Some(ending) => return Ok(ending),
@@ -76,6 +91,11 @@ impl Client {
                 }
             } else if open.owes_comparison() && ledger.recorder.sessions().have_checked_follower() {
                 open.compare_here().await?;
+            } else if !std::mem::replace(&mut has_limited, true) {
+                // A later `resume` takes its limits from this session, even if the driver is killed just now.
+                ledger.recorder.save(&mut ledger.table);
+                Box::pin(self.settle_bounds(open, ledger, false)).await?;
+                continue;
             } else if let Some(ending) = self.lead(open, waivers, ledger).await? {
                 return Ok(ending);
             } else {
@@ -96,8 +116,8 @@ impl Client {
         let etag = (ledger.recorder.sessions().lease.as_ref()).map(|it| it.etag.clone());
         let (store, generation) = (&open.output.store, open.stored.generation);
         let session = ledger.table.session();
-        let mut lease = Lease::new(store, generation, session, etag, &ledger.recorder.clock);
-        lease.sign(self.call(), self.relay_id());
+        let holder = (session, self.relay_id());
+        let mut lease = Lease::new(store, generation, holder, etag, &ledger.recorder.clock);
         if open.is_new {
             lease.grant_first_term(start_of(open.stored.job()?, ledger.recorder.clock.now()));
         } else {
@@ -127,30 +147,38 @@ impl Client {
         }
         self.note_lead();
         ledger.recorder.term = Some(lease.term());
-        let (term, mut kept) = (lease.term(), pin!(lease.keep()));
+        let (job, mut kept) = (open.stored.job()?.id, pin!(lease.keep()));
         loop {
-            self.heed_later(ledger);
             open.comparison.take_if(|it| it.has_passed());
-            // A run takes on a lower cost limit as it goes. For the others it begins again.
-            let fixed = Bounds {
-                dollars: Some(0.0),
-                ..ledger.bounds()
+            // The run begins again whenever the job gets other limits.
+            let (bounds, mut terms) = (ledger.bounds(), None);
+            let settings = Settings {
+                workers: bounds.workers,
+                ..self.settings.clone()
+            };
+            let client = Self {
+                settings,
+                ..self.clone()
             };
             let sessions = ledger.recorder.sessions().clone();
-            let committer = Committer::new(self, open, waivers, ledger)?;
+            let committer = Committer::new(&client, open, waivers, ledger)?;
             let is_lost = tokio::select! {
-                biased;
-                ending = Box::pin(committer.run()) => return ending.map(Some),
-                kept = &mut kept => kept.map(|()| true)?,
-                () = term.await_less_than(fixed) => false,
-                () = Box::pin(await_heir(open, sessions, session)) => true,
-            };
+                           biased;
+                           ending = Box::pin(committer.run()) => return ending.map(Some),
+                           kept = &mut kept => kept.map(|()| true)?,
+                           new = Box::pin(self.await_bounds(&open.output.store, job, bounds)) => {
+            terms = Some(new);
+            false }
+                           () = Box::pin(await_heir(open, sessions, session)) => true,
+                       };
             open.fleet.invoker.stop().await;
             ledger.end_run();
             open.is_new = false;
+            terms
+                .iter()
+                .for_each(|it| ledger.set_bounds(it.number, it.bounds));
             if is_lost {
                 tracing::info!("the lease goes to another driver");
-                self.heed_later(ledger);
                 ledger.recorder.term = None;
                 return Ok(None);
             }

@@ -1,8 +1,8 @@
 //! One driver leads a job: the one that holds its lease.
 //!
 //! Each write of the lease reserves all the job's slots for one term, and a driver invokes workers
-//! only within its term. Another takes over by a conditional write, once the lease has lapsed, its holder is known
-//! to have died, or its holder's session has ended. By then each worker that the holder started has a record.
+//! only within its term. Another takes over by a conditional write, once the lease has lapsed, its holder has lost
+//! the duty of its relay, or its holder's session has ended. By then each worker that the holder started has a record.
 //!
 //! A term runs from when its write was sent. Where writes are slow it is made longer, or it would be
 //! over by the time of the reply. The lease says by how much, and a successor waits that much more.
@@ -13,34 +13,31 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use skysort_core::bounds::Bounds;
-use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::Leader;
 use skysort_core::names::Generation;
-use skysort_core::relay::Call;
-use tokio::sync::watch;
+use skysort_core::relay::{SILENT, TERM, Version};
 use tokio::time::sleep;
 
 use super::clock::Clock;
-use crate::commit::read_if_sound;
-use crate::store::{Condition, Payload, Store, StoreError, Written};
+use super::seat::{Seat, Signed};
+use crate::store::{Store, StoreError};
 
 /// How often the lease is renewed, and the session saved.
 pub(super) const PERIOD: Duration = Duration::from_secs(2);
-/// For how long after it sent a renewal the leader may invoke workers.
-const TERM: Duration = Duration::from_secs(5);
-/// The age at which a lease may be taken. Beyond the term, that allows for a worker's first record,
-/// and for the store's clock, which tells only whole seconds.
-pub(super) const LAPSE: Duration = Duration::from_secs(7);
+/// The age at which a lease may be taken.
+pub(super) const LAPSE: Duration = SILENT;
 
 /// A driver's hold on the lease of its job.
 pub(super) struct Lease {
-    store: Store,
-    name: String,
+    seat: Seat,
     leader: Leader,
-    /// Of the lease as it was last seen, if there was one.
-    etag: Option<String>,
     term: Term,
+}
+
+impl Signed for Leader {
+    fn version(&self) -> Version {
+        (self.session, self.since.to_bits())
+    }
 }
 
 /// The time in which a driver may invoke workers. Clones share it.
@@ -49,8 +46,6 @@ pub(super) struct Term {
     clock: Clock,
     start_ms: Arc<AtomicU64>,
     end_ms: Arc<AtomicU64>,
-    /// All that has been [asked](Lease::ask) of the holder.
-    asked: watch::Sender<Bounds>,
 }
 
 impl Term {
@@ -61,16 +56,6 @@ impl Term {
     /// Whether the store has just answered a renewal, and in the usual time.
     pub fn is_fresh(&self) -> bool {
         self.age() < TERM
-    }
-
-    /// What later commands allow.
-    pub fn asked(&self) -> Bounds {
-        *self.asked.borrow()
-    }
-
-    /// Ends once that is less than `bounds`.
-    pub async fn await_less_than(&self, bounds: Bounds) {
-        let _ = (self.asked.subscribe().wait_for(|it| bounds.exceed(*it))).await;
     }
 
     fn begin(&self, start: Duration, extra: Duration) {
@@ -86,12 +71,12 @@ impl Term {
 }
 
 impl Lease {
-    /// The claim of `session` to a lease that now has `etag`. It has no term until it is
+    /// The claim of `session`, of this `relay`, to a lease that now has `etag`. It has no term until it is
     /// [renewed](Self::renew).
     pub fn new(
         store: &Store,
         generation: Generation,
-        session: u32,
+        (session, relay): (u32, Option<u32>),
         etag: Option<String>,
         clock: &Clock,
     ) -> Self {
@@ -99,47 +84,17 @@ impl Lease {
             clock: clock.clone(),
             start_ms: Arc::default(),
             end_ms: Arc::default(),
-            asked: watch::Sender::default(),
         };
         Self {
-            store: store.clone(),
-            name: generation.lease(),
+            seat: Seat::new(store.clone(), generation.lease(), etag),
             leader: Leader {
                 session,
                 since: clock.now().as_secs_f64(),
                 extra: Duration::ZERO,
-                call: None,
-                relay: None,
-                asked: Bounds::default(),
+                relay,
             },
-            etag,
             term,
         }
-    }
-
-    /// Has it say which `call` started its holder, and in which `relay`.
-    pub fn sign(&mut self, call: Option<Call>, relay: Option<u32>) {
-        (self.leader.call, self.leader.relay) = (call, relay);
-    }
-
-    /// Asks the holder to keep the job to `bounds`. It hears of that at its next renewal.
-    pub async fn ask(
-        store: &Store,
-        generation: Generation,
-        bounds: Bounds,
-    ) -> Result<(), StoreError> {
-        let name = generation.lease();
-        while let Some(head) = store.head(&name).await?
-            && let Some(mut leader) = read_if_sound::<Leader>(store, &name).await?
-            && leader.asked.and(bounds) != leader.asked
-        {
-            leader.asked = leader.asked.and(bounds);
-            let (payload, condition) = (seal(&leader).into(), Condition::Matches(head.etag));
-            if let Written::Stored { .. } = store.write(&name, &payload, &condition).await? {
-                break;
-            }
-        }
-        Ok(())
     }
 
     /// The creator of a job has a term for nothing, which saves a round trip. Other drivers count it
@@ -155,7 +110,7 @@ impl Lease {
     /// Renews the lease until another driver has taken it.
     pub async fn keep(&mut self) -> Result<(), StoreError> {
         loop {
-            if self.etag.is_some() {
+            if self.seat.etag.is_some() {
                 sleep(PERIOD.saturating_sub(self.term.age())).await;
             }
             if !self.renew().await? {
@@ -168,35 +123,14 @@ impl Lease {
     pub async fn renew(&mut self) -> Result<bool, StoreError> {
         let sent = self.term.clock.now();
         self.leader.since = sent.as_secs_f64();
-        let payload = Payload {
-            durable: false,
-            ..seal(&self.leader).into()
-        };
-        let condition = (self.etag.clone()).map_or(Condition::Absent, Condition::Matches);
-        self.etag = match self.store.write(&self.name, &payload, &condition).await? {
-            Written::Stored { etag } => Some(etag),
-            Written::Missing => None,
-            Written::Conflict => self.own_etag().await?,
-        };
-        if self.etag.is_some() {
+        let is_held = self.seat.hold(&self.leader).await?;
+        if is_held {
             self.term.begin(sent, self.leader.extra);
             // It grows by steps, since one long wait may have been a sleep or an outage.
             let delay = self.term.age().saturating_sub(PERIOD);
             self.leader.extra = delay.min(self.leader.extra + TERM);
         }
-        Ok(self.etag.is_some())
-    }
-
-    /// The ETag of the lease if it is this driver's after all, because a try whose reply was lost
-    /// took effect, or because another command has [asked](Self::ask) for a limit.
-    async fn own_etag(&self) -> Result<Option<String>, StoreError> {
-        let head = self.store.head(&self.name).await?;
-        let leader = read_if_sound::<Leader>(&self.store, &self.name).await?;
-        let own = leader.filter(|leader| leader.session == self.leader.session);
-        if let Some(Leader { asked, .. }) = own {
-            self.term.asked.send_modify(|it| *it = it.and(asked));
-        }
-        Ok(own.and(head).map(|head| head.etag))
+        Ok(is_held)
     }
 }
 
@@ -246,7 +180,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let location = folder.path().to_str().unwrap().parse().unwrap();
         let store = Stores::local(TERM, Box::new(drop)).open(&location);
-        let mut first = Lease::new(&store, Generation(1), 1, None, &clock);
+        let mut first = Lease::new(&store, Generation(1), (1, None), None, &clock);
         assert!(first.renew().await.unwrap() && first.term().is_running());
 
         laptop.0.fetch_add(60, Relaxed);
@@ -254,7 +188,13 @@ mod tests {
         assert!(first.renew().await.unwrap() && first.term().is_running());
 
         laptop.0.fetch_add(60, Relaxed);
-        let mut second = Lease::new(&store, Generation(1), 2, first.etag.clone(), &clock);
+        let mut second = Lease::new(
+            &store,
+            Generation(1),
+            (2, None),
+            first.seat.etag.clone(),
+            &clock,
+        );
         assert!(second.renew().await.unwrap());
         assert!(!first.renew().await.unwrap() && !first.term().is_running());
     }

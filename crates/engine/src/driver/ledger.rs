@@ -7,15 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skysort_core::attempts::{AttemptTable, DriverLine};
-use skysort_core::bounds::Bounds;
 use skysort_core::cost::{Bill, Prices, Requests, Usage};
 use skysort_core::formats::job::Job;
-use skysort_core::formats::session::{
-    AttemptEntry, Hold, Limit, Limits, Refused, Request, Session,
-};
+use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
 use skysort_core::names::Generation;
 use skysort_core::platform::Platform;
-use skysort_core::relay::{WINDING_UP, expected_usage};
+use skysort_core::relay::{Bounds, WINDING_UP, expected_usage};
 use skysort_core::scheduler::PassProgress;
 use skysort_core::spec::JobSpec;
 use tokio::sync::oneshot;
@@ -84,8 +81,6 @@ pub(super) struct Recorder {
     visited: Option<Sessions>,
     /// Whether the cost limit has kept it from joining.
     is_refused: bool,
-    /// What it has stored of that limit, in the page that will also hold its bill.
-    pub told_limit: Option<Refused>,
     /// Only a sort keeps records.
     job: Option<Joined>,
 }
@@ -96,7 +91,8 @@ struct Joined {
     sessions: Sessions,
     looking: Option<AbortOnDropHandle<Option<(Sessions, News, Duration)>>>,
     next_look: Instant,
-    next_look_dollars: f64,
+    /// What the job had cost at the last look.
+    last_look_dollars: f64,
 }
 
 impl Ledger {
@@ -142,7 +138,6 @@ impl Ledger {
                 repriced_dollars: 0.0,
                 visited: None,
                 is_refused: false,
-                told_limit: None,
                 job: None,
             },
             check: None,
@@ -194,9 +189,19 @@ impl Ledger {
         self.request()?.asked.spec()
     }
 
-    /// The limits in that, which later commands may have lowered.
+    /// The limits in that, which other commands may have changed.
     pub fn bounds(&self) -> Bounds {
         self.request().map(Request::bounds).unwrap_or_default()
+    }
+
+    /// Takes on the job's `bounds`, which have this `number`.
+    pub fn set_bounds(&mut self, number: u32, bounds: Bounds) {
+        if let Some(request) = &mut self.recorder.session.request {
+            request.set_bounds(bounds);
+            request.number = number.max(request.number);
+        }
+        self.recorder.set_limit(&mut self.table);
+        (self.recorder.shift.iter()).for_each(|it| it.note_number(number));
     }
 
     /// Whether another worker can be started without waiting for one that is running.
@@ -256,7 +261,7 @@ impl Ledger {
             sessions,
             looking: None,
             next_look: Instant::now() + PERIOD,
-            next_look_dollars: 0.0,
+            last_look_dollars: f64::MIN,
         });
     }
 
@@ -365,7 +370,7 @@ impl Ledger {
             let shift = self.recorder.shift.as_ref();
             let mut lines = shift.map(|it| it.meter.roster()).unwrap_or_default();
             lines.hear(writer, DriverLine::apart(usage));
-            let leave = sessions.leave_refusal(writer, lines, self.recorder.told_limit);
+            let leave = sessions.leave(writer, lines);
             let _ = timeout(CLOSING_PATIENCE, leave).await;
         }
         if self.recorder.has_job() {
@@ -388,7 +393,8 @@ impl Ledger {
 
     /// Whether the session was saved in time. A save that takes longer makes way for the next.
     async fn save_and_wait(&mut self) -> bool {
-        let drafts = self.recorder.joined().writer.drafts.clone();
+        let writer = &self.recorder.joined().writer;
+        let (drafts, hang) = (writer.drafts.clone(), writer.await_hang());
         let save = async {
             let (pending, saved) = oneshot::channel();
             let Ok(room) = drafts.reserve().await else {
@@ -400,8 +406,13 @@ impl Ledger {
             });
             saved.await.is_ok()
         };
-        let saved = timeout(CLOSING_PATIENCE, save).await;
-        saved.unwrap_or_else(|_| {
+        // A save that hangs already has had some of that time.
+        let saved = tokio::select! {
+            biased;
+            saved = timeout(CLOSING_PATIENCE, save) => saved.ok(),
+            () = hang => None,
+        };
+        saved.unwrap_or_else(|| {
             self.recorder.joined().writer.give_up();
             false
         })
@@ -422,6 +433,7 @@ impl Recorder {
     /// Whether workers may be invoked now.
     pub fn leads(&self) -> bool {
         self.term.as_ref().is_none_or(Term::is_running)
+            && self.shift.as_ref().is_none_or(|it| it.has_term())
     }
 
     /// Tells `table` the time, the state of the link, and what the driver itself has used.
@@ -499,10 +511,9 @@ impl Recorder {
         Some(saved)
     }
 
-    /// Takes on the bounds of `later` commands, where those are lower.
-    pub fn keep_to(&mut self, table: &mut AttemptTable, later: Bounds) {
-        if let Some(request) = &mut self.session.request {
-            request.keep_to(later);
+    /// Gives `table` the cost limit, less what it takes to stop.
+    fn set_limit(&self, table: &mut AttemptTable) {
+        if let Some(request) = &self.session.request {
             let kept_back = match &self.shift {
                 Some(shift) => self.closing_dollars + shift.stopping_dollars(),
                 // A slow store gets each of the last writes twice.
@@ -518,11 +529,8 @@ impl Recorder {
     /// Under a cost limit, looks in the background for workers that `table` lacks, such as those that
     /// were run twice. Without one, it is enough to find them when the job ends.
     pub fn look_around(&mut self, table: &mut AttemptTable) {
-        self.keep_to(
-            table,
-            self.term.as_ref().map(Term::asked).unwrap_or_default(),
-        );
-        let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
+        self.set_limit(table);
+        let limit = (self.session.request.as_ref()).and_then(|it| it.max_dollars);
         let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
         let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));
         let Some(job) = &mut self.job else {
@@ -535,8 +543,14 @@ impl Recorder {
         }
         let is_due = job.looking.is_none() && Instant::now() >= job.next_look;
         let dollars = table.bill().dollars();
-        if is_due && dollars >= job.next_look_dollars && is_limited {
-            job.next_look_dollars = dollars + LOOK_COST_FACTOR * look_dollars;
+        // Only a look shows what a follower has spent, so those come sooner as the limit nears.
+        let (last, usual) = (job.last_look_dollars, LOOK_COST_FACTOR * look_dollars);
+        let pause = match limit.filter(|_| job.sessions.are_heard()) {
+            Some(limit) => ((limit - last) / 4.0).clamp(usual / 25.0, usual),
+            None => usual,
+        };
+        if is_due && limit.is_some() && dollars >= last + pause {
+            job.last_look_dollars = dollars;
             let (mut sessions, known) = (job.sessions.clone(), Known::new(table, Purpose::Run));
             job.looking = Some(AbortOnDropHandle::new(tokio::spawn(async move {
                 let started = Instant::now();

@@ -1,20 +1,25 @@
-//! A command's [bounds](skysort_core::bounds), and the job that it finds.
+//! A job's [limits](Bounds), which all its drivers keep to.
+//!
+//! A command's limits replace the job's. Where it names none, those of a running job stand. The control record
+//! has the limits whenever they are not those that the job's last leader had.
 
-use skysort_core::bounds::Bounds;
 use skysort_core::formats::job::Job;
-use skysort_core::formats::session::{Refused, Request};
+use skysort_core::formats::session::Request;
+use skysort_core::names::JobId;
 use skysort_core::platform::Platform;
-use tokio::time::Instant;
+use skysort_core::relay::{Bounds, Terms};
+use tokio::time::{Instant, sleep};
 
-use super::lease::{Lease, Term};
+use super::lease::PERIOD;
 use super::ledger::Ledger;
 use super::opening::{Estimate, OpenJob, with_retrieval};
 use super::output::{Output, StoredJob};
-use super::relay::Relay;
+use super::relay::{Found, read_control};
 use super::resume::outline;
 use super::sessions::{Purpose, Sessions};
 use super::{Access, Client, SortRequest};
 use crate::error::Result;
+use crate::store::Store;
 
 impl SortRequest {
     fn may_find_limit_spent(&self) -> bool {
@@ -58,8 +63,7 @@ impl Client {
             ledger.check_affordable(job, request.options.max_dollars, estimate.bill.dollars());
         if verdict.is_err() {
             self.show_plan(job, &outline, estimate);
-            let refused = (request.number, request.options.max_dollars);
-            tell_spent(&output, stored, &mut ledger, refused, &sessions).await?;
+            (self.tell_spent(&output, job, request.options.max_dollars, &sessions)).await?;
         }
         ledger.close().await;
         verdict.map(|()| ledger.bill().dollars())
@@ -79,145 +83,130 @@ impl Client {
         Ok(())
     }
 
-    /// What this driver's session is to say of `request`, which has found these `sessions` at the job.
-    pub(super) fn record_among(
+    /// Gives the `open` job the limits in `ledger`, and that the job's. Another driver `is_leading` it, or none is.
+    pub(super) async fn settle_bounds(
         &self,
         open: &OpenJob,
-        request: &SortRequest,
-        sessions: &Sessions,
-    ) -> Request {
-        let last = last_number(sessions);
-        let mut record = Request {
-            number: (request.number).unwrap_or(last.saturating_add(u32::from(!open.is_new))),
-            is_unchecked: open.comparison.is_some(),
-            ..self.record_of(request)
-        };
-        let later = request.later.and(later_bounds(record.number, sessions));
-        self.note_lowering(record.bounds(), later);
-        record.keep_to(later);
-        record
+        ledger: &mut Ledger,
+        is_leading: bool,
+    ) -> Result<()> {
+        let (own, job, sessions) = (
+            ledger.bounds(),
+            open.stored.job()?,
+            ledger.recorder.sessions(),
+        );
+        if open.stored.outcome.is_none() {
+            let compare = open.compare_here();
+            let (number, bounds) = self
+                .tell(&open.output, job, sessions, (own, is_leading), compare)
+                .await?;
+            self.note_bounds(own, bounds, "another");
+            ledger.set_bounds(number, bounds);
+        }
+        Ok(())
     }
 
-    /// Has the earlier commands that are running the job keep to the bounds of `record`, where those are lower.
-    /// They are its relays, and any laptop that leads among its `sessions`.
-    pub(super) async fn tell_bounds(
+    /// Gives `job` the limit in `dollars` that it has spent already. Its other drivers may be frozen or asleep.
+    pub(super) async fn tell_spent(
         &self,
-        open: &OpenJob,
-        record: &Request,
+        output: &Output,
+        job: &Job,
+        dollars: Option<f64>,
         sessions: &Sessions,
     ) -> Result<()> {
-        let (OpenJob { output, stored, .. }, bounds) = (open, record.bounds());
-        if open.is_new || stored.outcome.is_some() || bounds == Bounds::default() {
-            return Ok(());
+        let own = Bounds {
+            dollars,
+            ..Bounds::default()
+        };
+        (self
+            .tell(output, job, sessions, (own, true), async { Ok(()) })
+            .await)
+            .map(drop)
+    }
+
+    /// Stores a command's `own` limits as those of `job`, unless they are. If others are at work, theirs fill the gaps, and
+    /// the command must first `compare` its input: one that is refused changes nothing. Gives the limits and their number.
+    async fn tell(
+        &self,
+        output: &Output,
+        job: &Job,
+        sessions: &Sessions,
+        (own, is_led): (Bounds, bool),
+        compare: impl Future<Output = Result<()>>,
+    ) -> Result<(u32, Bounds)> {
+        // A relay's command has had its say, and the relay's driver only passes that on to a job of others.
+        let relay = self.relay_id();
+        let is_told =
+            |it: &Terms| relay.is_some() && (it.job == Some(job.id) || job.relay == relay);
+        if let Some(terms) = self.shift.as_ref().map(|it| it.terms()).filter(is_told) {
+            return Ok((terms.number, terms.bounds));
         }
-        let job = stored.job()?.id;
-        let mut relays = Relay::allowing_more(&output.store, job, record.number, bounds).await?;
-        relays.retain(|it| !it.is_that_of(self));
-        let is_earlier = leaders_request(sessions).is_none_or(|it| it.number <= record.number);
-        let asks_laptop = is_earlier && sessions.are_heard() && sessions.laptop_allows_more(bounds);
-        // A command that is refused changes nothing.
-        if asks_laptop || !relays.is_empty() {
-            open.compare_here().await?;
+        let found = Found::at(&output.store).await?;
+        let terms = &found.control.terms;
+        let last = (sessions.leader().and_then(|it| it.request.as_ref())).or(job.request.as_ref());
+        let standing = terms
+            .bounds_of(job.id)
+            .or(last.map(Request::bounds))
+            .unwrap_or_default();
+        let has_relay = relay.is_none()
+            && found
+                .incumbent()
+                .is_some_and(|it| it.job.is_none_or(|it| it == job.id));
+        let bounds = match (has_relay, is_led) {
+            (true, _) => own.or(terms.bounds).or(standing),
+            (false, true) => own.or(standing),
+            (false, false) => own,
+        };
+        // The relay's next driver starts from the control record.
+        if bounds == standing && (relay.is_none() || bounds == terms.bounds) {
+            return Ok((terms.number, bounds));
         }
-        lower(output, stored, bounds, relays, asks_laptop).await
+        if has_relay || is_led {
+            Box::pin(compare).await?;
+        }
+        let control = found.amend(|it| {
+            let may_write = !is_told(&it.terms) && relay.is_none_or(|id| it.runs(id));
+            may_write.then(|| it.terms.limit(job.id, bounds)).is_some()
+        });
+        let terms = control.await?.terms;
+        Ok((terms.number, terms.bounds_of(job.id).unwrap_or(bounds)))
     }
 
-    /// Has `ledger` keep to the bounds of later commands, which its sessions show or its lease was asked for.
-    pub(super) fn heed_later(&self, ledger: &mut Ledger) {
-        let number = ledger.request().map_or(0, |it| it.number);
-        let asked = ledger.recorder.term.as_ref().map(Term::asked);
-        let later = later_bounds(number, ledger.recorder.sessions()).and(asked.unwrap_or_default());
-        self.note_lowering(ledger.bounds(), later);
-        ledger.recorder.keep_to(&mut ledger.table, later);
+    /// The control record's terms, if they give `job` other limits than the `known` ones.
+    pub(super) async fn changed_bounds(
+        &self,
+        store: &Store,
+        job: JobId,
+        known: Bounds,
+    ) -> Option<Terms> {
+        let terms = match &self.shift {
+            Some(shift) => shift.terms(),
+            None => read_control(&store.aside()).await.ok()?.terms,
+        };
+        let bounds = terms.bounds_of(job).filter(|it| *it != known)?;
+        self.note_bounds(known, bounds, "a later");
+        Some(terms)
     }
 
-    pub(super) fn note_lowering(&self, own: Bounds, later: Bounds) {
-        for option in later.lowered_since(own).options() {
-            self.notice(format!("a later command has given the job {option}"));
+    /// Gives those terms once they do. A relay's driver has them at hand, and so looks more often.
+    pub(super) async fn await_bounds(&self, store: &Store, job: JobId, known: Bounds) -> Terms {
+        loop {
+            sleep(self.shift.as_ref().map_or(PERIOD, |_| PERIOD / 8)).await;
+            if let Some(terms) = self.changed_bounds(store, job, known).await {
+                return terms;
+            }
         }
     }
-}
 
-/// Passes on the `dollars` of a command that is refused since the `stored` job has spent them. It stores no
-/// session, and has a `number` only if it has been at the job before. The earlier commands may be
-/// following, frozen or asleep, so any that still allows more finds the limit in a page.
-pub(super) async fn tell_spent(
-    output: &Output,
-    stored: &StoredJob,
-    ledger: &mut Ledger,
-    (number, dollars): (Option<u32>, Option<f64>),
-    sessions: &Sessions,
-) -> Result<()> {
-    let bounds = Bounds {
-        dollars,
-        ..Bounds::default()
-    };
-    let number = number.unwrap_or(last_number(sessions).saturating_add(1));
-    let allows_more = |it: &Request| {
-        let kept = it.bounds().within(later_bounds(it.number, sessions));
-        it.number < number && kept.exceed(bounds)
-    };
-    if sessions.requests().any(allows_more) {
-        let refused = Some(Refused { number, bounds });
-        ledger.recorder.told_limit = refused;
-        (sessions.leave_refusal(ledger.table.session(), Default::default(), refused)).await?;
+    /// Tells the user of the `bounds` that are not among the `known` ones, and `which` command gave them.
+    pub(super) fn note_bounds(&self, known: Bounds, bounds: Bounds, which: &str) {
+        for option in bounds.options_beyond(known) {
+            self.notice(format!("{which} command has given the job {option}"));
+        }
     }
-    let relays = Relay::allowing_more(&output.store, stored.job()?.id, u32::MAX, bounds).await?;
-    lower(
-        output,
-        stored,
-        bounds,
-        relays,
-        sessions.laptop_allows_more(bounds),
-    )
-    .await
-}
-
-/// Stores `bounds` for these `relays` of the `stored` job, and for its leader if it `asks_laptop`.
-async fn lower(
-    output: &Output,
-    stored: &StoredJob,
-    bounds: Bounds,
-    relays: Vec<Relay>,
-    asks_laptop: bool,
-) -> Result<()> {
-    for relay in relays {
-        relay.keep_to(bounds).await?;
-    }
-    if asks_laptop {
-        Lease::ask(&output.store, stored.generation, bounds).await?;
-    }
-    Ok(())
-}
-
-/// What the commands ask that did not come before that with this `number`.
-fn later_bounds(number: u32, sessions: &Sessions) -> Bounds {
-    let checked = sessions.requests().filter(|it| !it.is_unchecked);
-    let refused = sessions.refused.iter().map(|it| (it.number, it.bounds));
-    let all = checked.map(|it| (it.number, it.bounds())).chain(refused);
-    all.filter(|it| it.0 >= number)
-        .fold(Bounds::default(), |all, it| all.and(it.1))
-}
-
-/// The number of the latest command that `sessions` show.
-fn last_number(sessions: &Sessions) -> u32 {
-    let refused = sessions.refused.iter().map(|it| it.number);
-    let joined = sessions.requests().map(|it| it.number);
-    joined.chain(refused).max().unwrap_or(0)
 }
 
 /// Whether `job` keeps only the rows that satisfy a condition, which its forecast knows nothing of.
 pub(super) fn filters(job: &Job) -> bool {
     (job.form.table()).is_some_and(|it| it.edits.condition.is_some())
-}
-
-fn leaders_request(sessions: &Sessions) -> Option<&Request> {
-    sessions.leader()?.request.as_ref()
-}
-
-/// Whether the leader among `sessions` has yet to take on the bounds of `record`. It may have had no lease
-/// and no bulletin when those were first told.
-pub(super) fn is_unheeded(record: &Request, sessions: &Sessions) -> bool {
-    leaders_request(sessions)
-        .is_some_and(|it| it.number <= record.number && it.bounds().exceed(record.bounds()))
 }

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::Client;
 use super::output::{Output, StoredJob, load};
-use super::relay::{CloudDrivers, Relay};
+use super::relay::{CloudDrivers, Found, Relay};
 use super::sessions::{Purpose, Sessions};
 use super::stages::Stages;
 use super::sweeping::Sweep;
@@ -149,21 +149,22 @@ impl JobHandle<'_> {
     /// Ends the job for good, unless it has ended, and cleans up. Returns the outcome that stands.
     pub async fn cancel(&self) -> Result<Outcome> {
         // A sort that comes later may have seen this `cancel` take effect, and is not meant.
-        let unbegun = self.with_output(async |it| Relay::unbegun(&it.store).await);
-        let unbegun = unbegun.await?;
+        let unbegun = self.with_output(async |it| Found::at(&it.store).await);
+        let Some(relay) = unbegun.await?.unbegun() else {
+            return self.cancel_latest().await;
+        };
         let latest = || self.with_output(async |it| it.latest().await);
-        // A `cancel` that comes too late leaves alone the sorts that have come to finish the job.
-        let outcome = match unbegun.is_empty() || latest().await?.is_some() {
+        // A `cancel` that comes too late leaves alone a sort that has come to finish the job.
+        let outcome = match latest().await?.is_some() {
             true => Some(self.cancel_latest().await?),
             false => None,
         };
-        if let Some(outcome) = &outcome
-            && (unbegun.is_empty() || matches!(outcome, Outcome::Committed { .. }))
-        {
-            return Ok(outcome.clone());
+        if let Some(outcome @ Outcome::Committed { .. }) = outcome {
+            return Ok(outcome);
         }
-        let has_stopped = (self.client.interruptible(Relay::cancel_unbegun(&unbegun))).await?;
-        let is_theirs = |it: &StoredJob| unbegun.iter().any(|relay| relay.has_begun(it));
+        let stop = async |it: Output| Relay::cancel_unbegun(&it.store, relay).await;
+        let has_stopped = self.with_output(stop).await?;
+        let is_theirs = |it: &StoredJob| it.job().is_ok_and(|it| it.relay == Some(relay));
         if let Some(stored) = latest().await?.filter(is_theirs) {
             let cancel = async |it: Output| self.cancel_stored(&it.of(&stored), &stored).await;
             return self.with_output(cancel).await;

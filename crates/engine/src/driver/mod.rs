@@ -37,6 +37,7 @@ mod relay;
 mod request;
 mod resume;
 mod run;
+mod seat;
 mod sessions;
 mod sort;
 mod stages;
@@ -231,8 +232,8 @@ pub struct Client {
     stores: Option<Stores>,
     /// The job that its `sort` or `resume` has found or begun.
     own_job: Arc<OnceLock<JobId>>,
-    /// The relay that it has started and has not been able to stop.
-    own_relay: Arc<OnceLock<u32>>,
+    /// The name of that command in the control record.
+    own_id: Arc<OnceLock<u32>>,
 }
 
 /// The way to the store of one command.
@@ -268,7 +269,7 @@ impl Client {
             shift: None,
             stores: None,
             own_job: Arc::default(),
-            own_relay: Arc::default(),
+            own_id: Arc::default(),
         }
     }
 

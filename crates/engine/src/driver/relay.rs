@@ -2,36 +2,36 @@
 //! and the laptop only watches. The one on duty runs the same code as a laptop would, under the same lease.
 //!
 //! ```text
-//! laptop ── brief ──▶ store ◀── bulletin ── driver on duty ──▶ workers
-//!    ▲                  │ ▲                      │ event
-//!    └──── bulletin ────┘ └───── heartbeat ── standby
+//! commands ── control ──▶ store ◀── bulletin ── driver on duty ──▶ workers
+//!    ▲                      │ ▲                      │ event
+//!    └────── bulletin ──────┘ └───── heartbeat ── standby
 //! ```
 //!
-//! - [`records`] are all that they know of each other, and [`finding`] tells which relays count for a job.
-//! - The laptop is [`starting`] a relay, [`watching`] it, [`stopping`] it, or [`waiting`] for someone else's job.
-//!   If its drivers keep dying, it is [`relieving`] them.
+//! - An OUTPUT has one [`control`] record, which names its one relay. That has [`records`] of its own.
+//! - [`starting`] decides whether a relay can carry out a [`command`]. The laptop is then [`watching`] it, as it is when
+//!   [`waiting`] for someone else's job.
 //! - A driver is on [`standby`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
 //! - On duty it gathers the news of its [`shift`], and keeps [`publishing`] them.
 //! - Both laptops and drivers are [`summoning`] the next.
 //! - A function's process is [`hosting`] it, and gathers its [`log`].
 
+mod command;
+mod control;
 mod duty;
-mod finding;
 mod hosting;
 mod log;
 mod meter;
 mod publishing;
 mod records;
-mod relieving;
 mod shift;
 mod standby;
 mod starting;
-mod stopping;
 mod summoning;
 mod waiting;
 mod watching;
 
-pub use finding::CloudDrivers;
+pub use control::CloudDrivers;
+pub(super) use control::{Found, read_control};
 pub(super) use records::{Relay, Tallies};
 use serde::{Deserialize, Serialize};
 pub(super) use shift::Shift;

@@ -1,7 +1,6 @@
 //! A command to sort: a [`JobSpec`] that has been checked, and the options of this one run.
 
 use serde::{Deserialize, Serialize};
-use skysort_core::bounds::Bounds;
 use skysort_core::form::Form;
 use skysort_core::input::{Input, Sample, Sampled, hidden_input};
 use skysort_core::names::JobId;
@@ -32,7 +31,7 @@ pub struct SortOptions {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Occupant {
     pub generation: u32,
-    id: Option<JobId>,
+    pub id: Option<JobId>,
 }
 
 impl Occupant {
@@ -54,10 +53,6 @@ pub(super) struct SortRequest {
     pub output: Location,
     /// How the input divides into records. The survey will say more of a table's rows.
     pub layout: Layout,
-    /// The command's number at its job, if an earlier driver of it has joined that.
-    pub number: Option<u32>,
-    /// What later commands are known to have asked since.
-    pub later: Bounds,
     /// What the command found in OUTPUT, if it looked before this driver did. That is all that it may restart.
     pub found: Option<Occupant>,
 }
@@ -94,8 +89,6 @@ impl SortRequest {
             inputs,
             output,
             layout,
-            number: None,
-            later: Bounds::default(),
             found: None,
         })
     }

@@ -10,19 +10,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub(super) use copies::{Bundle, Copies};
+pub(super) use copies::Copies;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use skysort_core::attempts::{AttemptTable, Event, Roster, Ticket};
-use skysort_core::bounds::Bounds;
 use skysort_core::cost::{Architecture, Prices};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{
-    AttemptEntry, AttemptPage, Leader, PageWithDrivers, Refused, Request, Session,
+    AttemptEntry, AttemptPage, Leader, PageWithDrivers, Request, Session,
 };
 use skysort_core::names::{Generation, JobId};
-use skysort_core::relay::Call;
 use skysort_core::report::Report;
 use skysort_core::scheduler::PassProgress;
 use tokio::time::timeout;
@@ -55,8 +53,6 @@ pub(super) struct Sessions {
     stored: BTreeMap<u32, (Session, Duration)>,
     /// The lines of drivers in functions that they and the pages hold.
     pub drivers: Roster,
-    /// The commands whose limits only the pages hold.
-    pub refused: Vec<Refused>,
     /// The sessions of other jobs that have had this generation's number.
     foreign: BTreeSet<u32>,
     /// The names of the workers' records, as they were last listed.
@@ -135,7 +131,6 @@ impl Sessions {
             etags: BTreeMap::new(),
             stored: BTreeMap::new(),
             drivers: Roster::default(),
-            refused: Vec::new(),
             foreign: BTreeSet::new(),
             records: Vec::new(),
             lease: None,
@@ -179,20 +174,9 @@ impl Sessions {
 
     /// Stores the lines of `drivers`, for the `writer` that has no session to keep them in.
     pub async fn leave(&self, writer: u32, drivers: Roster) -> Result<()> {
-        self.leave_refusal(writer, drivers, None).await
-    }
-
-    /// The same, with the limit of that writer's command if it was `refused` and others must hear of that.
-    pub async fn leave_refusal(
-        &self,
-        writer: u32,
-        drivers: Roster,
-        refused: Option<Refused>,
-    ) -> Result<()> {
         let page = PageWithDrivers {
             page: Vec::new(),
             drivers,
-            refused,
         };
         let (name, payload) = (self.generation.page(writer, 1), seal(&page).into());
         self.store.put(&name, &payload, &Condition::Any).await?;
@@ -242,13 +226,6 @@ impl Sessions {
         Some(session)
     }
 
-    /// Whether that leader runs on a laptop, has not stopped, and may allow the job more than `bounds`.
-    pub fn laptop_allows_more(&self, bounds: Bounds) -> bool {
-        let exceeds = |it: &Request| it.bounds().exceed(bounds);
-        let allows_more = |it: &Session| !it.ended && it.request.as_ref().is_none_or(exceeds);
-        self.leader.is_some_and(|it| it.relay.is_none()) && self.leader().is_none_or(allows_more)
-    }
-
     /// Whether a driver has been heard from too lately for another to lead.
     pub fn are_heard(&self) -> bool {
         self.silence().is_some_and(|it| it < self.lapse())
@@ -268,9 +245,9 @@ impl Sessions {
         (self.stored.values()).filter_map(|(it, _)| it.request.as_ref())
     }
 
-    /// What started that leader, if a watcher did.
-    pub fn leaders_call(&self) -> Option<Call> {
-        self.leader?.call
+    /// The relay of that leader, if it has one.
+    pub fn leaders_relay(&self) -> Option<u32> {
+        self.leader?.relay
     }
 
     /// How far that leader has saved each pass to be, if it has, and how many workers run.
@@ -492,7 +469,6 @@ impl Sessions {
         for (id, page) in pages {
             if !self.foreign.contains(&id) {
                 self.drivers.merge(&page.drivers);
-                self.refused.extend(page.refused);
                 entries.extend(page.page.into_iter().map(|entry| (id, entry)));
             }
         }

@@ -25,7 +25,7 @@ use tokio::time::timeout;
 use super::committing::Ending;
 use super::earlier::unresumable;
 use super::ledger::Ledger;
-use super::limit::{filters, tell_spent};
+use super::limit::filters;
 use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
 use super::relay::{Relay, Subject};
 use super::request::Occupant;
@@ -441,13 +441,11 @@ impl Client {
             }
         }
         let resumable = check_resumable(job, platform);
-        let record = self.record_among(open, request, &sessions);
-        if resumable.is_ok() && request.number.is_none() {
-            Box::pin(self.tell_bounds(open, &record, &sessions)).await?;
-            self.shift
-                .iter()
-                .for_each(|it| it.note_number(record.number));
-        }
+        let record = Request {
+            number: sessions.requests().map(|it| it.number).max().unwrap_or(0),
+            is_unchecked: open.comparison.is_some(),
+            ..self.record_of(request)
+        };
         let ending = match (open.ending(resumable.is_ok(), &sessions).await?, resumable) {
             (Some(ending), _) if sessions.have_cleaned() => return Ok(ending),
             (None, Err(error)) => return Err(error),
@@ -469,8 +467,7 @@ impl Client {
             && is_resumed
             && let Err(refusal) = ledger.check_affordable(job, record.max_dollars, dollars)
         {
-            let refused = (request.number, record.max_dollars);
-            Box::pin(tell_spent(output, stored, ledger, refused, &sessions)).await?;
+            Box::pin(self.tell_spent(output, job, record.max_dollars, &sessions)).await?;
             return Err(refusal);
         }
         let filters = filters(job);

@@ -52,6 +52,8 @@ pub enum Trouble {
     ExpiredCredentials,
     /// Every worker dies, as if every cell were one that always fails.
     WorkersDie,
+    /// This share of requests is late by so many seconds.
+    Lag(f64, u64),
 }
 
 /// One thing that a user does.
@@ -277,6 +279,27 @@ impl Script {
         script
     }
 
+    /// The script of [`draw`](Self::draw), with a spell in which all or some requests are late, and with more sorts.
+    pub fn draw_slow(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(!seed));
+        let mut script = Self::draw(seed);
+        let length = rough_length(&script.scenario);
+        let spell = Spell {
+            wait: dice.up_to(length),
+            trouble: Trouble::Lag(dice.pick([0.2, 1.0]), dice.pick([1, 3, 8, 15, 30])),
+            length: Duration::from_secs(dice.pick([10, 60, 300])),
+        };
+        script.spells.insert(0, spell);
+        for _ in 0..dice.pick([0, 1, 4]) {
+            let wait = dice.up_to(length);
+            script.laptops.push(vec![Turn {
+                wait,
+                ..dice.attempt(length)
+            }]);
+        }
+        script
+    }
+
     /// This script with its drivers in functions, and faults that aim at them. Some of its sorts
     /// detach or only wait. Where its workers have no limit, they fill the quota.
     pub fn relayed(mut self, seed: u64) -> Self {
@@ -330,6 +353,10 @@ impl Trouble {
             Self::RateCut => faults.store.rate_left = 0.1,
             Self::Outage => faults.store.outage = true,
             Self::ExpiredCredentials => faults.store.expired_credentials = true,
+            Self::Lag(share, seconds) => {
+                (faults.store.stall, faults.store.stall_time) =
+                    (share, Duration::from_secs(seconds));
+            }
             Self::WorkersDie => faults.functions.kill_mid_upload = 1.0,
         }
         faults

@@ -67,11 +67,13 @@ pub enum Family {
     RelayedBilled,
     /// A plain history, or a table's or one with dead homes, whose files are larger than a worker's memory.
     Joined,
+    /// A relayed history in which the store is slow for a while, and up to four more sorts share the job.
+    Slow,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 12] = [
+    pub const ALL: [(&str, Self); 13] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -84,6 +86,7 @@ impl Family {
         ("relayed", Self::Relayed),
         ("relayed-billed", Self::RelayedBilled),
         ("joined", Self::Joined),
+        ("slow", Self::Slow),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -93,7 +96,7 @@ impl Family {
             Self::Table | Self::Queued => 100,
             Self::Misread | Self::Scattered | Self::Garbled | Self::Dead | Self::Split => 400,
             Self::Billed => 40,
-            Self::Relayed | Self::Joined => 200,
+            Self::Relayed | Self::Joined | Self::Slow => 200,
             Self::RelayedBilled => 20,
         }
     }
@@ -113,6 +116,7 @@ impl Family {
             Self::Relayed => Script::draw(seed).relayed(seed),
             Self::RelayedBilled => Script::draw_billed(seed).relayed(seed),
             Self::Joined => Script::draw_joined(seed),
+            Self::Slow => Script::draw_slow(seed).relayed(seed),
         };
         play(seed, script)
     }

@@ -6,6 +6,7 @@ mod crowding;
 mod input;
 mod outages;
 mod relieving;
+mod sharing;
 mod slowness;
 mod stopping;
 mod waiting;
@@ -13,6 +14,7 @@ mod waiting;
 use std::ops::Bound;
 
 use skysort_core::cost::{Architecture, Prices, Requests};
+use skysort_core::names::CONTROL;
 use skysort_engine::{Driver, ErrorKind};
 use skysort_local_cloud::from_arguments;
 

@@ -1,7 +1,6 @@
 //! A driver's shift: it carries out the brief, tells of it in the bulletin, keeps a standby, and hands
 //! over to that in time.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,18 +9,20 @@ use std::time::Duration;
 use skysort_core::attempts::DriverLine;
 use skysort_core::formats::session::Limit;
 use skysort_core::relay::{
-    BEAT, Endurance, Exhaustion, LONGEST_LIFE, LOST, SILENT, STANDBY_BEAT, Silence,
+    BEAT, Endurance, Exhaustion, LONGEST_LIFE, LOST, SILENT, STANDBY_BEAT, Silence, Terms,
 };
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::publishing::Publisher;
-use super::records::{Answer, Brief, Bulletin, Relay};
+use super::records::{Answer, Brief, Bulletin, Relay, Standby};
 use super::shift::Shift;
 use super::standby::{Member, Vacancy};
+use super::summoning::Summoner;
 use crate::driver::ledger::cost_limit;
+use crate::driver::seat::Signed;
 use crate::driver::sessions::Copies;
-use crate::driver::{Client, Event, SortRequest, Sorted};
+use crate::driver::{Client, Event, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::DENIED;
 
@@ -39,43 +40,51 @@ pub(super) struct Duty<'a> {
 
 /// Why a driver stops its work.
 enum Leave {
-    /// Its time is nearly up, or its brief has changed.
+    /// Its time is nearly up.
     Handover,
-    /// The brief has been deleted.
+    /// The control record tells its relay to run no more.
     Stopped,
-    /// This other relay can do all that this one would.
-    Twin(u32),
     Exhausted(Exhaustion),
 }
 
 impl<'a> Duty<'a> {
-    /// Fills a `vacancy`, unless another driver is first.
+    /// Fills a `vacancy`, unless another driver is first. This write is the relay's only election.
     pub async fn take(
         member: &'a Member<'a>,
         brief: &Brief,
+        terms: &Terms,
         vacancy: Vacancy,
     ) -> Result<Option<Self>> {
-        let Vacancy {
-            last,
-            silence,
-            etag,
-        } = vacancy;
-        let Member { relay, meter, .. } = member;
+        let (
+            Member { relay, meter, .. },
+            Vacancy {
+                last,
+                silence,
+                mut etag,
+            },
+        ) = (member, vacancy);
         let tenure = &meter.tenure;
-        let seat = relay.duty(tenure.driver, last.as_ref().map(Bulletin::write), etag);
-        let Some(seat) = seat.await? else {
-            return Ok(None);
-        };
-        let now = member.client.unix_time();
-        let is_rescue = last.as_ref().is_some_and(|it| !it.is_vacant);
-        match &last {
-            Some(last) => relay.inherit(last, meter).await?,
-            None => meter.hear(relay.id, DriverLine::apart(brief.spent)),
+        if let Some(last) = &last {
+            if etag.is_none() {
+                etag = relay.bulletins_etag().await?;
+                if (relay.bulletin().await?).is_some_and(|it| it.version() != last.version()) {
+                    return Ok(None);
+                }
+            }
+            meter.inherit(last, relay).await?;
+        } else {
+            meter.hear(relay.id, DriverLine::apart(brief.spent));
         }
+        let now = member.client.unix_time();
+        // The last bulletin may have stood for longer than this driver has seen.
+        let age = last
+            .as_ref()
+            .and_then(|it| Duration::try_from_secs_f64(now - it.begun_at - it.seconds).ok());
+        let silence = silence.max(age.unwrap_or_default());
+        let is_rescue = last.as_ref().is_some_and(|it| !it.is_vacant);
         let mut bulletin = last.unwrap_or_else(|| Bulletin {
             begun_at: now - tenure.age().as_secs_f64(),
             has_compared: brief.has_compared,
-            number: brief.number,
             endurance: Endurance::having_cost(brief.found_dollars),
             ..Bulletin::default()
         });
@@ -85,31 +94,34 @@ impl<'a> Duty<'a> {
         if bulletin.is_first && !bulletin.is_orphaned(tenure.call) {
             bulletin.slowness.suppose();
         }
-        bulletin.is_first = true;
-        (bulletin.driver, bulletin.is_vacant, bulletin.has_standby) = (tenure.driver, false, false);
-        (bulletin.drivers, bulletin.spares_standby) = (meter.roster(), false);
-        bulletin.seconds = bulletin.seconds.max(now - bulletin.begun_at);
-        bulletin.call = tenure.call;
+        // After a pause they would be old news of the parts.
+        let mut tallies = std::mem::take(&mut bulletin.tallies);
+        tallies.retain(|_, _| silence < LOST);
+        bulletin = Bulletin {
+            driver: tenure.driver,
+            call: tenure.call,
+            is_first: true,
+            is_vacant: false,
+            spares_standby: false,
+            is_under_way: false,
+            joins: terms.joins,
+            number: terms.number,
+            drivers: meter.roster(),
+            seconds: bulletin.seconds.max(now - bulletin.begun_at),
+            deaths: if is_rescue { bulletin.deaths + 1 } else { 0 },
+            ..bulletin
+        };
         if tenure.is_on_laptop() {
             bulletin.endurance.begin_relief();
         }
         bulletin.endurance.begin_shift(silence);
         (bulletin.endurance).note_drivers(&bulletin.drivers, meter.now());
-        bulletin.deaths = is_rescue.then(|| bulletin.deaths.unwrap_or(0).saturating_add(1));
-        // After a pause they would be old news of the parts.
-        let mut tallies = std::mem::take(&mut bulletin.tallies);
-        tallies.retain(|_, _| silence < LOST);
         // A driver may not live to write a second time.
-        bulletin.end = exhaustion(brief, &bulletin).map(|cause| Err(exhausted(cause)));
-        let shift = Arc::new(Shift::new(
-            member,
-            bulletin.clone(),
-            Instant::now(),
-            tallies,
-        ));
+        bulletin.end = exhaustion(brief, terms, &bulletin).map(|cause| Err(exhausted(cause)));
+        let shift = Arc::new(Shift::new(member, bulletin.clone(), terms.clone(), tallies));
         let publisher = Arc::new(Publisher {
             shift: shift.clone(),
-            seat: seat.into(),
+            seat: relay.seat(Relay::BULLETIN, etag).into(),
             log: member.log.clone(),
         });
         if !publisher.store(&bulletin).await? {
@@ -124,7 +136,7 @@ impl<'a> Duty<'a> {
     }
 
     /// Works until the relay ends, or another driver has the duty.
-    pub async fn serve(self) -> Answer {
+    pub async fn serve(self, mut brief: Brief) -> Answer {
         let (member, shift) = (self.member, self.shift.clone());
         let relay = &member.relay;
         let first = shift.state().bulletin.clone();
@@ -133,54 +145,49 @@ impl<'a> Duty<'a> {
             let _ = timeout(STANDBY_BEAT, member.meter.sign_off(relay)).await;
             return self.end_with(first).await;
         }
-        let has_copies = shift.state().bulletin.has_copies;
         let bundle = async {
-            match has_copies {
-                true => relay.copies().await,
+            match shift.continues {
+                true => relay.read(Relay::COPIES).await,
                 false => Ok(None),
             }
         };
         // They are only for show, so the job waits for them only briefly. Watchers count them.
         let events = async {
-            let time = first.slowness.stretch(SILENT / 2);
-            let mut events = Vec::new();
+            let (time, mut events) = (first.slowness.stretch(SILENT / 2), Vec::new());
             if first.events > 0
-                && let Ok(Ok(stored)) = timeout(time, relay.events()).await
+                && let Ok(Ok(Some(stored))) = timeout(time, relay.read(Relay::EVENTS)).await
             {
                 events = stored;
             }
             events.resize(events.len().max(first.events), Event::Log(String::new()));
             Ok(events)
         };
-        // A laptop that deletes the brief and then finds no bulletin takes it that nothing was begun.
-        let (brief, events, bundle) = tokio::try_join!(relay.brief(), events, bundle)?;
-        let Some(brief) = &brief else {
-            return relay.remove().await.map(|()| None);
+        // A command that stops the relay and then finds no bulletin takes it that nothing was begun.
+        let (Some(terms), events, bundle) = tokio::try_join!(relay.terms(), events, bundle)? else {
+            relay.store.delete_all(&relay.prefix()).await?;
+            return Ok(None);
         };
+        brief.set_bounds(terms.bounds);
+        shift.note_terms(terms);
         shift.state().events = events;
-        shift.state().bulletin.bounds = brief.bounds();
-        if shift.is_rescue {
+        if first.deaths > 0 {
             let notice = "a cloud driver has died or fallen silent, and another has taken over";
             shift.hear(Event::Notice(notice.to_owned()));
         }
-        let stop = CancellationToken::new();
-        let copies = Copies::new(bundle);
+        let (brief, stop, copies) = (&brief, CancellationToken::new(), Copies::new(bundle));
         let mut work = pin!(copies.clone().serve(member.work(brief, &shift, &stop)));
-        let publishing = member
-            .client
-            .environment
-            .apart(Box::pin(self.publisher.clone().keep_on()));
+        let publishing = Box::pin(self.publisher.clone().keep_on());
         let end = tokio::select! {
             biased;
             end = &mut work => end,
-            () = publishing => {
+            () = member.client.environment.apart(publishing) => {
                 tracing::info!("another driver has taken the duty");
                 stop.cancel();
                 work.await;
                 return Ok(None);
             }
             never = member.keep_standby(brief, &shift) => match never {},
-            never = member.keep_copies(&copies, &shift) => match never {},
+            never = member.keep_records(&copies, &shift) => match never {},
         };
         let Some(end) = end else {
             return self.hand_over(brief).await.map(|()| None);
@@ -202,31 +209,30 @@ impl<'a> Duty<'a> {
         self.end_with(last).await
     }
 
-    /// Sends the other drivers away, now that the `last` bulletin has been made.
+    /// Sends the standby away, now that the `last` bulletin has been made.
     async fn end_with(&self, last: Bulletin) -> Answer {
         let Member { relay, meter, .. } = self.member;
         meter.note_end();
         let close = async {
-            let _ = relay.stop().await;
-            relay.prune().await;
+            relay.tidy().await?;
+            Result::<_>::Ok(relay.store.delete_old_versions(&relay.prefix()).await?)
         };
-        let _ = timeout(last.slowness.stretch(STANDBY_BEAT), close).await;
+        if let Ok(Err(error)) = timeout(last.slowness.stretch(SILENT), close).await {
+            tracing::info!(%error, "some records of the relay, or their old versions, stay");
+        }
         Ok(Some(last))
     }
 
-    /// Gives up the duty, and waits until another driver has it. A laptop's may have to be its own successor.
+    /// Gives up the duty, and waits until another driver has it.
     async fn hand_over(&self, brief: &Brief) -> Result<()> {
         self.shift.vacate();
         self.publisher.publish().await?;
-        if self.member.meter.tenure.is_on_laptop() {
-            return Ok(());
-        }
         let relay = &self.member.relay;
         let succession = async {
             loop {
                 sleep(BEAT).await;
-                let (bulletin, has_brief) = tokio::try_join!(relay.bulletin(), relay.has_brief())?;
-                if !has_brief || bulletin.is_none_or(|it| !it.is_vacant) {
+                let (bulletin, terms) = tokio::try_join!(relay.bulletin(), relay.terms())?;
+                if terms.is_none() || bulletin.is_none_or(|it| !it.is_vacant) {
                     return Ok(());
                 }
             }
@@ -240,14 +246,17 @@ impl<'a> Duty<'a> {
 }
 
 impl Member<'_> {
-    /// Stores the `copies` whenever they would spare a successor a good part of its shift.
-    async fn keep_copies(&self, copies: &Copies, shift: &Shift) -> Infallible {
+    /// Stores the `copies` whenever they would spare a successor a good part of its shift. The driver that finds
+    /// the job also clears away earlier relays.
+    async fn keep_records(&self, copies: &Copies, shift: &Shift) -> Infallible {
+        let mut has_cleared = shift.continues;
         loop {
             sleep(BEAT).await;
-            if let Some(bundle) = copies.bundle_after(self.timetable.most_rereading())
-                && self.relay.set_copies(&bundle).await.is_ok()
-            {
-                shift.state().bulletin.has_copies = true;
+            if let Some(bundle) = copies.bundle_after(self.timetable.most_rereading()) {
+                let _ = self.relay.put(Relay::COPIES, &bundle).await;
+            }
+            if !has_cleared && shift.state().bulletin.job.is_some() {
+                has_cleared = self.relay.remove_earlier().await.is_ok();
             }
         }
     }
@@ -272,17 +281,13 @@ impl Member<'_> {
             biased;
             end = &mut command => return Some(end),
             leave = self.await_time_up(brief, shift) => leave,
-            leave = self.await_change(brief) => leave,
-            never = self.clear_away(shift) => match never {},
-            never = self.count_rivals(brief, shift) => match never {},
-            twin = self.await_twin(brief, shift) => Leave::Twin(twin),
+            () = self.await_stop(shift) => Leave::Stopped,
         };
-        shift.state().is_handing_over = matches!(leave, Leave::Handover | Leave::Twin(_));
+        shift.state().is_handing_over = matches!(leave, Leave::Handover);
         match leave {
             Leave::Handover => self.meter.note_handover(),
             Leave::Exhausted(cause) => shift.state().exhaustion = Some(exhausted(cause)),
             Leave::Stopped => self.meter.note_stop(),
-            Leave::Twin(_) => {}
         }
         stop.cancel();
         match (leave, command.await) {
@@ -290,165 +295,84 @@ impl Member<'_> {
             (Leave::Exhausted(cause), Err(error)) if error.kind() == ErrorKind::Interrupted => {
                 Some(Err(exhausted(cause)))
             }
-            (Leave::Twin(twin), Err(error)) if error.kind() == ErrorKind::Interrupted => {
-                shift.state().bulletin.twin = Some(twin);
-                Some(Err(error))
-            }
             (_, end) => Some(end),
         }
     }
 
     async fn await_time_up(&self, brief: &Brief, shift: &Shift) -> Leave {
         loop {
-            if let Some(leave) = self.time_up(brief, &shift.state().bulletin) {
+            if let Some(leave) = self.time_up(brief, shift) {
                 return leave;
             }
             sleep(BEAT / 4).await;
         }
     }
 
-    fn time_up(&self, brief: &Brief, bulletin: &Bulletin) -> Option<Leave> {
-        self.meter
-            .set_outage_wait(brief.outage_wait(&bulletin.endurance));
-        let shift_end = match bulletin.has_standby {
+    fn time_up(&self, brief: &Brief, shift: &Shift) -> Option<Leave> {
+        let state = shift.state();
+        (self.meter).set_outage_wait(state.bulletin.endurance.outage_wait(&state.terms));
+        let shift_end = match state.has_standby {
             true => self.timetable.hands_over,
             false => self.timetable.resigns,
         };
-        let exhausted = exhaustion(brief, bulletin).map(Leave::Exhausted);
+        let exhausted = exhaustion(brief, &state.terms, &state.bulletin).map(Leave::Exhausted);
         exhausted.or((self.meter.tenure.age() >= shift_end).then_some(Leave::Handover))
     }
 
-    /// Ends when the `brief` is gone, or a later command has lowered its bounds. The next driver goes by that.
-    async fn await_change(&self, brief: &Brief) -> Leave {
-        let mut known = None;
+    /// Keeps the terms of the `shift` current, until the relay is stopped.
+    async fn await_stop(&self, shift: &Shift) {
         loop {
             sleep(BEAT).await;
-            match self.relay.briefs_etag().await {
-                Ok(None) => return Leave::Stopped,
-                Ok(etag) if etag != known => match self.relay.brief().await {
-                    Ok(Some(it)) if it.bounds() != brief.bounds() => {
-                        return Leave::Handover;
-                    }
-                    Ok(Some(_)) => known = etag,
-                    _ => {}
-                },
-                _ => {}
-            }
-        }
-    }
-
-    /// Clears away earlier relays, once this one has found its job.
-    async fn clear_away(&self, shift: &Shift) -> Infallible {
-        let mut has_cleared = shift.continues;
-        while !has_cleared {
-            sleep(BEAT).await;
-            let job = shift.state().bulletin.job;
-            if let Some(job) = job {
-                has_cleared = (self.relay.remove_silent_others(job.id, &self.meter).await).is_ok();
-            }
-        }
-        std::future::pending().await
-    }
-
-    /// Counts against a cost limit the other relays that, like this one, are in no bill yet.
-    async fn count_rivals(&self, brief: &Brief, shift: &Shift) -> Infallible {
-        let mut seconds = BTreeMap::new();
-        sleep(STANDBY_BEAT).await;
-        while brief.bounds().dollars.is_some() && shift.state().bulletin.progress.is_none() {
-            for found in Relay::all(&self.relay.store).await.unwrap_or_default() {
-                let is_rival =
-                    found.is_open() && !found.is_silent() && found.relay.id != self.relay.id;
-                if let Some(bulletin) = found.bulletin.filter(|it| is_rival && it.job.is_none()) {
-                    seconds.insert(found.relay.id, bulletin.seconds);
-                }
-            }
-            // These looks are in no limit, so they grow rare.
-            let pause = STANDBY_BEAT.max(self.meter.tenure.age() / 8);
-            let until_next = seconds.values().map(|it| it + pause.as_secs_f64());
-            (shift.state().bulletin.endurance).note_rivals(until_next);
-            sleep(pause).await;
-        }
-        std::future::pending().await
-    }
-
-    /// Gives a relay that this one only follows, and that its laptop may as well watch instead.
-    async fn await_twin(&self, brief: &Brief, shift: &Shift) -> u32 {
-        let mut seen = None;
-        let mut pause = BEAT;
-        loop {
-            sleep(pause).await;
-            if let Some((job, number)) = shift.followed_job() {
-                if let Ok(Some(twin)) = self.relay.twin(job.id, brief, number).await {
-                    // With no laptop left to start another driver, it must be seen to live.
-                    let (id, write) = (twin.relay.id, twin.bulletin.map(|it| it.write()));
-                    let lives = seen
-                        .replace((id, write))
-                        .is_some_and(|it| it.0 == id && it.1 != write);
-                    if !brief.is_detached || lives && twin.relay.share().await == Ok(true) {
-                        return id;
-                    }
-                }
-                pause = (pause * 2).min(LOST);
+            match self.relay.terms().await {
+                Ok(Some(terms)) => shift.note_terms(terms),
+                Ok(None) => return,
+                Err(_) => {}
             }
         }
     }
 
     /// Watches the standby, and summons another whenever there is none.
     async fn keep_standby(&self, brief: &Brief, shift: &Shift) -> Infallible {
-        let tenure = &self.meter.tenure;
-        let mut summoner = self.client.summoner(&self.relay, brief);
-        let mut silence = Silence::default();
+        let Self { relay, meter, .. } = self;
+        let mut summoner = Summoner::new(self.client, relay, brief);
+        let (mut silence, mut has_looked) = (Silence::default(), false);
         let (mut next_summons, mut pause) = (Instant::now(), SUMMONS_PAUSE.0);
-        let (mut first_seen, mut has_looked) = (None, false);
         loop {
-            let sent = self.meter.moment();
-            let standby = self.relay.standby().await.ok().flatten();
-            let standby = standby.filter(|it| it.driver != tenure.driver);
-            let answered = self.meter.moment();
-            silence.look(standby.map(|it| (it.driver, it.beat)), sent, answered);
-            if let Some(standby) = standby {
-                self.meter.hear(standby.driver, standby.line);
-            }
-            self.meter.note_look(answered.time - sent.time + BEAT);
-            let looked = Instant::now();
-            // A record may be long silent by the time that this driver first sees it.
-            let first = *first_seen.get_or_insert(standby.map(|it| (it.driver, it.beat)));
-            let age = match standby.filter(|it| first == Some((it.driver, it.beat))) {
-                Some(standby) => self.meter.age_of(&standby.line),
-                None => Duration::ZERO,
-            };
+            let sent = meter.moment();
+            let standby = relay.read::<Standby>(Relay::STANDBY).await.ok().flatten();
+            let (answered, now) = (meter.moment(), Instant::now());
+            let standby = standby.filter(|it| it.driver != meter.tenure.driver);
             let limit = shift.state().bulletin.slowness.stretch(SILENT);
-            let has_standby =
-                standby.is_some_and(|it| !it.has_left && age < limit && !silence.outlasts(limit));
-            let is_young = tenure.age() < self.timetable.retires;
-            let needs_none = {
-                let bulletin = &mut shift.state().bulletin;
-                let is_spare = bulletin.is_following && !brief.is_detached
-                    || bulletin.crowding.spares_standby();
-                bulletin.spares_standby = is_spare && is_young && !bulletin.is_vacant;
-                bulletin.has_standby = has_standby && !bulletin.spares_standby;
-                has_standby || bulletin.spares_standby
-            };
-            // While this driver can store nothing, neither could another.
-            let patience = shift.state().bulletin.slowness.stretch(2 * STANDBY_BEAT);
-            let patience = if shift.state().bulletin.is_vacant {
-                Duration::MAX
-            } else {
-                patience
-            };
-            if needs_none {
-                (next_summons, pause) = (looked, SUMMONS_PAUSE.0);
-            } else if looked >= next_summons && self.meter.untold_time() < patience {
+            silence.look(standby.map(|it| it.version()), sent, answered);
+            if let Some(standby) = standby {
+                meter.hear(standby.driver, standby.line);
+                // A record may be long silent by the time that this driver first sees it.
+                if !has_looked {
+                    silence = Silence::of(
+                        Some(standby.version()),
+                        meter.age_of(&standby.line),
+                        answered,
+                    );
+                }
+            }
+            meter.note_look(answered.time - sent.time + BEAT);
+            let has_standby = standby.is_some_and(|it| !it.has_left) && !silence.outlasts(limit);
+            let is_young = meter.tenure.age() < self.timetable.retires;
+            let (needs_one, may_summon) = shift.note_standby(has_standby, is_young);
+            if !needs_one {
+                (next_summons, pause) = (now, SUMMONS_PAUSE.0);
+            } else if now >= next_summons && may_summon {
                 // A standby also leaves when the relay is stopped, and may be the first to see that.
-                if has_looked && self.relay.has_brief().await == Ok(false) {
+                if has_looked && relay.terms().await == Ok(None) {
                     return std::future::pending().await;
                 }
-                if let Err(error) = summoner.send().await {
+                let summons = relay.summons(brief, &shift.state().terms);
+                if let Err(error) = summoner.send(&summons).await {
                     shift.hear(Event::Notice(format!(
                         "the job has no standby driver, and may stop unless it is watched: {error}"
                     )));
                 }
-                next_summons = looked + pause;
+                next_summons = now + pause;
                 pause = match is_young {
                     true => (pause * 2).min(SUMMONS_PAUSE.1),
                     false => SUMMONS_PAUSE.0,
@@ -466,7 +390,13 @@ impl Client {
     async fn carry_out(&self, brief: &Brief, shift: &Shift) -> Result<Sorted> {
         let deadline = Instant::now() + NEW_PERMISSION.min(self.settings.patience);
         loop {
-            let end = self.try_brief(brief, &shift.next_bulletin()).await;
+            let (bulletin, mut rest) = (shift.next_bulletin(), brief.clone());
+            (rest.job, rest.has_compared) = (bulletin.job.or(brief.job), bulletin.has_compared);
+            let end = self.finish(&rest).await.map(|sorted| Sorted {
+                seconds: (bulletin.committed_s).unwrap_or(bulletin.seconds + sorted.seconds),
+                already: sorted.already && bulletin.job.is_none(),
+                ..sorted
+            });
             let may_repeat = shift.state().bulletin.job.is_none() && Instant::now() < deadline;
             match end {
                 Err(denial) if may_repeat && denial.to_string().contains(DENIED) => self.notice(format!(
@@ -478,34 +408,28 @@ impl Client {
         }
     }
 
-    /// One try at that, from where `bulletin` says that the relay stands.
-    async fn try_brief(&self, brief: &Brief, bulletin: &Bulletin) -> Result<Sorted> {
-        let request = &SortRequest {
-            number: bulletin.number,
-            ..brief.request()?
-        };
-        // A command looks at its input once, however many drivers it has.
-        let compares = !bulletin.has_compared;
-        let mut sorted = match bulletin.job.or(brief.job) {
-            Some(job) => Box::pin(self.take_up(request, job.generation, job.id, compares)).await?,
-            None => Box::pin(self.sort_here(request)).await?,
-        };
-        sorted.seconds = (bulletin.committed_s).unwrap_or(bulletin.seconds + sorted.seconds);
-        sorted.already &= bulletin.job.is_none();
-        Ok(sorted)
+    /// Drives what is left of `brief`. A command looks at its input once, however many drivers it has.
+    pub(super) async fn finish(&self, brief: &Brief) -> Result<Sorted> {
+        let request = &brief.request()?;
+        match brief.job {
+            Some(job) => {
+                Box::pin(self.take_up(request, job.generation, job.id, !brief.has_compared)).await
+            }
+            None => Box::pin(self.sort_here(request)).await,
+        }
     }
 }
 
-/// Why the relay with this `brief` and `bulletin` must end now, if it must.
-fn exhaustion(brief: &Brief, bulletin: &Bulletin) -> Option<Exhaustion> {
+/// Why the relay with this `brief`, these `terms` and this `bulletin` must end now, if it must.
+fn exhaustion(brief: &Brief, terms: &Terms, bulletin: &Bulletin) -> Option<Exhaustion> {
     let limit = bulletin.progress.as_ref().and_then(|it| it.limit);
     let patience = brief.settings.patience_at(limit == Some(Limit::Quota));
     let endurance = &bulletin.endurance;
     (endurance.exhaustion(patience))
-        .or(endurance.overspending(brief.bounds().dollars, bulletin.slowness))
+        .or(endurance.overspending(terms.bounds.dollars, bulletin.slowness))
 }
 
-pub(super) fn exhausted(cause: Exhaustion) -> Error {
+fn exhausted(cause: Exhaustion) -> Error {
     let error = match cause {
         Exhaustion::Dear(spent, limit) => cost_limit((spent, 0.0), limit, limit),
         Exhaustion::Old => ErrorKind::Limit.error(format!(

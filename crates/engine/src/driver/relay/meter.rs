@@ -7,7 +7,7 @@ use skysort_core::attempts::{DriverLine, Roster, Sequel};
 use skysort_core::relay::{BEAT, Call, Moment, SILENT, STANDBY_BEAT};
 use tokio::time::{Instant, sleep};
 
-use super::records::{JobName, Relay};
+use super::records::{Bulletin, JobName, Relay, Standby};
 use crate::driver::clock::Clock;
 use crate::driver::output::Output;
 use crate::driver::sessions::Sessions;
@@ -15,7 +15,7 @@ use crate::error::Result;
 use crate::fate;
 use crate::store::Stores;
 
-/// One invocation of the driver's function, or a laptop's [relief](super::relieving) of those.
+/// One invocation of the driver's function, or a laptop's [relief](super::watching::Watcher::relieving) of those.
 pub(super) struct Tenure {
     pub driver: u32,
     pub call: Option<Call>,
@@ -49,7 +49,7 @@ struct State {
     writes: u64,
     /// How long it stays without such news.
     outage_wait: Option<Duration>,
-    /// When the brief is taken to have been deleted.
+    /// When the relay is taken to have been stopped.
     stopped_at: Option<Duration>,
     /// Whether its session has ended.
     is_closed: bool,
@@ -121,7 +121,7 @@ impl Meter {
         roster
     }
 
-    /// Takes in that the brief has just been found gone. The others look as often, and have no work to stop.
+    /// Takes in that the relay has just been found stopped. The others look as often, and have no work to stop.
     pub(super) fn note_stop(&self) {
         self.state().stopped_at = Some(self.clock.now().saturating_sub(BEAT / 2));
         self.merge(&Roster::default());
@@ -162,20 +162,39 @@ impl Meter {
         }
     }
 
-    /// Takes in that a look at the store `took` so long.
+    /// Takes over the lines of the drivers of a `relay`, from their `last` bulletin on.
+    pub(super) async fn inherit(&self, last: &Bulletin, relay: &Relay) -> Result<()> {
+        self.merge(&last.drivers);
+        // A driver that has stored a line since its first has been the standby itself.
+        let has_stood_by = self.state().writes > 1;
+        if last.is_orphaned(self.tenure.call) {
+            self.state().others.note_death(last.driver);
+        } else if let Some(leader) = last
+            .drivers
+            .line(last.driver)
+            .filter(|_| !last.is_vacant && !has_stood_by)
+            && let Some(Standby { driver, line, .. }) = relay.read(Relay::STANDBY).await?
+            && ![last.driver, self.tenure.driver].contains(&driver)
+        {
+            self.hear(driver, line);
+            // Two that fall silent at one moment have more likely been cut off than killed.
+            if leader.is_fresh(line.at) && line.is_fresh(leader.at) {
+                self.state()
+                    .others
+                    .note_outage(leader.at.max(line.at), self.now());
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in that a look at the store `took` so long. If that is long, no driver has reached the store meanwhile.
     pub(super) fn note_look(&self, took: Duration) {
         if took > STANDBY_BEAT {
-            self.note_outage(self.clock.now().saturating_sub(took));
+            let now = self.now();
+            self.state()
+                .others
+                .note_outage(now.saturating_sub(took), now);
         }
-    }
-
-    /// Takes in that no driver has reached the store since `start`.
-    pub(super) fn note_outage(&self, start: Duration) {
-        self.state().others.note_outage(start, self.clock.now());
-    }
-
-    pub(super) fn note_death(&self, driver: u32) {
-        self.state().others.note_death(driver);
     }
 
     /// The time by which lines are dated.
@@ -253,7 +272,13 @@ impl Meter {
         let Some(JobName { generation, id }) = job else {
             return Ok(());
         };
-        let is_billed = async { Ok(is_heard && payer.is_none() && !relay.has_brief().await?) };
+        let is_billed = async {
+            if !is_heard || payer.is_some() {
+                return Ok(false);
+            }
+            let (terms, last) = tokio::try_join!(relay.terms(), relay.bulletin())?;
+            Ok(terms.is_none() || last.is_some_and(|it| it.end.is_some()))
+        };
         let is_removed =
             async { Result::<_>::Ok(fate::is_removed(&relay.store, generation, id).await?) };
         if tokio::try_join!(is_billed, is_removed)? != (false, false) {

@@ -8,8 +8,9 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::log::Log;
-use super::records::{Bulletin, Seat};
+use super::records::{Bulletin, Relay, log_page};
 use super::shift::Shift;
+use crate::driver::seat::Seat;
 use crate::error::Result;
 
 pub(super) struct Publisher {
@@ -76,10 +77,10 @@ impl Publisher {
     /// Stores `bulletin`, unless the duty is lost.
     pub async fn store(&self, bulletin: &Bulletin) -> Result<bool> {
         let sent = Instant::now();
-        if !self.seat.lock().await.hold(bulletin, bulletin.beat).await? {
+        if !self.seat.lock().await.hold(bulletin).await? {
             return Ok(false);
         }
-        self.shift.state().bulletin.slowness.note(sent.elapsed());
+        self.shift.note_write(bulletin, sent);
         if let Some(line) = bulletin.drivers.line(bulletin.driver) {
             self.shift.meter.note_told(line);
         }
@@ -88,7 +89,7 @@ impl Publisher {
 
     async fn store_events(&self) -> Result<()> {
         if let Some(events) = self.shift.unstored_events() {
-            self.shift.relay.set_events(&events).await?;
+            self.shift.relay.put(Relay::EVENTS, &events).await?;
             self.shift.state().bulletin.events = events.len();
             self.shift.news.notify_one();
         }
@@ -104,7 +105,7 @@ impl Publisher {
             Some((state.bulletin.log_pages, state.log_pages.front()?.clone()))
         };
         while let Some((number, lines)) = next_page() {
-            shift.relay.set_log_page(number, &lines).await?;
+            shift.relay.put(&log_page(number), &lines).await?;
             let mut state = shift.state();
             if state.bulletin.log_pages == number {
                 state.bulletin.log_pages += 1;
@@ -123,7 +124,10 @@ mod tests {
 
     use async_trait::async_trait;
 
-    use super::super::records::{Answer, Brief, Relay};
+    use skysort_core::relay::Order;
+
+    use super::super::control::Found;
+    use super::super::records::{Answer, Brief};
     use super::*;
     use crate::driver::{Client, Environment, Fleet, Settings};
     use crate::error::ErrorKind;
@@ -184,22 +188,24 @@ mod tests {
             settings: Settings::default(),
             job: None,
             has_compared: false,
-            number: None,
-            later: Default::default(),
             spent: Default::default(),
-            is_detached: false,
-            is_shared: false,
             found_dollars: 0.0,
             payer: None,
             found: Default::default(),
         };
-        relay.open(&brief).await.unwrap();
+        let order = Order {
+            id: relay.id,
+            command: 1,
+            brief: brief.clone(),
+            stop: None,
+        };
+        let found = Found::at(&relay.store).await.unwrap();
+        let open = found.amend(|it| it.open(order.clone(), None, brief.bounds(), false));
+        let summons = relay.summons(&brief, &open.await.unwrap().terms);
         let busy = Busy(folder.path().join("out").join(relay.name(Relay::BULLETIN)));
         let client = Client::new(Settings::default(), drop, Default::default())
             .with_environment(Arc::new(busy));
-        let answer = client
-            .drive(&relay.summons(&brief, None), 15 * LONG, 0)
-            .await;
+        let answer = client.drive(&summons.payload(), 15 * LONG, 0).await;
         let answer: Answer = serde_json::from_slice(&answer).unwrap();
         assert!(answer.unwrap().unwrap().beat >= 4);
     }

@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use skysort_core::attempts::{AttemptTable, Sequel};
 use skysort_core::formats::session::Limit;
-use skysort_core::relay::{BEAT, Call, Room, SILENT, beat, dollars};
+use skysort_core::relay::{BEAT, Room, SILENT, STANDBY_BEAT, TERM, Terms, beat, dollars};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::meter::Meter;
 use super::records::{Bulletin, JobName, Relay, Tallies};
 use super::standby::Member;
 use crate::driver::output::StoredJob;
 use crate::driver::{Client, Event, Progress};
-use crate::error::Error;
+use crate::error::{Error, Result};
+
+/// How long a driver that has been stopped goes on with what it should not leave half done.
+pub(super) const TIME_TO_LINGER: Duration = Duration::from_secs(4);
 
 /// What the work of a shift shares with the rest of it.
 pub(in crate::driver) struct Shift {
@@ -28,13 +31,18 @@ pub(in crate::driver) struct Shift {
     pub(super) new_event: Notify,
     /// Whether an earlier driver of the relay has worked on the job.
     pub(super) continues: bool,
-    /// Whether the driver before died or fell silent, and did not hand over.
-    pub(super) is_rescue: bool,
     begun: Instant,
 }
 
 pub(super) struct State {
     pub bulletin: Bulletin,
+    /// The relay's terms, as they were last read.
+    pub terms: Terms,
+    pub has_standby: bool,
+    /// Whether a driver that is not of the relay leads the job.
+    is_following: bool,
+    /// Until when, by the meter's clock, no other driver can have taken the duty.
+    term_end: Duration,
     pub events: Vec<Event>,
     last_event: Instant,
     /// Those that are not known to be stored. A write can fail, or be dropped as the work ends.
@@ -68,8 +76,7 @@ impl Client {
     /// Tells it that this driver has taken the job's lease.
     pub(in crate::driver) fn note_lead(&self) {
         if let Some(shift) = &self.shift {
-            let mut state = shift.state();
-            (state.bulletin.is_following, state.bulletin.has_led) = (false, true);
+            shift.state().is_following = false;
         }
     }
 
@@ -89,9 +96,43 @@ impl Client {
         }
     }
 
-    /// What started this driver, if a watcher did.
-    pub(in crate::driver) fn call(&self) -> Option<Call> {
-        self.shift.as_ref()?.meter.tenure.call
+    /// Fails if this driver's relay has been stopped or [cancelled](Relay::cancel_unbegun).
+    pub(in crate::driver) async fn check_not_cancelled(&self) -> Result<()> {
+        match &self.shift {
+            Some(shift) => shift.relay.check_runs().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if this driver has been stopped or replaced, which one that was frozen has yet to notice.
+    pub(in crate::driver) async fn check_on_duty(&self) -> Result<()> {
+        let Some(shift) = &self.shift else {
+            return Ok(());
+        };
+        match tokio::try_join!(shift.relay.terms(), shift.relay.bulletin())? {
+            (Some(_), Some(it)) if it.driver == shift.meter.tenure.driver => Ok(()),
+            _ => Err(Error::interrupted()),
+        }
+    }
+
+    /// Like [`interruptible`](Self::interruptible), but a relay's driver gets some time to finish `work`.
+    pub(in crate::driver) async fn lingering<T>(
+        &self,
+        work: impl Future<Output = Result<T>> + Unpin,
+    ) -> Result<T> {
+        let (mut work, mut is_half_done) = (work, false);
+        let first = async {
+            is_half_done = true;
+            let end = (&mut work).await;
+            is_half_done = false;
+            end
+        };
+        match self.interruptible(first).await {
+            Err(interrupt) if is_half_done && self.shift.is_some() => {
+                (timeout(TIME_TO_LINGER, work).await).unwrap_or(Err(interrupt))
+            }
+            end => end,
+        }
     }
 
     pub(in crate::driver) fn relay_id(&self) -> Option<u32> {
@@ -110,16 +151,16 @@ impl Client {
 }
 
 impl Shift {
-    /// That of a `member` whose first `bulletin` is as of `dated`, and which has been left these `tallies`.
+    /// That of a `member` which has made its first `bulletin`, and has been left these `tallies`.
     pub(super) fn new(
         member: &Member<'_>,
         bulletin: Bulletin,
-        dated: Instant,
+        terms: Terms,
         tallies: Tallies,
     ) -> Self {
+        let dated = Instant::now();
         Self {
             continues: bulletin.job.is_some(),
-            is_rescue: bulletin.deaths.is_some(),
             begun: dated,
             meter: member.meter.clone(),
             relay: member.relay.clone(),
@@ -127,6 +168,10 @@ impl Shift {
             new_event: Notify::new(),
             state: Mutex::new(State {
                 bulletin,
+                terms,
+                has_standby: false,
+                is_following: false,
+                term_end: Duration::ZERO,
                 events: Vec::new(),
                 last_event: dated,
                 log_pages: VecDeque::new(),
@@ -140,12 +185,9 @@ impl Shift {
 
     pub(super) fn hear(&self, event: Event) {
         let mut state = self.state();
-        state.bulletin.is_following |=
-            matches!(event, Event::OtherDriver) && !state.bulletin.has_led;
+        state.is_following |= matches!(event, Event::OtherDriver);
         match event {
             _ if state.is_handing_over => {}
-            // It waits for the lease of the driver that it has replaced.
-            Event::OtherDriver if self.is_rescue && state.bulletin.has_led => {}
             Event::Progress(progress) => {
                 let done_bytes = |it: &Progress| it.passes.iter().map(|it| it.done_bytes).sum();
                 let bulletin = &mut state.bulletin;
@@ -200,9 +242,47 @@ impl Shift {
         }
     }
 
-    /// Takes in the command's `number` at its job.
+    /// Takes in the `number` of the limits that the work keeps to.
     pub fn note_number(&self, number: u32) {
-        self.state().bulletin.number = Some(number);
+        self.state().bulletin.number = number;
+    }
+
+    pub fn terms(&self) -> Terms {
+        self.state().terms.clone()
+    }
+
+    pub(super) fn note_terms(&self, terms: Terms) {
+        let mut state = self.state();
+        (state.bulletin.joins, state.terms) = (terms.joins, terms);
+    }
+
+    /// Whether the driver surely has the duty still, and so may invoke workers.
+    pub fn has_term(&self) -> bool {
+        self.meter.now() < self.state().term_end
+    }
+
+    /// Takes in that `bulletin` is stored, which was `sent` then. No standby calls it silent before the term ends.
+    pub(super) fn note_write(&self, bulletin: &Bulletin, sent: Instant) {
+        let mut state = self.state();
+        state.term_end =
+            self.meter.now().saturating_sub(sent.elapsed()) + bulletin.slowness.stretch(TERM);
+        state.bulletin.slowness.note(sent.elapsed());
+    }
+
+    /// Takes in whether the driver `has_standby`. Says whether it needs one, and whether one could serve now.
+    pub(super) fn note_standby(&self, has_standby: bool, is_young: bool) -> (bool, bool) {
+        let state = &mut *self.state();
+        let bulletin = &mut state.bulletin;
+        let is_spare =
+            state.is_following && !state.terms.is_detached() || bulletin.crowding.spares_standby();
+        bulletin.spares_standby = is_spare && is_young && !bulletin.is_vacant;
+        state.has_standby = has_standby && !bulletin.spares_standby;
+        // While this driver can store nothing, neither could another.
+        let can_store = self.meter.untold_time() < bulletin.slowness.stretch(2 * STANDBY_BEAT);
+        (
+            !has_standby && !bulletin.spares_standby,
+            can_store || bulletin.is_vacant,
+        )
     }
 
     pub fn exhaustion(&self) -> Option<Error> {
@@ -213,12 +293,6 @@ impl Shift {
         let mut state = self.state();
         state.bulletin.tallies = std::mem::take(&mut state.tallies);
         state.bulletin.is_vacant = true;
-    }
-
-    /// The job and the command's number there, if the relay has only followed another driver, and owes no comparison.
-    pub(super) fn followed_job(&self) -> Option<(JobName, u32)> {
-        let it = &self.state().bulletin;
-        (it.job.zip(it.number)).filter(|_| it.is_following && it.has_compared)
     }
 
     /// All the events, if some are new.
@@ -233,6 +307,7 @@ impl Shift {
             dated,
             events,
             last_event,
+            has_standby,
             ..
         } = &mut *self.state();
         let time = std::mem::replace(dated, Instant::now()).elapsed();
@@ -258,7 +333,7 @@ impl Shift {
         }
         Bulletin {
             // A laptop that detaches leaves when it reads this, and should have shown the plan by then.
-            is_under_way: (bulletin.has_standby || bulletin.crowding.room == Room::One)
+            is_under_way: (*has_standby || bulletin.crowding.room == Room::One)
                 && bulletin.has_compared
                 && bulletin.progress.is_some()
                 && (bulletin.events >= events.len()
@@ -269,7 +344,7 @@ impl Shift {
 
     /// The longest time from `bulletin` until the next.
     pub(super) fn pause_after(&self, bulletin: &Bulletin) -> Duration {
-        beat(bulletin.deaths.unwrap_or(0), self.begun.elapsed())
+        beat(bulletin.deaths, self.begun.elapsed())
     }
 
     pub(super) fn state(&self) -> MutexGuard<'_, State> {

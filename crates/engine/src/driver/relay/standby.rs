@@ -1,7 +1,6 @@
 //! A driver from its summons until it takes the duty, or is no longer needed.
 //!
-//! Every summons is the same, and a driver finds its role in the store. So one that comes twice or
-//! late does no harm.
+//! A driver finds its role in the store. So a summons that comes twice or late does no harm.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,18 +10,19 @@ use futures::FutureExt;
 use futures::future::select;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Sequel;
-use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Timetable};
+use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Silence, Terms, Timetable, Version};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::control::read_control;
 use super::duty::Duty;
-use super::finding::Found;
 use super::log::Log;
 use super::meter::{Meter, Tenure};
-use super::records::{Answer, Brief, Bulletin, Relay, Standby, Summons};
-use super::stopping::TIME_TO_LINGER;
+use super::records::{Answer, Bulletin, Relay, Standby, Summons};
+use super::shift::TIME_TO_LINGER;
 use crate::driver::Client;
 use crate::driver::clock::Clock;
+use crate::driver::seat::{Seat, Signed};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 
@@ -33,6 +33,14 @@ pub(super) struct Member<'a> {
     pub meter: Arc<Meter>,
     pub timetable: Timetable,
     pub log: &'a Arc<Log>,
+}
+
+/// A duty that is free.
+pub(super) struct Vacancy {
+    pub last: Option<Bulletin>,
+    pub silence: Duration,
+    /// The ETag of the `last` bulletin, if that has stood for long enough to be sure of it.
+    pub etag: Option<String>,
 }
 
 impl Client {
@@ -51,41 +59,33 @@ impl Client {
         log: &Arc<Log>,
     ) -> Vec<u8> {
         let (started, timetable) = (Instant::now(), Timetable::new(time_left));
-        let join = async {
+        let serve = async {
             let (summons, output) = understood(payload)?;
-            let stores = self
-                .environment
-                .stores(&output, summons.patience, Box::new(drop));
+            let stores = (self.environment).stores(&output, summons.patience, Box::new(drop));
             let stores = stores.await?;
             stores.await_permissions();
+            let (store, id) = (stores.open(&output), summons.relay);
             let tenure = Tenure {
                 driver: self.new_session_id(),
                 call: summons.call,
                 started,
                 time_limit: time_left,
                 memory_bytes,
-                stores: stores.clone(),
+                stores,
             };
-            let meter = Arc::new(Meter::new(tenure, Clock::new(self)));
-            meter.set_outage_wait(summons.outage_wait);
-            Result::<_>::Ok(Member {
+            let member = Member {
                 client: self,
-                relay: Relay {
-                    store: stores.open(&output),
-                    id: summons.relay,
-                },
-                meter,
+                relay: Relay { store, id },
+                meter: Arc::new(Meter::new(tenure, Clock::new(self))),
                 timetable,
                 log,
-            })
-        };
-        let serve = async {
-            let member = join.await?;
+            };
+            member.meter.set_outage_wait(summons.outage_wait);
             let serve = async {
                 tokio::select! {
                     biased;
                     () = member.meter.await_cut_off() => Ok(None),
-                    answer = Box::pin(member.serve()) => answer,
+                    answer = Box::pin(member.serve(summons.silent)) => answer,
                 }
             };
             let answer = timeout_at(started + timetable.leaves, serve).await;
@@ -113,160 +113,149 @@ fn understood(payload: &[u8]) -> Result<(Summons, Location)> {
     Ok((summons, output))
 }
 
-/// A standby's own writes.
-#[derive(Default)]
-struct Writes {
-    sent: u64,
-    answered: u64,
-}
-
-impl Writes {
-    /// Whether the first may have come after the relay's records were deleted.
-    fn is_at_first(&self) -> bool {
-        self.sent > 0 && self.answered <= 1
-    }
-}
-
-/// A duty that is free.
-pub(super) struct Vacancy {
-    pub last: Option<Bulletin>,
-    pub silence: Duration,
-    /// The ETag of the `last` bulletin, if that has stood for long enough to be sure of it.
-    pub etag: Option<String>,
-}
-
 impl Member<'_> {
-    async fn serve(&self) -> Answer {
-        let Found {
-            brief,
-            bulletin,
-            age,
-            ..
-        } = self.relay.find().await?;
+    /// Serves the relay, whose bulletin a watcher may have found `silent`.
+    async fn serve(&self, silent: Option<(Version, Duration)>) -> Answer {
+        let relay = &self.relay;
+        let (control, mut bulletin) =
+            tokio::try_join!(read_control(&relay.store), relay.bulletin())?;
         self.meter.note_job(bulletin.as_ref().and_then(|it| it.job));
-        let Some(brief) = brief else {
+        let Some(order) = control.running().filter(|it| it.id == relay.id) else {
             self.meter.note_end();
             return Ok(None);
         };
-        self.meter.note_payer(brief.payer);
-        let mut seen = (bulletin, age);
+        let mut terms = control.terms.clone();
+        self.meter.note_payer(order.brief.payer);
         loop {
-            let Some(vacancy) = self.await_vacancy(&brief, seen).await? else {
+            let Some(vacancy) = self.await_vacancy(&mut terms, bulletin, silent).await? else {
                 return Ok(None);
             };
-            if let Some(duty) = Duty::take(self, &brief, vacancy).await? {
-                return Box::pin(duty.serve()).await;
+            if let Some(duty) = Duty::take(self, &order.brief, &terms, vacancy).await? {
+                return Box::pin(duty.serve(order.brief.clone())).await;
             }
-            seen = (self.relay.bulletin().await?, Duration::ZERO);
+            bulletin = relay.bulletin().await?;
         }
     }
 
-    /// Stands by from when it has `seen` a bulletin of some age, until the duty is free. Gives nothing
-    /// if this driver is to leave.
+    /// Stands by from when it has seen a `bulletin`, until the duty is free. Gives nothing if this driver is to leave.
     async fn await_vacancy(
         &self,
-        brief: &Brief,
-        seen: (Option<Bulletin>, Duration),
+        terms: &mut Terms,
+        mut bulletin: Option<Bulletin>,
+        silent: Option<(Version, Duration)>,
     ) -> Result<Option<Vacancy>> {
-        let (mut bulletin, age) = seen;
-        let version = bulletin.as_ref().map(Bulletin::write);
-        let mut silence = Silence::of(version, age, self.meter.moment());
+        let (Self { relay, meter, .. }, first) = (self, bulletin.clone());
+        let version = first.as_ref().map(Bulletin::version);
+        let known = silent.filter(|it| Some(it.0) == version).map(|it| it.1);
+        let mut silence = Silence::of(version, known.unwrap_or_default(), meter.moment());
         // A HEAD tells the ETag of a bulletin that the looks before and after it have both found.
         let (mut etag, mut head) = (None, None);
-        let mut first_age = age;
-        let on_duty = bulletin.as_ref().map(|it| it.driver);
-        let (heard, writes) = (Notify::new(), watch::Sender::new(Writes::default()));
-        let mut is_stopped = false;
+        let (heard, writes) = (Notify::new(), watch::Sender::new(None));
+        let mut is_over = false;
         let watch = async {
-            loop {
-                if let Some(bulletin) = &bulletin {
-                    self.meter.note_job(bulletin.job);
-                    self.meter.merge(&bulletin.drivers);
-                    self.meter
-                        .set_outage_wait(brief.outage_wait(&bulletin.endurance));
-                }
-                let age = std::mem::take(&mut first_age);
-                let is_held = move |it: &Bulletin| {
-                    let limit = it.slowness.stretch(SILENT);
-                    !it.is_vacant && age < limit && !silence.outlasts(limit)
-                };
-                let mut vacancy = |last| Vacancy {
-                    last,
-                    silence: silence.length(),
-                    etag: etag.take(),
-                };
-                match &bulletin {
-                    Some(it) if it.end.is_some() => {
-                        self.meter.note_end();
-                        return Ok(None);
-                    }
-                    Some(it) if it.is_orphaned(self.meter.tenure.call) => {
-                        return Ok(Some(vacancy(bulletin)));
-                    }
-                    Some(it) if is_held(it) && it.spares_standby => {
-                        return Ok(None);
-                    }
-                    Some(it) if is_held(it) => {}
-                    _ => return Ok(Some(vacancy(bulletin))),
+            while let Some(last) = &bulletin {
+                meter.note_job(last.job);
+                meter.merge(&last.drivers);
+                meter.set_outage_wait(last.endurance.outage_wait(terms));
+                let is_dead = known.is_some()
+                    || last.is_orphaned(meter.tenure.call)
+                    || silence.outlasts(last.slowness.stretch(SILENT));
+                if last.end.is_some() {
+                    meter.note_end();
+                    is_over = true;
+                    return Ok(None);
+                } else if is_dead || last.is_vacant {
+                    break;
+                } else if last.spares_standby && !meter.tenure.is_on_laptop() {
+                    return Ok(None);
                 }
                 sleep(BEAT).await;
-                let sent = self.meter.moment();
+                let sent = meter.moment();
                 let tag = async {
                     match silence.length() > BEAT {
-                        true => self.relay.bulletins_etag().await,
+                        true => relay.bulletins_etag().await,
                         false => Ok(None),
                     }
                 };
-                let look = tokio::try_join!(self.relay.bulletin(), self.relay.has_brief(), tag);
-                let answered = self.meter.moment();
-                self.meter.note_look(answered.time - sent.time + BEAT);
-                let (latest, has_brief, tag) = look?;
-                if !has_brief {
-                    is_stopped = true;
+                let look = tokio::try_join!(relay.bulletin(), relay.terms(), tag);
+                let answered = meter.moment();
+                meter.note_look(answered.time - sent.time + BEAT);
+                let (latest, Some(now), tag) = look? else {
+                    is_over = true;
                     return Result::<_>::Ok(None);
-                }
-                etag = std::mem::replace(&mut head, tag).filter(|_| latest.is_some());
-                // One that is damaged or lost is only silent.
+                };
+                (*terms, etag) = (
+                    now,
+                    std::mem::replace(&mut head, tag).filter(|_| latest.is_some()),
+                );
+                // A bulletin that is damaged or lost is only silent.
                 bulletin = latest.or(bulletin);
-                if silence.look(bulletin.as_ref().map(Bulletin::write), sent, answered) {
+                if silence.look(bulletin.as_ref().map(Bulletin::version), sent, answered) {
                     (etag, head) = (None, None);
                     heard.notify_waiters();
                 }
             }
+            let (last, silence) = (bulletin, silence.length());
+            Ok(Some(Vacancy {
+                last,
+                silence,
+                etag,
+            }))
         };
-        let mut sit = pin!(self.sit(on_duty, &heard, &writes));
+        let mut sit = pin!(self.sit(first.as_ref(), &heard, &writes));
         let vacancy = tokio::select! {
             biased;
             vacancy = watch => vacancy?,
             sat = &mut sit => return sat.map(|()| None),
         };
-        if vacancy.is_none() && writes.borrow().is_at_first() {
+        // Its first write may land after the relay's records have been deleted.
+        if vacancy.is_none() && writes.borrow().is_some_and(|answered| answered <= 1) {
             let mut writes = writes.subscribe();
-            let answered = pin!(writes.wait_for(|it| it.answered > 0).map(drop));
+            let answered = pin!(writes.wait_for(|it| *it > Some(0)).map(drop));
             let _ = timeout(TIME_TO_LINGER, select(answered, sit)).await;
-            is_stopped = is_stopped || !self.relay.has_brief().await?;
+            is_over = is_over || relay.terms().await?.is_none();
         }
-        if is_stopped {
-            // This takes away a heartbeat that came after the relay's end.
-            self.relay.stop().await?;
+        if is_over && writes.borrow().is_some() {
+            relay.tidy().await?;
         }
         Ok(vacancy)
     }
 
-    /// Says that it stands by, until it retires or finds that another does. It retires only once the
-    /// driver `on_duty` is `heard`, since nobody else would summon the next.
+    /// The claim to be the standby of the driver `on_duty`, unless that has a live one.
+    async fn bench(&self, on_duty: &Bulletin) -> Result<Option<Seat>> {
+        let relay = &self.relay;
+        let object = relay
+            .store
+            .objects(&relay.name(Relay::STANDBY))
+            .await?
+            .pop();
+        let age = object.as_ref().and_then(|it| it.age);
+        let stands_by = |it: Standby| {
+            !it.has_left && ![on_duty.driver, self.meter.tenure.driver].contains(&it.driver)
+        };
+        let is_taken = age.is_some_and(|it| it <= on_duty.slowness.stretch(2 * STANDBY_BEAT))
+            && relay.read(Relay::STANDBY).await?.is_some_and(stands_by);
+        Ok((!is_taken).then(|| relay.seat(Relay::STANDBY, object.map(|it| it.etag))))
+    }
+
+    /// Says that it stands by, until it retires or finds that another does. It retires only once the driver `on_duty`
+    /// is `heard`, since nobody else would summon the next. From its first write on, it counts the answered `writes`.
     async fn sit(
         &self,
-        on_duty: Option<u32>,
+        on_duty: Option<&Bulletin>,
         heard: &Notify,
-        writes: &watch::Sender<Writes>,
+        writes: &watch::Sender<Option<u64>>,
     ) -> Result<()> {
         let tenure = &self.meter.tenure;
-        let Some(mut bench) = self.relay.bench(tenure.driver, on_duty).await? else {
+        let Some(mut bench) = self
+            .bench(on_duty.expect("with no bulletin the duty is free"))
+            .await?
+        else {
             return Ok(());
         };
+        writes.send_replace(Some(0));
         let mut has_left = false;
-        for beat in 0.. {
+        for beat in 1.. {
             let mut line = self.meter.line(STANDBY_BEAT);
             if has_left {
                 line.sequel = Sequel::Left;
@@ -277,11 +266,10 @@ impl Member<'_> {
                 line,
                 has_left,
             };
-            writes.send_modify(|it| it.sent += 1);
-            if !bench.hold(&record, beat).await? || has_left {
+            if !bench.hold(&record).await? || has_left {
                 break;
             }
-            writes.send_modify(|it| it.answered += 1);
+            writes.send_replace(Some(beat));
             self.meter.note_told(line);
             let retire = async {
                 sleep(self.timetable.retires.saturating_sub(tenure.age())).await;

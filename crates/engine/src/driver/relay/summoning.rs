@@ -4,47 +4,45 @@ use std::sync::Arc;
 
 use skysort_core::names::JobId;
 use skysort_core::queue::Need;
-use skysort_core::relay::{Call, SILENT};
+use skysort_core::relay::SILENT;
 use skysort_core::scheduler::Reply;
 use tokio::time::timeout;
 
-use super::records::{Answer, Brief, Relay};
+use super::records::{Answer, Brief, Relay, Summons};
 use crate::driver::clock::Clock;
 use crate::driver::queue::Queue;
-use crate::driver::{Client, Fleet};
+use crate::driver::{Client, Fleet, Settings};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::invoker::Drivers;
+use crate::store::Store;
 
 /// Starts the drivers of one relay.
 pub(super) struct Summoner<'a> {
     client: &'a Client,
-    relay: &'a Relay,
-    brief: &'a Brief,
+    /// The relay's OUTPUT.
+    store: Store,
+    /// The settings of the command that has opened the relay, which name its function.
+    settings: Settings,
     /// Looked up on first use.
     pub fleet: Option<Arc<Fleet>>,
     /// Its entry in the queue, and the name of that, while it waits for a slot.
     place: Option<(Queue, JobId)>,
 }
 
-impl Client {
-    pub(super) fn summoner<'a>(&'a self, relay: &'a Relay, brief: &'a Brief) -> Summoner<'a> {
-        Summoner {
-            client: self,
-            relay,
-            brief,
+impl<'a> Summoner<'a> {
+    pub fn new(client: &'a Client, relay: &Relay, brief: &Brief) -> Self {
+        Self {
+            client,
+            store: relay.store.clone(),
+            settings: brief.settings.clone(),
             fleet: None,
             place: None,
         }
     }
-}
 
-impl Summoner<'_> {
     /// Sends an event, which may or may not bring a driver. It fails if none can until a person acts.
-    pub async fn send(&mut self) -> Result<()> {
-        let send = async {
-            let (drivers, summons) = self.prepare(None).await?;
-            Result::<_>::Ok(drivers.send(summons).await?)
-        };
+    pub async fn send(&mut self, summons: &Summons) -> Result<()> {
+        let send = async { Result::<_>::Ok(self.drivers().await?.send(summons.payload()).await?) };
         match timeout(SILENT, send).await {
             Ok(Err(error)) if error.kind() != ErrorKind::Outage => Err(error),
             _ => Ok(()),
@@ -54,9 +52,9 @@ impl Summoner<'_> {
     /// The invocation of a driver, which gives its answer or else what became of it.
     pub async fn call(
         &mut self,
-        call: Call,
+        summons: &Summons,
     ) -> Result<impl Future<Output = Result<Answer, Reply>> + Send + use<>> {
-        let (drivers, summons) = self.prepare(Some(call)).await?;
+        let (drivers, summons) = (self.drivers().await?, summons.payload());
         Ok(async move {
             match drivers.call(summons).await {
                 Ok(answer) => serde_json::from_slice(&answer?).or_else(|_| Ok(Err(undeployed()))),
@@ -68,7 +66,7 @@ impl Summoner<'_> {
     /// Keeps an entry in the queue, so that the jobs which fill the quota make way for a driver.
     pub fn ask_for_slots(&mut self) {
         let Some(fleet) = &self.fleet else { return };
-        let Some(entries) = self.relay.store.first_of(&fleet.scratch) else {
+        let Some(entries) = self.store.first_of(&fleet.scratch) else {
             return;
         };
         let (queue, _) = self.place.get_or_insert_with(|| {
@@ -76,7 +74,7 @@ impl Summoner<'_> {
                 Queue::watch(entries, Clock::new(self.client)),
                 self.client.new_job_id(),
             );
-            queue.join(name, self.relay.store.url(""));
+            queue.join(name, self.store.url(""));
             (queue, name)
         });
         let need = Need {
@@ -98,23 +96,14 @@ impl Summoner<'_> {
         }
     }
 
-    async fn prepare(&mut self, call: Option<Call>) -> Result<(Arc<dyn Drivers>, Vec<u8>)> {
+    async fn drivers(&mut self) -> Result<Arc<dyn Drivers>> {
         if self.fleet.is_none() {
-            let output = self.relay.store.url("").parse();
+            let output = self.store.url("").parse();
             let output = output.map_err(|why: String| ErrorKind::Usage.error(why))?;
-            let fleet = self
-                .client
-                .environment
-                .fleet(&output, &self.brief.settings)
-                .await?;
-            self.fleet = Some(Arc::new(fleet));
+            let fleet = self.client.environment.fleet(&output, &self.settings);
+            self.fleet = Some(Arc::new(fleet.await?));
         }
-        let drivers = self
-            .fleet
-            .as_ref()
-            .and_then(|it| it.invoker.drivers())
-            .ok_or_else(undeployed)?;
-        Ok((drivers, self.relay.summons(self.brief, call)))
+        (self.fleet.as_ref().and_then(|it| it.invoker.drivers())).ok_or_else(undeployed)
     }
 }
 

@@ -3,13 +3,15 @@
 //! The job's records say which job that is, and how it has ended. A relay only tells how it is going.
 
 use skysort_core::formats::job::Job;
+use skysort_core::formats::session::Leader;
 use skysort_core::names::JobId;
 use skysort_core::relay::BEAT;
 use tokio::time::{Instant, sleep};
 
-use super::finding::{Found, stop_of};
-use super::records::Relay;
+use super::control::Found;
 use super::watching::{Until, Watcher};
+use crate::commit::read_if_sound;
+use crate::driver::input::Comparison;
 use crate::driver::lease::{LAPSE, PERIOD};
 use crate::driver::output::{Output, StoredJob};
 use crate::driver::sessions::{Known, Purpose, Sessions};
@@ -57,48 +59,46 @@ impl Client {
         // A command that watches its relay deletes the records, so this may be all that is left of an end.
         let mut heard: Option<(Option<JobId>, Error)> = None;
         loop {
-            // In this order, any job that a relay names is found.
-            let relays = Relay::all(&output.store).await?;
+            // In this order, any job that the relay names is found.
+            let found = Found::at(&output.store).await?;
             let latest = output.latest().await?;
             let job = latest.as_ref().and_then(StoredJob::id);
-            // A silent one was not meant for a job that may have begun since.
-            let is_coming = |it: &&Found| it.is_unbegun() && !it.is_silent();
             let has_ended = latest.as_ref().is_some_and(|it| it.outcome.is_some());
-            let relay = match Found::in_charge(&relays, job).await? {
-                Some(found) if !found.is_silent() => Some(found),
-                lost => relays.iter().find(is_coming).or(lost),
-            };
-            if let Some(stored) = latest
-                .as_ref()
-                .filter(|_| relay.is_none_or(Found::is_silent))
+            // A silent relay with no job was not meant for one that may have begun since.
+            let is_coming = found.job().is_none() && !found.is_silent();
+            let has_relay = found.order().is_some() && (found.job() == job || is_coming);
+            if let Some(stored) = latest.as_ref().filter(|_| !has_relay || found.is_silent())
                 && self.follow_leader(&output.of(stored), stored).await?
             {
                 continue;
             }
-            if let Some((found, brief)) = relay.zip(relay.and_then(Found::open_brief)) {
-                let watcher = Watcher::new(self, &found.relay, brief, Instant::now());
-                let mut watcher = watcher.joining(found);
-                let end = (watcher.relief().beside(watcher.watch(Until::Ended))).await?;
-                let is_its_own = watcher.bulletin().is_some_and(|it| it.end.is_some());
-                match end {
-                    Some(Ok(sorted)) => return Ok(End::Seen(sorted)),
-                    Some(Err(error)) if error.kind() == ErrorKind::Interrupted => {
-                        let cancel = found.relay.check_not_cancelled().await.err();
-                        let cancel = cancel.filter(|it| it.kind() != ErrorKind::Interrupted);
-                        heard = cancel.map(|it| (None, it));
+            if has_relay
+                && let Some(mut watcher) = Watcher::new(self, &found, Instant::now(), false)
+            {
+                let end = watcher
+                    .relieving(async |it| it.watch(Until::Ended).await)
+                    .await?;
+                let last = watcher.bulletin.take().filter(|it| it.end.is_some());
+                match (end, last) {
+                    (Some(Ok(sorted)), _) => return Ok(End::Seen(sorted)),
+                    (Some(Err(error)), _) if error.kind() == ErrorKind::Interrupted => {
+                        let stop = watcher.relay.check_runs().await.err();
+                        let stop = stop.filter(|it| it.kind() != ErrorKind::Interrupted);
+                        heard =
+                            stop.map(|it| (job.filter(|_| it.kind() != ErrorKind::Cancelled), it));
                     }
                     // It may be a refusal of that one command, or the end of a job that has been replaced.
-                    Some(Err(error)) if is_its_own => {
-                        let its = watcher.job().map(|it| it.id).or(found.job());
-                        let is_refused = watcher.bulletin().is_some_and(|it| it.is_refused());
+                    (Some(Err(error)), Some(last)) => {
+                        let is_refused = !last.has_compared && Comparison::is_refusal(&error);
+                        let its = last.job.map(|it| it.id).or(found.job());
                         heard = Some((its.filter(|_| !is_refused), error));
                     }
-                    Some(Err(error)) => return Err(error),
-                    None => {}
+                    (Some(Err(error)), None) => return Err(error),
+                    (None, _) => {}
                 }
                 continue;
             }
-            let told = told_end(&relays, job).await?;
+            let told = told_end(&found, latest.as_ref()).await?;
             if has_ended {
                 return Ok(End::Past(told.and_then(Result::ok)));
             }
@@ -137,7 +137,7 @@ impl Client {
         Ok(sessions
             .leader()
             .filter(|it| !it.is_refused)
-            .and_then(stop_of))
+            .and_then(|it| serde_json::from_value(it.stop.clone()?).ok()))
     }
 
     /// Waits a moment if the `stored` job has only just been stopped, and says whether it has. A command that
@@ -190,14 +190,13 @@ impl Client {
     }
 }
 
-/// How the command ended that was the last to lead `job`, if that is one of the `relays`.
-async fn told_end(relays: &[Found], job: Option<JobId>) -> Result<Option<Result<Sorted>>> {
-    Ok(
-        match relays.iter().find(|it| it.job() == job && it.has_led()) {
-            Some(last) if !last.is_superseded().await? => {
-                last.bulletin.clone().and_then(|it| it.end)
-            }
-            _ => None,
-        },
-    )
+/// How the relay that has been `found` ended, if it was the last to lead the `latest` job, and for more than to be refused.
+async fn told_end(found: &Found, latest: Option<&StoredJob>) -> Result<Option<Result<Sorted>>> {
+    let last = found.bulletin.as_ref().filter(|it| it.has_compared);
+    let (Some(end), Some(stored)) = (last.and_then(|it| it.end.clone()), latest) else {
+        return Ok(None);
+    };
+    let leader: Option<Leader> = read_if_sound(&found.store, &stored.generation.lease()).await?;
+    let has_led = leader.and_then(|it| it.relay) == found.relay().map(|it| it.id);
+    Ok((has_led && found.job() == stored.id()).then_some(end))
 }

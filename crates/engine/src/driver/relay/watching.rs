@@ -1,77 +1,81 @@
 //! Showing what a relay does, and starting a driver for it whenever it has none.
 
-use std::sync::Arc;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use skysort_core::formats::session::Leader;
-use skysort_core::relay::{BEAT, Call, Endurance, LOST, Moment, Mortality, SILENT, Silence};
+use skysort_core::relay::{
+    BEAT, Call, Endurance, LONGEST_LIFE, LOST, Moment, SILENT, STANDBY_BEAT, Silence, Stop, Terms,
+    keep_dying,
+};
 use skysort_core::scheduler::Reply;
 use skysort_core::tuning::TAKEOVER;
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
-use super::duty::exhausted;
-use super::finding::Found;
-use super::records::{Answer, Brief, Bulletin, JobName, Relay};
-use super::relieving::Relief;
+use super::control::Found;
+use super::records::{Answer, Brief, Bulletin, JobName, Relay, Summons, log_page};
 use super::summoning::Summoner;
-use crate::commit::read_briefly;
+use crate::driver::seat::Signed;
 use crate::driver::sessions::{Purpose, Sessions};
 use crate::driver::{Client, Event, Progress, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
-use crate::store::Store;
 
 /// The longest that a driver takes to stop in good order.
 const TIME_TO_STOP: Duration = Duration::from_secs(15);
 /// The longest wait for a driver that says nothing, before another is invoked.
 const LONGEST_CALL_PAUSE: Duration = Duration::from_secs(30);
 
-/// How long a relay is watched.
+/// How long a relay is watched, unless it ends first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Until {
-    /// It has a job and a standby, or is crowded out.
+    /// It has a job.
+    Job,
+    /// It needs no laptop any more, or is crowded out.
     Begun,
-    /// It has ended, or is crowded out.
+    /// It is crowded out.
     Unfit,
     Ended,
 }
 
 pub(super) struct Watcher<'a> {
     client: &'a Client,
-    relay: &'a Relay,
-    brief: &'a Brief,
+    pub relay: Relay,
+    pub brief: Brief,
+    /// The relay's terms, as the command last wrote or read them.
+    pub terms: Terms,
     pub summoner: Summoner<'a>,
+    /// The last bulletin that has been seen.
+    pub bulletin: Option<Bulletin>,
+    /// How many of the relay's events have been shown.
+    pub shown: usize,
+    /// How many pages of its log have been shown.
+    pub log_pages: u32,
+    /// The time between two looks.
+    pub pace: Duration,
     /// When the command began.
     started: Instant,
-    /// How long after that the relay's first driver did, at most.
+    /// How long after that the relay's first driver began, at most.
     delay_s: f64,
-    bulletin: Option<Bulletin>,
-    /// How many of its events have been shown.
-    shown: usize,
-    /// How many pages of its log have.
-    log_pages: u32,
-    /// How many of its events came before it was watched in its twin's place.
-    earlier: usize,
     silence: Silence,
-    /// Told of each new bulletin, and of each invocation that fails, since those have a limit of their own.
-    news: Arc<Notify>,
     /// The invocations that this watcher has made.
     calls: JoinSet<(Call, Result<Answer, Reply>)>,
-    /// When it made each since the relay was last heard from, and how long that ran if it has ended.
-    unheard: Vec<(Call, Instant, Option<Duration>)>,
     /// One of those that has died, until another is made in its place.
     dead: Option<Call>,
     /// When it may make another, unless one is answered first.
     next_call: Instant,
-    /// What has come of its invocations since the relay was last heard from.
-    setback: Option<Setback>,
-    /// When it made the first of those.
+    /// Whether the control record lets it make the next.
+    may_call: bool,
+    /// When the first call was made since the relay was last heard from.
     calling_since: Option<Instant>,
+    /// What has come of those calls.
+    setback: Option<Setback>,
     has_told_of_delay: bool,
-    mortality: Mortality,
-    relief: Relief<'a>,
+    /// When it has heard of each death of a driver.
+    deaths: Vec<Duration>,
+    /// The summons for this process itself, while drivers in functions die faster than they work.
+    relief: watch::Sender<Option<Summons>>,
 }
 
 enum Setback {
@@ -84,64 +88,42 @@ enum Setback {
 }
 
 impl<'a> Watcher<'a> {
-    /// The watcher of a `relay` with this `brief`, for a command that `started` then.
-    pub fn new(client: &'a Client, relay: &'a Relay, brief: &'a Brief, started: Instant) -> Self {
-        Self {
+    /// The watcher of the relay that has been `found`, for a command that `started` then. The command that
+    /// `has_opened` the relay starts its first driver.
+    pub fn new(
+        client: &'a Client,
+        found: &Found,
+        started: Instant,
+        has_opened: bool,
+    ) -> Option<Self> {
+        let (relay, brief) = (found.relay()?, found.control.relay.as_ref()?.brief.clone());
+        let version = found.bulletin.as_ref().map(Bulletin::version);
+        let now = Moment {
+            time: started.elapsed(),
+            writes: 0,
+        };
+        Some(Self {
             client,
+            summoner: Summoner::new(client, &relay, &brief),
             relay,
             brief,
-            summoner: client.summoner(relay, brief),
-            started,
-            delay_s: f64::INFINITY,
-            bulletin: None,
+            terms: found.control.terms.clone(),
+            bulletin: found.bulletin.clone(),
             shown: 0,
             log_pages: 0,
-            earlier: 0,
-            silence: Silence::of(None, LOST, Moment::default()),
-            unheard: Vec::new(),
-            news: Arc::default(),
+            pace: BEAT,
+            started,
+            delay_s: if has_opened { f64::INFINITY } else { 0.0 },
+            silence: Silence::of(version, if has_opened { LOST } else { found.age }, now),
             calls: JoinSet::new(),
             dead: None,
             next_call: started,
-            setback: None,
+            may_call: has_opened,
             calling_since: None,
+            setback: None,
             has_told_of_delay: false,
-            mortality: Mortality::default(),
-            relief: Relief::new(client, relay, brief),
-        }
-    }
-
-    /// This watcher, of a relay that another command began and that has been `found` so.
-    pub fn joining(self, found: &Found) -> Self {
-        Self {
-            delay_s: 0.0,
-            silence: Silence::of(
-                found.bulletin.as_ref().map(Bulletin::write),
-                found.age,
-                self.moment(),
-            ),
-            bulletin: found.bulletin.clone(),
-            ..self
-        }
-    }
-
-    /// This watcher, of the `twin` of a relay whose events its command has shown already.
-    pub fn succeeding(self, twin: &Found) -> Self {
-        let so_far = twin.bulletin.as_ref().map(|it| (it.events, it.log_pages));
-        let (earlier, log_pages) = so_far.unwrap_or_default();
-        Self {
-            earlier,
-            log_pages,
-            ..self.joining(twin)
-        }
-    }
-
-    /// The relay in whose favour this one has ended.
-    pub fn twin(&self) -> Option<Relay> {
-        let id = self.bulletin.as_ref()?.twin?;
-        Some(Relay {
-            id,
-            ..self.relay.clone()
+            deaths: Vec::new(),
+            relief: watch::Sender::default(),
         })
     }
 
@@ -149,126 +131,13 @@ impl<'a> Watcher<'a> {
         self.bulletin.as_ref()?.job
     }
 
-    /// Gives the end of the relay's command, if that comes in the time to watch. A relay that someone
-    /// has stopped ends as interrupted. This itself fails only if the store cannot be read.
-    pub async fn watch(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
-        let (news, patience) = (self.news.clone(), self.client.settings.patience);
-        // Each request has a patience of its own, so only this bounds a series of slow ones.
-        let overdue = async {
-            let mut waited = Duration::ZERO;
-            while waited < patience + LOST + SILENT / 2 {
-                waited = match timeout(BEAT, news.notified()).await {
-                    Ok(()) => Duration::ZERO,
-                    Err(_) => waited + BEAT,
-                };
-            }
-            waited.as_secs()
-        };
-        let end = tokio::select! {
-            biased;
-            end = Box::pin(self.await_end(until)) => end?,
-            seconds = overdue => {
-                let url = self.relay.store.url("");
-                let facts = format!("the store was too slow for {seconds} s, and showed no news of the cloud drivers at {url}");
-                return Err(ErrorKind::Outage.error(facts).with_remedy(Remedy::Wait(url)));
-            }
-        };
-        self.summoner.leave_queue().await;
-        Ok(end)
-    }
-
-    /// Whether the quota has no room for its drivers.
+    /// Whether the quota has no room for the relay's drivers.
     pub fn is_crowded_out(&self) -> bool {
         (self.bulletin.as_ref()).is_some_and(|it| it.end.is_none() && it.crowding.lacks_room())
     }
 
-    /// The driver that it calls on while those in functions die faster than they work.
-    pub fn relief(&self) -> Relief<'a> {
-        self.relief.clone()
-    }
-
-    async fn await_end(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
-        loop {
-            let may_have_grown = |it: &Bulletin| {
-                it.may_owe
-                    || self.client.unix_time() - it.begun_at - it.seconds > LOST.as_secs_f64()
-            };
-            match self.end() {
-                Some(Ok(sorted)) if self.bulletin.as_ref().is_some_and(may_have_grown) => {
-                    return Ok(Some(Ok(
-                        rebilled(sorted, &self.relay.store, self.job()).await
-                    )));
-                }
-                Some(end) => return Ok(Some(end)),
-                None => {}
-            }
-            if until == Until::Begun && self.bulletin.as_ref().is_some_and(|it| it.is_under_way)
-                || until != Until::Ended && self.is_crowded_out()
-            {
-                return Ok(None);
-            }
-            let relieves = until != Until::Begun && self.mortality.is_high(self.started.elapsed());
-            self.relief.set_needed(relieves);
-            self.dead.take_if(|_| relieves);
-            let silence = self.silence.length();
-            let has_progress = (self.bulletin.as_ref()).is_some_and(|it| it.progress.is_some());
-            match self.setback {
-                Some(Setback::Refusal) => self.summoner.ask_for_slots(),
-                // Until its job has an entry, the others would take those slots back.
-                _ if self.summoner.is_queued() && !has_progress => self.summoner.ask_for_slots(),
-                _ => self.summoner.leave_queue().await,
-            }
-            let lost = (self.bulletin.as_ref()).map_or(LOST, |it| it.slowness.stretch(LOST));
-            if (silence >= lost || self.dead.is_some())
-                && Instant::now() >= self.next_call
-                && let Err(error) = self.summon().await
-            {
-                return Ok(Some(Err(error)));
-            }
-            let is_open = self.look().await.map_err(|error| match self.bulletin {
-                Some(_) => error.with_remedy(Remedy::Wait(self.relay.store.url(""))),
-                None => error,
-            });
-            if !is_open? {
-                return Ok(Some(Err(Error::interrupted())));
-            }
-        }
-    }
-
-    /// Stops the relay, and gives the end of its command. Gives nothing if the store does not answer, or if
-    /// the relay `is_detached` and another command counts on that.
-    pub async fn stop(&mut self, is_detached: bool) -> Option<Result<Sorted>> {
-        let relay = self.relay;
-        if is_detached && !timeout(SILENT, relay.attach()).await.ok()?.ok()? {
-            return None;
-        }
-        timeout(SILENT, relay.stop()).await.ok()?.ok()?;
-        self.await_rest().await;
-        self.summoner.leave_queue().await;
-        Some(self.end().unwrap_or(Err(Error::interrupted())))
-    }
-
-    /// Shows what the driver of a relay that has been stopped still has to say.
-    pub async fn await_rest(&mut self) {
-        let rest = async {
-            let bulletin = self.relay.bulletin().await?;
-            self.show(bulletin).await?;
-            let is_at_work = |it: &Bulletin| it.end.is_none() && !it.is_vacant;
-            while self.bulletin.as_ref().is_some_and(is_at_work)
-                && self.silence.length() < SILENT
-                && self.look().await?
-            {}
-            Result::<_>::Ok(())
-        };
-        let _ = timeout(TIME_TO_STOP, rest).await;
-    }
-
-    /// The last bulletin that it has seen.
-    pub fn bulletin(&self) -> Option<&Bulletin> {
-        self.bulletin.as_ref()
-    }
-
-    fn end(&self) -> Option<Result<Sorted>> {
+    /// The end that the relay has told of.
+    pub fn end(&self) -> Option<Result<Sorted>> {
         let end = self.bulletin.as_ref()?.end.clone()?;
         Some(end.map(|sorted| Sorted {
             seconds: self.delay_s + sorted.seconds,
@@ -276,20 +145,180 @@ impl<'a> Watcher<'a> {
         }))
     }
 
-    fn moment(&self) -> Moment {
-        let time = self.started.elapsed();
-        Moment { time, writes: 0 }
+    /// Lets this process serve as one of the relay's drivers whenever that is needed, until `work` is done.
+    /// It has no time limit, and it keeps a standby, so the job outlives it once drivers in functions live again.
+    pub async fn relieving<T>(&mut self, work: impl AsyncFnOnce(&mut Self) -> T) -> T {
+        // Its requests are in its own line and session, and not among the watcher's.
+        let client = Client {
+            stores: None,
+            ..self.client.clone()
+        };
+        let (mut needed, mut has_told) = (self.relief.subscribe(), false);
+        let serve = async {
+            loop {
+                let summons = needed.wait_for(Option::is_some).await.map(|it| it.clone());
+                let summons = summons.ok().flatten().expect("the watcher has the sender");
+                if !std::mem::replace(&mut has_told, true) {
+                    client.say_why_here(&ErrorKind::Outage.error("cloud drivers keep dying"));
+                }
+                Box::pin(client.drive(&summons.payload(), 2 * LONGEST_LIFE, 0)).await;
+                sleep(STANDBY_BEAT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            end = Box::pin(work(self)) => end,
+            never = serve => { let never: Infallible = never; match never {} }
+        }
     }
 
-    /// Shows the next bulletin, and says whether more can come. The answer of a driver brings the last
-    /// one sooner than the store does.
-    async fn look(&mut self) -> Result<bool> {
-        let relay = self.relay;
-        let pause = match self.dead {
-            Some(_) => BEAT.min(self.next_call - Instant::now()),
-            None => BEAT,
+    /// Gives the end of the relay's command, if that comes in the time to watch. A relay that someone
+    /// has stopped ends as interrupted. This itself fails only if the store does.
+    pub async fn watch(&mut self, until: Until) -> Result<Option<Result<Sorted>>> {
+        // Ticks leave out the time for which the laptop sleeps.
+        let mut ticks = interval_at(Instant::now() + BEAT, BEAT);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut waited = Duration::ZERO;
+        if let Some(found) = self.bulletin.clone() {
+            self.show(found).await?;
+        }
+        let end = loop {
+            match self.end() {
+                Some(Ok(sorted)) => break Some(Ok(self.rebilled(sorted).await)),
+                Some(end) => break Some(end),
+                None if self.has_reached(until) => break None,
+                None => {}
+            }
+            // Each request has a patience of its own, so only this bounds a series of slow ones.
+            let (patience, seen) = (
+                self.patience(),
+                self.bulletin.as_ref().map(Bulletin::version),
+            );
+            let overdue = async {
+                while waited < patience {
+                    ticks.tick().await;
+                    waited += BEAT;
+                }
+            };
+            let end = tokio::select! {
+                biased;
+                end = Box::pin(self.step(until)) => end,
+                () = overdue => self.overdue(waited).map(Some),
+            };
+            match end {
+                Ok(None) if self.bulletin.as_ref().map(Bulletin::version) == seen => {}
+                Ok(None) => waited = Duration::ZERO,
+                Ok(Some(error)) => break Some(Err(error)),
+                Err(error) if self.bulletin.is_none() => return Err(error),
+                Err(error) => return Err(error.with_remedy(Remedy::Wait(self.relay.store.url("")))),
+            }
         };
-        let mut sent = self.moment();
+        self.summoner.leave_queue().await;
+        Ok(end)
+    }
+
+    /// Shows what the driver of a relay that has been stopped still has to say.
+    pub async fn await_rest(&mut self) {
+        self.relief.send_replace(None);
+        let rest = async {
+            let is_at_work = |it: &Bulletin| it.end.is_none() && !it.is_vacant;
+            self.look(Duration::ZERO).await?;
+            while self.bulletin.as_ref().is_some_and(is_at_work)
+                && self.silence.length() < SILENT
+                && self.look(BEAT).await?
+            {}
+            Result::<_>::Ok(())
+        };
+        let _ = timeout(TIME_TO_STOP, rest).await;
+        self.summoner.leave_queue().await;
+    }
+
+    fn has_reached(&self, until: Until) -> bool {
+        let is_under_way = |it: &Bulletin| it.is_under_way && it.joins >= self.terms.joins;
+        match until {
+            Until::Job => self.job().is_some(),
+            Until::Begun => {
+                self.is_crowded_out() || self.bulletin.as_ref().is_some_and(is_under_way)
+            }
+            Until::Unfit => self.is_crowded_out(),
+            Until::Ended => false,
+        }
+    }
+
+    /// How long to go without a new bulletin. However short the patience, a driver gets the time to take over.
+    fn patience(&self) -> Duration {
+        let is_refused = matches!(self.setback, Some(Setback::Refusal));
+        let least = match (&self.bulletin, &self.setback) {
+            (Some(bulletin), _) => bulletin.slowness.stretch(LOST + SILENT),
+            (None, None) => LOST,
+            (None, Some(_)) => 2 * BEAT,
+        };
+        self.client.settings.patience_at(is_refused).max(least)
+    }
+
+    /// The error of a command that has `waited` for all its patience. This fails if the store is to blame.
+    fn overdue(&self, waited: Duration) -> Result<Error> {
+        let (seconds, url) = (waited.as_secs(), self.relay.store.url(""));
+        if self.calling_since.is_none() {
+            let facts = format!("the store was unavailable or too slow for {seconds} s, at {url}");
+            return Err(ErrorKind::Outage.error(facts));
+        }
+        let facts = format!(
+            "no cloud driver could be started for {seconds} s: {}",
+            self.cause()
+        );
+        Ok(ErrorKind::Outage
+            .error(facts)
+            .with_remedy(Remedy::DriveHere))
+    }
+
+    fn cause(&self) -> &str {
+        match &self.setback {
+            Some(Setback::Refusal) => "Lambda's concurrency quota is full",
+            Some(Setback::Loss(cause)) => cause,
+            _ => "none has answered",
+        }
+    }
+
+    /// Calls for a driver if one is needed, and looks once. Gives the error that ends the watch, if there is one.
+    async fn step(&mut self, until: Until) -> Result<Option<Error>> {
+        let has_progress = (self.bulletin.as_ref()).is_some_and(|it| it.progress.is_some());
+        match self.setback {
+            Some(Setback::Refusal) => self.summoner.ask_for_slots(),
+            // Until its job has an entry, the others would take those slots back.
+            _ if self.summoner.is_queued() && !has_progress => self.summoner.ask_for_slots(),
+            _ => self.summoner.leave_queue().await,
+        }
+        let lost = (self.bulletin.as_ref()).map_or(LOST, |it| it.slowness.stretch(LOST));
+        let is_lost = self.silence.length() >= lost;
+        let summons = Summons {
+            call: (self.dead)
+                .filter(|_| Instant::now() >= self.next_call)
+                .map(Call::next),
+            silent: (self.bulletin.as_ref().filter(|_| is_lost))
+                .map(|it| (it.version(), self.silence.length())),
+            ..self.relay.summons(&self.brief, &self.terms)
+        };
+        let relieves = !matches!(until, Until::Job | Until::Begun)
+            && keep_dying(&self.deaths, self.started.elapsed());
+        let is_due = summons.call.is_some() || is_lost && Instant::now() >= self.next_call;
+        self.relief.send_replace(
+            Some(summons.clone()).filter(|_| relieves && (is_due || self.dead.is_none())),
+        );
+        if is_due
+            && !relieves
+            && let Some(error) = self.summon(summons).await?
+        {
+            return Ok(Some(error));
+        }
+        let pause = self.dead.map_or(self.pace, |_| BEAT);
+        Ok((!self.look(pause).await?).then(Error::interrupted))
+    }
+
+    /// Shows the bulletin after a `pause`, and says whether more can come. The answer of a driver brings the last
+    /// one sooner than the store does.
+    async fn look(&mut self, pause: Duration) -> Result<bool> {
+        let (relay, mut sent) = (self.relay.clone(), self.moment());
         sent.time += pause;
         let mut read = Box::pin(async {
             sleep(pause).await;
@@ -299,34 +328,34 @@ impl<'a> Watcher<'a> {
             biased;
             Some(Ok((call, answer))) = self.calls.join_next() => match self.hear(call, answer) {
                 Some(last) => Some(last),
-                None => tokio::join!(read, self.hasten()).0?,
+                None => read.await?,
             },
             bulletin = &mut read => bulletin?,
         };
-        let version = (bulletin.as_ref().or(self.bulletin.as_ref())).map(Bulletin::write);
-        let is_new = self.silence.look(version, sent, self.moment());
-        if is_new {
-            (self.setback, self.calling_since) = (None, None);
-            self.unheard.clear();
-            self.news.notify_one();
+        let version = (bulletin.as_ref().or(self.bulletin.as_ref())).map(Bulletin::version);
+        if self.silence.look(version, sent, self.moment()) {
+            (self.setback, self.calling_since, self.may_call) = (None, None, false);
         }
-        let has_driver = bulletin.is_some() && (is_new || self.calling_since.is_none());
-        self.show(bulletin).await?;
-        Ok(has_driver || relay.has_brief().await?)
+        let has_driver = bulletin.is_some() && self.calling_since.is_none();
+        if let Some(bulletin) = bulletin {
+            self.show(bulletin).await?;
+        }
+        Ok(has_driver || relay.terms().await?.is_some())
+    }
+
+    fn moment(&self) -> Moment {
+        Moment {
+            time: self.started.elapsed(),
+            writes: 0,
+        }
     }
 
     /// Takes in what has come of a `call`, and gives the relay's last bulletin if that has.
     fn hear(&mut self, call: Call, answer: Result<Answer, Reply>) -> Option<Bulletin> {
-        for (_, at, ran) in self.unheard.iter_mut().filter(|it| it.0 == call) {
-            *ran = Some(at.elapsed());
-        }
-        if answer.is_err() {
-            self.news.notify_one();
-        }
         self.dead = matches!(answer, Err(Reply::Died(_))).then_some(call);
         // The bulletin counts the deaths of those that were heard from.
         if self.dead.is_some() && self.calling_since.is_some() {
-            self.mortality.note_death(self.started.elapsed());
+            self.deaths.push(self.started.elapsed());
         }
         self.next_call = Instant::now() + self.dead.map_or(Duration::ZERO, |_| TAKEOVER);
         self.setback = Some(match answer {
@@ -337,168 +366,131 @@ impl<'a> Watcher<'a> {
             }
             Err(_) => Setback::Refusal,
         });
+        // A call that the quota has refused has cost nothing.
+        self.may_call = matches!(self.setback, Some(Setback::Refusal));
         None
     }
 
-    /// Brings the next call forward, if the last has died before it led.
-    async fn hasten(&mut self) {
-        if let Some((dead, job)) = self.dead.zip(self.job()) {
-            let lease = job.generation.lease();
-            let leader: Option<Leader> = read_briefly(&self.relay.store, &lease).await;
-            self.next_call -= TAKEOVER - dead.pause_after_death(leader.and_then(|it| it.call));
-        }
-    }
-
-    async fn show(&mut self, bulletin: Option<Bulletin>) -> Result<()> {
-        let Some(bulletin) = bulletin else {
-            return Ok(());
-        };
+    async fn show(&mut self, bulletin: Bulletin) -> Result<()> {
         let delay_s = self.started.elapsed().as_secs_f64() - bulletin.seconds;
         self.delay_s = self.delay_s.min(delay_s.max(0.0));
         // They are only for show, so neither the end nor the next look waits for a store that fails.
-        let time = bulletin.slowness.stretch(SILENT);
+        let (time, observer) = (bulletin.slowness.stretch(SILENT), &self.client.observer);
         if bulletin.events > self.shown
-            && let Ok(events) = timeout(time, self.relay.events()).await
+            && let Ok(events) = timeout(time, self.relay.read::<Vec<Event>>(Relay::EVENTS)).await
         {
-            for event in events?.into_iter().skip(self.shown) {
+            for event in events?.into_iter().flatten().skip(self.shown) {
                 self.shown += 1;
-                // The twin has said all of those but what a stopped job holds.
-                if self.shown > self.earlier || matches!(event, Event::Holds(_)) {
-                    (self.client.observer)(event);
-                }
+                observer(event);
             }
         }
         if self.client.settings.log.is_some() {
-            let pages = (self.log_pages..bulletin.log_pages).map(|it| self.relay.log_page(it));
-            for page in try_join_all(Vec::from_iter(pages)).await? {
-                (self.client.observer)(Event::Log(page));
+            let relay = &self.relay;
+            let read = |it| async move { relay.read(&log_page(it)).await };
+            for page in try_join_all(Vec::from_iter(
+                (self.log_pages..bulletin.log_pages).map(read),
+            ))
+            .await?
+            {
+                observer(Event::Log(page.unwrap_or_default()));
                 self.log_pages += 1;
             }
         }
         if let Some(progress) = bulletin.progress.clone() {
             let seconds = self.delay_s + bulletin.seconds;
-            (self.client.observer)(Event::Progress(Progress {
+            observer(Event::Progress(Progress {
                 seconds,
                 ..progress
             }));
         }
-        if self
-            .bulletin
-            .as_ref()
-            .is_some_and(|it| bulletin.deaths > it.deaths)
-        {
-            self.mortality.note_death(self.started.elapsed());
+        if (self.bulletin.as_ref()).is_some_and(|it| bulletin.deaths > it.deaths) {
+            self.deaths.push(self.started.elapsed());
         }
         self.bulletin = Some(bulletin);
         Ok(())
     }
 
-    /// Waits for the store to take writes, for as much of the patience as the drivers' silence has left.
-    async fn await_writes(&self) -> Result<()> {
-        let patience = self.client.settings.patience;
-        let left = patience.saturating_sub(self.started.elapsed().min(LOST));
-        let slowness = self
-            .bulletin
-            .as_ref()
-            .map(|it| it.slowness)
-            .unwrap_or_default();
-        let answer = timeout(
-            left.max(slowness.stretch(SILENT / 2)),
-            self.relay.await_writes(),
-        );
-        answer.await.unwrap_or_else(|_| {
-            let (seconds, url) = (patience.as_secs(), self.relay.store.url(""));
-            let facts =
-                format!("the store was unavailable for {seconds} s: it takes no writes at {url}");
-            Err(ErrorKind::Outage.error(facts))
-        })
-    }
-
-    /// Invokes a driver, unless that has been tried for long enough.
-    async fn summon(&mut self) -> Result<()> {
-        let now = Instant::now();
-        let waited = now - *self.calling_since.get_or_insert(now);
-        let is_refused = matches!(self.setback, Some(Setback::Refusal));
-        let cause = match &self.setback {
+    /// Invokes a driver, unless another watcher does. Gives the reason if none is to be invoked any more.
+    async fn summon(&mut self, mut summons: Summons) -> Result<Option<Error>> {
+        match &self.setback {
             Some(Setback::Failure(error)) if self.bulletin.is_none() => {
-                return Err(error.clone().with_remedy(Remedy::DriveHere));
+                return Ok(Some(error.clone().with_remedy(Remedy::DriveHere)));
             }
-            Some(Setback::Failure(error)) => return Err(error.clone()),
-            Some(Setback::Refusal) => "Lambda's concurrency quota is full",
-            Some(Setback::Loss(cause)) => cause,
-            None => "none has answered",
-        };
-        if waited > self.client.settings.patience_at(is_refused).max(BEAT) {
-            let seconds = waited.as_secs();
-            let facts = format!("no cloud driver could be started for {seconds} s: {cause}");
-            return Err(ErrorKind::Outage
-                .error(facts)
-                .with_remedy(Remedy::DriveHere));
+            Some(Setback::Failure(error)) => return Ok(Some(error.clone())),
+            _ => {}
         }
-        let ran = |(_, at, ran): &(Call, Instant, Option<Duration>)| ran.unwrap_or(at.elapsed());
-        let unheard = self.unheard.iter().map(ran).sum();
-        let (endurance, limit) = match &self.bulletin {
-            Some(it) => (
-                it.endurance,
-                it.bounds.dollars.or(self.brief.bounds().dollars),
-            ),
-            None => (
-                Endurance::having_cost(self.brief.found_dollars),
-                self.brief.bounds().dollars,
-            ),
-        };
-        if let Some(limit) = limit
-            .filter(|_| !is_refused)
-            .map(|it| (it, self.brief.is_detached))
-            && let Some(cause) = endurance.forbids_call(limit, self.silence.length(), unheard)
-        {
-            return Err(exhausted(cause));
-        }
+        let now = Duration::from_secs_f64(self.client.unix_time());
+        let may_call = self.dead.take().is_some() || self.may_call || self.claim_call(now).await?;
+        let waited = self
+            .calling_since
+            .get_or_insert_with(Instant::now)
+            .elapsed();
         if waited >= SILENT && !std::mem::replace(&mut self.has_told_of_delay, true) {
-            self.client
-                .notice(format!("no cloud driver has started yet: {cause}"));
+            (self.client).notice(format!("no cloud driver has started yet: {}", self.cause()));
         }
-        let call = match self.dead.take() {
-            Some(dead) => Call {
-                number: dead.number + 1,
-                ..dead
-            },
-            None => {
-                // The first call follows the write of the brief, and one that was refused has cost nothing.
-                if !is_refused && (self.bulletin.is_some() || !waited.is_zero()) {
-                    let asked = Instant::now();
-                    self.await_writes().await?;
-                    // Its brief may have landed again after the mark, and its drivers then leave at once.
-                    if self.relay.is_cancelled().await? {
-                        return Err(Error::interrupted());
-                    }
-                    self.calling_since = self.calling_since.map(|it| it + asked.elapsed());
-                }
-                Call {
-                    chain: Duration::from_secs_f64(self.client.unix_time()),
-                    number: 0,
-                }
+        (self.next_call, self.may_call) = (
+            Instant::now() + waited.clamp(LOST, LONGEST_CALL_PAUSE),
+            false,
+        );
+        if may_call {
+            let call = *summons.call.get_or_insert(Call {
+                chain: now,
+                number: 0,
+            });
+            match self.summoner.call(&summons).await {
+                Ok(answer) => drop(self.calls.spawn(async move { (call, answer.await) })),
+                Err(error) => return Ok(Some(error)),
             }
-        };
-        let answer = self.summoner.call(call).await?;
-        self.unheard.push((call, Instant::now(), None));
-        self.calls.spawn(async move { (call, answer.await) });
-        self.next_call = Instant::now() + waited.clamp(LOST, LONGEST_CALL_PAUSE);
-        Ok(())
+        }
+        Ok(None)
     }
-}
 
-/// `sorted`, with what drivers and workers that were frozen have added to the bill of its `job` since.
-async fn rebilled(sorted: Sorted, store: &Store, job: Option<JobName>) -> Sorted {
-    let Some(JobName { generation, id }) = job else {
-        return sorted;
-    };
-    let mut sessions = Sessions::new(store, generation, id);
-    match timeout(SILENT, Box::pin(sessions.table(0, Purpose::Follow))).await {
-        Ok(Ok(table)) if table.bill().dollars() > sorted.bill.dollars() => Sorted {
-            bill: table.bill(),
-            ..sorted
-        },
-        _ => sorted,
+    /// Asks the control record for the right to call a driver `now`, or stops the relay if the job cannot pay for one.
+    /// That write also shows that the store takes any. A driver that was started before could only wait, in no bill.
+    async fn claim_call(&mut self, now: Duration) -> Result<bool> {
+        let (id, silence) = (self.relay.id, self.silence.length());
+        let silent = self.bulletin.as_ref().map(Bulletin::version);
+        let (known, call) = (
+            self.terms.calls_since(silent).len(),
+            (self.client.command_id(), now),
+        );
+        let endurance = (self.bulletin.as_ref())
+            .map_or(Endurance::having_cost(self.brief.found_dollars), |it| {
+                it.endurance
+            });
+        let found = Found::control_at(&self.relay.store).await?;
+        let control =
+            found.amend(
+                |it| match endurance.forbids_call(&it.terms, silent, silence, now) {
+                    _ if !it.runs(id) || it.terms.calls_since(silent).len() != known => false,
+                    Some((spent, limit)) => it.stop(id, Stop::Spent(spent, limit)),
+                    None => it.terms.claim_call(silent, known, call),
+                },
+            );
+        let control = control.await?;
+        let runs = control.runs(id);
+        if runs {
+            self.terms = control.terms;
+        }
+        Ok(runs && self.terms.calls_since(silent).last() == Some(&call))
+    }
+
+    /// `sorted`, with what drivers and workers that were frozen have added to the bill of its job since.
+    async fn rebilled(&self, sorted: Sorted) -> Sorted {
+        let may_have_grown = |it: &&Bulletin| {
+            it.may_owe || self.client.unix_time() - it.begun_at - it.seconds > LOST.as_secs_f64()
+        };
+        let Some(job) = (self.bulletin.as_ref().filter(may_have_grown)).and_then(|it| it.job)
+        else {
+            return sorted;
+        };
+        let mut sessions = Sessions::new(&self.relay.store, job.generation, job.id);
+        match timeout(SILENT, Box::pin(sessions.table(0, Purpose::Follow))).await {
+            Ok(Ok(table)) if table.bill().dollars() > sorted.bill.dollars() => Sorted {
+                bill: table.bill(),
+                ..sorted
+            },
+            _ => sorted,
+        }
     }
 }

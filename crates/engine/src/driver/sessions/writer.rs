@@ -10,7 +10,8 @@ use skysort_core::cost::Requests;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, AttemptPage, Session};
 use skysort_core::names::Generation;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::store::{Condition, Payload, Store, StoreError, Stores};
@@ -39,6 +40,8 @@ pub(in crate::driver) struct Writer {
     /// The name of a page that no save uses.
     spare_page: String,
     given_up: Arc<Notify>,
+    /// When the save that is under way began.
+    busy_since: watch::Receiver<Option<Instant>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -50,6 +53,7 @@ struct Saves {
     pages: u32,
     /// The entries of closed rows that are in no stored page.
     unpaged: Vec<AttemptEntry>,
+    busy_since: watch::Sender<Option<Instant>>,
 }
 
 impl Writer {
@@ -63,6 +67,7 @@ impl Writer {
             id,
             pages: 0,
             unpaged: Vec::new(),
+            busy_since: watch::Sender::default(),
         };
         let given_up = Arc::new(Notify::new());
         Self {
@@ -70,7 +75,23 @@ impl Writer {
             store: store.clone(),
             spare_page: generation.page(id, 0),
             given_up: given_up.clone(),
+            busy_since: saves.busy_since.subscribe(),
             _task: AbortOnDropHandle::new(tokio::spawn(saves.run(queue, given_up))),
+        }
+    }
+
+    /// Ends if the save that is under way now takes longer than [`CLOSING_PATIENCE`].
+    pub fn await_hang(&self) -> impl Future<Output = ()> + use<> {
+        let mut busy_since = self.busy_since.clone();
+        let since = *busy_since.borrow_and_update();
+        async move {
+            match since {
+                Some(since)
+                    if timeout_at(since + CLOSING_PATIENCE, busy_since.changed())
+                        .await
+                        .is_err() => {}
+                _ => std::future::pending().await,
+            }
         }
     }
 
@@ -93,11 +114,13 @@ impl Saves {
         while let Some(mut draft) = next {
             let saved = self.stores.committed();
             self.unpaged.append(&mut draft.closed);
+            self.busy_since.send_replace(Some(Instant::now()));
             let is_saved = tokio::select! {
                 biased;
                 is_saved = self.save(draft.session.clone(), saved) => is_saved,
                 () = given_up.notified() => false,
             };
+            self.busy_since.send_replace(None);
             if let Some(pending) = draft.pending.take().filter(|_| is_saved) {
                 let _ = pending.send(());
             }

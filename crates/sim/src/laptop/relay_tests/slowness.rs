@@ -180,3 +180,28 @@ fn a_slow_store_does_not_hide_a_dead_driver() {
         }
     }
 }
+
+#[test]
+fn a_slow_store_deposes_no_live_driver() {
+    let hangs = ["10s", "30s"].map(|it| format!("--stall 20% --stall-time {it}"));
+    let lags = LAGS.into_iter().filter(|it| *it < 30).map(lag);
+    let faults = Vec::from_iter(lags.chain(hangs));
+    let cases = Vec::from_iter(
+        faults
+            .iter()
+            .flat_map(|it| (0..4).map(move |seed| (it, seed))),
+    );
+    let deposes = |(faults, seed): &(&String, u32)| {
+        run(async {
+            let job = Tenant::new(&World::new(scenario(&format!("--seed {seed}"))), 0, true);
+            let command = Command::new(&job);
+            let mut sort = pin!(command.sort(false));
+            within(*seed * 7 * SECOND + SECOND, &mut sort).await;
+            set_faults(&job, faults);
+            within(240 * SECOND, sort).await;
+            takeovers(&job).len() != 1
+        })
+    };
+    let deposed: Vec<_> = cases.into_par_iter().filter(deposes).collect();
+    assert!(deposed.is_empty(), "{deposed:?}");
+}

@@ -1,6 +1,14 @@
 //! `cancel` and Ctrl-C, at any moment.
 
+use skysort_core::formats::sealed::unseal;
+use skysort_core::relay::Control;
+
 use super::*;
+
+/// The control record of `job`, which must have one.
+fn control(job: &Tenant) -> Control<serde_json::Value> {
+    unseal(&job.read(&(job.output() + CONTROL)).unwrap()).unwrap()
+}
 
 #[test]
 fn no_sort_commits_after_cancel_has_succeeded() {
@@ -12,7 +20,7 @@ fn no_sort_commits_after_cancel_has_succeeded() {
             ));
             let (sort, other) = (Command::new(&job), Command::new(&job));
             let cancel = async {
-                await_key(&job, ".brief").await;
+                await_key(&job, CONTROL).await;
                 sleep(3 * SECOND / 2).await;
                 early_cancels += u32::from(keys(&job, ".job.json").is_empty());
                 other.cancel().await.unwrap();
@@ -180,24 +188,31 @@ fn a_restart_whose_laptop_has_slept_through_its_job_does_not_replace_the_next() 
 }
 
 #[test]
-fn a_brief_that_lands_after_ctrl_c_is_carried_out_by_nobody() {
-    run(async {
-        let job = job("");
-        let sort = Command::new(&job);
-        let mut late = None;
-        let stored = async {
-            await_key(&job, ".brief").await;
-            let key = keys(&job, ".brief").remove(0);
-            late = job.objects.lock().get(&key).cloned().zip(Some(key));
-        };
-        interrupted(&sort, sort.sort(true), stored)
-            .await
-            .unwrap_err();
-        let (brief, key) = late.unwrap();
-        job.objects.lock().insert(&key, brief);
-        Command::new(&job).wait().await.unwrap_err();
-        assert!(keys(&job, ".job.json").is_empty());
-    });
+fn an_order_that_lands_after_ctrl_c_is_carried_out_by_nobody() {
+    for stall in [1, 3, 10, 60] {
+        run(async {
+            let job = job("");
+            let sort = Command::new(&job);
+            let sent = async {
+                // The first look at OUTPUT lists another name.
+                set_faults(
+                    &job,
+                    &format!("--stall 100% --stall-time {stall}s --fault-keys {CONTROL}"),
+                );
+                while job.bill.lock().requests.put == 0 {
+                    sleep(SECOND / 200).await;
+                }
+                sleep(SECOND / 10).await;
+                set_faults(&job, "");
+            };
+            interrupted(&sort, sort.sort(true), sent).await.unwrap_err();
+            assert!(stall == 1 || !job.world.writes.is_empty());
+            job.world.settle().await;
+            assert!(control(&job).running().is_none());
+            Command::new(&job).wait().await.unwrap_err();
+            assert!(keys(&job, ".job.json").is_empty());
+        });
+    }
 }
 
 #[test]
@@ -209,7 +224,7 @@ fn a_cancel_that_is_too_late_spares_the_sort_that_comes_to_finish_the_job() {
         let [sort, other] = [(); 2].map(|()| Command::new(&job));
         let cancel = async {
             set_faults(&job, "--slow-down 100% --fault-keys input-0/");
-            await_key(&job, ".brief").await;
+            await_key(&job, CONTROL).await;
             other.cancel().await.unwrap_err();
             set_faults(&job, "");
         };
@@ -329,16 +344,14 @@ fn a_cancel_spares_a_restart_that_comes_during_its_clean_up() {
 }
 
 #[test]
-fn a_sort_whose_brief_lands_again_after_its_cancel_soon_ends() {
+fn a_sort_whose_order_is_sent_again_after_its_cancel_soon_ends() {
     run(async {
-        let job = job("");
+        let job = job(&format!("--lost-reply 100% --fault-keys {CONTROL}"));
         let (command, other) = (Command::new(&job), Command::new(&job));
         let mut sort = pin!(command.sort(false));
-        futures::future::select(&mut sort, pin!(await_key(&job, ".brief"))).await;
-        let key = keys(&job, ".brief").remove(0);
-        let brief = job.objects.lock().get(&key).unwrap().clone();
+        futures::future::select(&mut sort, pin!(await_key(&job, CONTROL))).await;
+        set_faults(&job, "");
         other.cancel().await.unwrap();
-        job.objects.lock().insert(&key, brief);
         let end = within(5 * SECOND, sort).await.expect("it hangs");
         assert_eq!(kind(end), Some(ErrorKind::Cancelled));
     });
@@ -366,7 +379,9 @@ fn a_cancel_that_has_stopped_a_sort_with_no_job_spares_the_next() {
             let (first, other, later) = (Command::new(&job), Command::new(&job), later(&job));
             let (mut first, mut cancel) = (pin!(first.sort(false)), pin!(other.cancel()));
             within(2 * SECOND, &mut first).await;
-            futures::future::select(&mut cancel, pin!(await_key(&job, "-cancelled"))).await;
+            while control(&job).cancelled.is_empty() {
+                assert!(within(SECOND / 200, &mut cancel).await.is_none());
+            }
             set_faults(&job, "");
             assert_eq!(kind(first.await), Some(ErrorKind::Cancelled));
             let mut sort = pin!(later.sort(true));
@@ -384,7 +399,7 @@ fn cancel_as_the_job_is_stored(faults: &str, play: impl AsyncFn(&Arc<Tenant>, u3
                 let job = job(&format!("--latency {latency}ms {faults}"));
                 let (sort, other) = (Command::new(&job), Command::new(&job));
                 let cancel = async {
-                    await_key(&job, ".brief").await;
+                    await_key(&job, CONTROL).await;
                     sleep(millis * SECOND / 1000).await;
                     other.cancel().await.unwrap();
                     play(&job, millis).await;
@@ -417,11 +432,8 @@ fn a_restart_that_follows_that_cancel_at_once_replaces_that_job() {
             let end = within(10 * SECOND, restart.sort(true)).await;
             assert!(end.is_none(), "{end:?}, at {millis} ms");
             let (_, status) = restart.status().await.unwrap();
-            let mark = status.job.relay.map(|it| format!("{it:08x}-cancelled"));
-            assert!(
-                mark.is_none_or(|it| keys(job, &it).is_empty()),
-                "at {millis} ms"
-            );
+            let is_void = |it| control(job).cancelled.contains(&it);
+            assert!(!status.job.relay.is_some_and(is_void), "at {millis} ms");
             late_jobs.update(|it| it + u32::from(had_none && keys(job, ".job.json").len() == 2));
         });
         assert!(late_jobs.get() > 0);
@@ -474,17 +486,17 @@ fn status_calls_it_cancelled_until_then() {
 }
 
 #[test]
-fn wait_does_not_call_a_sort_cancelled_that_ctrl_c_stopped_before_its_brief_was_confirmed() {
+fn wait_does_not_call_a_sort_cancelled_that_ctrl_c_stopped_before_its_order_was_confirmed() {
     run(async {
-        let job = job("--slow-ack 100% --stall-time 5s --fault-keys .brief");
+        let job = job("--slow-ack 100% --stall-time 5s --fault-keys relay-control");
         let (sort, other) = (Command::new(&job), Command::new(&job));
         let wait = async {
-            await_key(&job, ".brief").await;
+            await_key(&job, CONTROL).await;
             other.wait().await
         };
         let stopped = interrupted(&sort, sort.sort(false), sleep(3 * SECOND));
         let (stopped, waited) = futures::join!(stopped, wait);
-        assert_eq!(keys(&job, "-cancelled").len(), 1);
+        assert!(control(&job).running().is_none());
         assert_eq!(
             [kind(stopped), kind(waited)],
             [ErrorKind::Interrupted, ErrorKind::Output].map(Some)
@@ -492,25 +504,21 @@ fn wait_does_not_call_a_sort_cancelled_that_ctrl_c_stopped_before_its_brief_was_
     });
 }
 
-/// The sort has not heard that its brief is stored, and `wait` has started a driver for that.
+/// The sort has not heard that its order is stored, and `wait` has started a driver for that.
 #[test]
 fn such_a_ctrl_c_cancels_no_job_that_is_stored_just_then() {
     let mut jobs = 0;
     for millis in (10_000..13_000).step_by(50) {
         run(async {
-            let job = job("--slow-ack 100% --stall-time 20s --fault-keys .brief");
+            let job = job("");
             let (sort, other) = (Command::new(&job), Command::new(&job));
-            let mut wait = pin!(other.wait());
-            let moment = async {
-                await_key(&job, ".brief").await;
-                // Its second try must not be answered either.
-                set_faults(&job, "--request-timeout 100% --fault-keys .brief");
-                within(millis * SECOND / 1000, &mut wait).await;
-            };
-            let stopped = interrupted(&sort, sort.sort(false), moment).await;
+            let (mut asleep, mut wait) = (pin!(sort.sort(false)), pin!(other.wait()));
+            futures::future::select(&mut asleep, pin!(await_key(&job, CONTROL))).await;
+            within(millis * SECOND / 1000, &mut wait).await;
+            sort.interrupt();
+            let stopped = asleep.await;
             assert_eq!(kind(stopped), Some(ErrorKind::Interrupted));
-            assert_eq!(keys(&job, "-cancelled").len(), 1);
-            set_faults(&job, "");
+            assert!(control(&job).running().is_none());
             job.await_drivers().await;
             jobs += keys(&job, ".job.json").len();
             let again = within(10 * SECOND, Command::new(&job).sort(false)).await;

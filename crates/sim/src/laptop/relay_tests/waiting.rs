@@ -83,9 +83,7 @@ fn it_does_not_repeat_the_refusal_of_another_command() {
             let (mut spec, options) = stranger.request(false);
             spec.sink.file_bytes = Some(12_000_000);
             let wait = async {
-                while keys(&job, ".brief").len() < 2 {
-                    sleep(SECOND / 200).await;
-                }
+                sleep(SECOND / 2).await;
                 Command::new(&job).wait().await
             };
             set_faults(&job, "--stall 100% --stall-time 2s --fault-keys .job.json");
