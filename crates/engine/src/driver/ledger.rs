@@ -430,6 +430,11 @@ impl Recorder {
         &self.joined().sessions
     }
 
+    /// Whether the command keeps a session, and none that has been stored tells of the `moment`.
+    pub fn is_unsaved(&self, moment: Instant) -> bool {
+        (self.job.as_ref()).is_some_and(|it| it.writer.saved_until() <= Some(moment))
+    }
+
     /// Whether workers may be invoked now.
     pub fn leads(&self) -> bool {
         self.term.as_ref().is_none_or(Term::is_running)
@@ -577,6 +582,7 @@ impl Recorder {
         let slack = |all: u64| ((all as f64 * UNSAVED_SHARE) as u64).max(fewest);
         let Requests { get, put, list, .. } = table.bill().usage.requests;
         Draft {
+            made: Instant::now(),
             session,
             closed: table.take_unsaved(),
             slack: Requests {

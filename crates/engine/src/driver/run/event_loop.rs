@@ -72,6 +72,8 @@ struct Invocation {
     reply: AbortHandle,
     /// When it was made, until its worker has been heard of.
     sent: Option<Instant>,
+    /// When it was made, unless its worker writes over cells and so must be stopped at once.
+    made: Option<Instant>,
 }
 
 pub(super) enum Answer {
@@ -273,11 +275,13 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         });
     }
 
-    /// Stops a worker by deleting its record. One that may be frozen can outlast this driver, and
-    /// until a stored session lists it, only that record would show it to the next.
+    /// Stops a worker by deleting its record. It may be frozen or held up, and so outlast this driver.
+    /// Until a stored session lists it, only that record would show it to the next.
     fn revoke(&mut self, ticket: Ticket) {
         let name = ticket.record(self.context.job);
-        match self.scheduler.table().is_dormant(ticket) {
+        let made = self.invocations.get(&ticket).and_then(|it| it.made);
+        let is_unsaved = made.is_some_and(|it| self.recorder.is_unsaved(it));
+        match is_unsaved || self.scheduler.table().is_dormant(ticket) {
             true => self.revoked.push(name),
             false => self.delete(vec![name]),
         }
@@ -336,10 +340,18 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     fn invoke(&mut self, assignment: Assignment) {
         let (ticket, step) = (assignment.ticket, assignment.span.step);
         let work = self.workflow.work(&assignment.span);
+        let made = (!assignment.replace).then(Instant::now);
         let reply = self.send(assignment, work);
         let sent = Some(Instant::now());
-        self.invocations
-            .insert(ticket, Invocation { step, reply, sent });
+        self.invocations.insert(
+            ticket,
+            Invocation {
+                step,
+                reply,
+                sent,
+                made,
+            },
+        );
     }
 
     fn send(&mut self, assignment: Assignment, work: Work) -> AbortHandle {

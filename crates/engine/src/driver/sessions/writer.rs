@@ -23,6 +23,7 @@ pub(in crate::driver) const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A session as it is to be saved.
 pub(in crate::driver) struct Draft {
+    pub made: Instant,
     pub session: Session,
     /// The entries of the rows that have been closed since the last draft.
     pub closed: Vec<AttemptEntry>,
@@ -42,6 +43,7 @@ pub(in crate::driver) struct Writer {
     given_up: Arc<Notify>,
     /// When the save that is under way began.
     busy_since: watch::Receiver<Option<Instant>>,
+    saved_until: watch::Receiver<Option<Instant>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -54,6 +56,7 @@ struct Saves {
     /// The entries of closed rows that are in no stored page.
     unpaged: Vec<AttemptEntry>,
     busy_since: watch::Sender<Option<Instant>>,
+    saved_until: watch::Sender<Option<Instant>>,
 }
 
 impl Writer {
@@ -68,6 +71,7 @@ impl Writer {
             pages: 0,
             unpaged: Vec::new(),
             busy_since: watch::Sender::default(),
+            saved_until: watch::Sender::default(),
         };
         let given_up = Arc::new(Notify::new());
         Self {
@@ -76,8 +80,14 @@ impl Writer {
             spare_page: generation.page(id, 0),
             given_up: given_up.clone(),
             busy_since: saves.busy_since.subscribe(),
+            saved_until: saves.saved_until.subscribe(),
             _task: AbortOnDropHandle::new(tokio::spawn(saves.run(queue, given_up))),
         }
+    }
+
+    /// When the latest draft that has been saved was made.
+    pub fn saved_until(&self) -> Option<Instant> {
+        *self.saved_until.borrow()
     }
 
     /// Ends if the save that is under way now takes longer than [`CLOSING_PATIENCE`].
@@ -121,6 +131,9 @@ impl Saves {
                 () = given_up.notified() => false,
             };
             self.busy_since.send_replace(None);
+            if is_saved {
+                self.saved_until.send_replace(Some(draft.made));
+            }
             if let Some(pending) = draft.pending.take().filter(|_| is_saved) {
                 let _ = pending.send(());
             }
