@@ -46,10 +46,30 @@ A command that watches opens another, and a detached job must be resumed. No res
 
 ## What each change gains
 
-FIGURES
+The first commit, "Keep the cost limit, and notice a dead driver, in a slow store", changed the rule of silence, what the limit keeps back, and the watcher's calls. It kept the relays as they were.
+
+| | 6d13babc | that commit |
+| --- | --- | --- |
+| share of `--max-cost 0.02` spent at a lag of 12 s (measured; the old runs had 8 to 15 s) | 151 and 183% | 73%, in one run |
+| from a kill to the takeover at a lag of 8 s (measured) | 226 s | 49 s, in one run |
+| the most of its limit that a cloud-driven sort of 4 GB spent, at lags of 1 to 30 s (simulated) | 188% | under 100% |
+
+The second, "Give each OUTPUT one relay, and the job its limits", has the rest. Its tests in `sim/src/laptop/relay_tests/` hold it to these bounds, all simulated. They were not run on the old code.
+
+| | bound |
+| --- | --- |
+| six sorts of one job | two drivers, and under 1.05 times the cost of one |
+| six sorts in 30 outages of five kinds | within `--max-cost` |
+| every request 1 to 20 s late, or 20% of them hanging for 10 or 30 s | one driver in 240 s |
+
+The calm job is as fast as before: a median of 3.075 s against 3.074 s, for 100 MB under a cloud driver over 40 seeds (simulated).
+
+The new `slow` histories found an older bug in two of 200 seeds. A driver deleted the record of a worker whose own write was held up, and died before it had saved its session.
+Its successor knew nothing of that worker, and passed `--workers`. Such a record now stays until a saved session lists its worker.
 
 ## Wrong guesses
 
-- That the source would be a third shorter. SIZE
+- That the source would be a third shorter. Without tests, and with the lease and the limits, it went from 4,947 lines to about 5,000.
   The rivals' code went, but about as much came for the control record, for the joiner and for slow stores. Most of the rest is the bill of silent drivers, the queue, relief by the laptop and the handover, which do not concern rivals.
 - That the relay was why `--patience` was passed. A laptop's driver passes it too, since the scheduler counts an outage only from when it has heard of one.
+  At lags of 8 to 30 s a job that gets nowhere still stops up to 290 s late (simulated).

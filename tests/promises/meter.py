@@ -97,8 +97,7 @@ def idle_drivers(history: History, until: float) -> list[Json]:
     return [
         driver
         for key, drivers in relays.items()
-        if key not in own
-        and all(it["start"] > max(declared, last_invoked) and it not in writers for it in drivers)
+        if key not in own and all(it["start"] > max(declared, last_invoked) and it not in writers for it in drivers)
         for driver in drivers
     ]
 
