@@ -135,6 +135,12 @@ fn they_hold_for_many_sorts_of_one_job_in_a_slow_store() {
     assert_all_pass(Family::Slow);
 }
 
+/// A function's driver is called after the laptop has taken over, and must not take that for dead.
+#[test]
+fn no_driver_works_beside_the_laptop_that_relieves_them() {
+    assert_pass(Family::Slow, [77076]);
+}
+
 #[test]
 fn drivers_in_functions_are_in_the_bill() {
     assert_all_pass(Family::RelayedBilled);

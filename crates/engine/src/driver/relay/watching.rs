@@ -305,6 +305,8 @@ impl<'a> Watcher<'a> {
         self.relief.send_replace(
             Some(summons.clone()).filter(|_| relieves && (is_due || self.dead.is_none())),
         );
+        // The chain of calls ends here, or a later one would take this process's driver for dead.
+        self.dead.take_if(|_| relieves && summons.call.is_some());
         if is_due
             && !relieves
             && let Some(error) = self.summon(summons).await?
