@@ -67,6 +67,15 @@ The calm job is as fast as before: a median of 3.075 s against 3.074 s, for 100 
 The new `slow` histories found an older bug in two of 200 seeds. A driver deleted the record of a worker whose own write was held up, and died before it had saved its session.
 Its successor knew nothing of that worker, and passed `--workers`. Such a record now stays until a saved session lists its worker.
 
+Of 600 new seeds of those histories, two more passed `--workers`. In 77076 the laptop had relieved dying drivers, and its own next call took it for dead. That is mended.
+In 77474 a held-up save of the old driver's session landed during a handover, and the successor missed three stopped workers for 2 s. Saves are unconditional, which is the likely cause. That is open.
+
+## What is open
+
+- One build failed `billed` history 36, with 317 of 336 GB-seconds, and later builds draw another history from that seed. Four workers were frozen as the job ended, and none had yet been seen to wake,
+  so `chance_frozen` billed them as dead. Their connections were still open, which the estimate could use. 120 new seeds passed.
+- Under a limit of cents, a driver leaves after 20 s without a write. A successor needs four or five requests before its first, so from a lag of about 5 s none can take over, and the watcher ends at its patience.
+
 ## Wrong guesses
 
 - That the source would be a third shorter. Without tests, and with the lease and the limits, it went from 4,947 lines to about 5,000.
