@@ -151,6 +151,13 @@ def test_a_dash_among_compared_numbers_is_offered_as_a_null(place):
     assert place.ids("--by id --null=- --where bytes>100") == [1]
 
 
+def test_a_filtered_key_keeps_its_type_if_only_its_nulls_are_appended(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.csv", "id,zip\n1,10001\n2,02791\n3,\n")
+    lake.append("--where", "zip IS NULL", by="id,zip")
+    assert lake.ids() == [3]
+
+
 def test_columns_of_unlike_types_are_not_ordered(place):
     place.put("a.csv", "id,ms,day\n1,1793577600000,2026-11-01\n")
     assert "`day`" in place.refusal("--by id --where", "ms >= day")

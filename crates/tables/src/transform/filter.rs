@@ -9,7 +9,7 @@ use skysort_core::word;
 use super::written::figure;
 use super::{Cell, Condition, Kind, Usage, Written};
 use crate::text::fault::excerpt;
-use crate::types::value;
+use crate::types::{lookalike, value};
 
 /// A condition whose columns are pinned.
 pub struct Filter {
@@ -241,14 +241,19 @@ impl Column {
         if self.has_stored_floats() {
             return table::Column::compared_as_floats(name);
         }
-        format!(
-            "`{name}` is {}, and --where takes it for {}. To compare the column as text, pass --type {}. If that \
-             value means null, pass {}",
+        let fault = format!(
+            "`{name}` is {}, and --where takes it for {}. To compare the column as text, pass --type {}",
             excerpt(text),
             Kind::of(self.pin.column_type),
-            word!("{name}=text"),
-            word!("--null={}", String::from_utf8_lossy(text)),
-        )
+            word!("{name}=text")
+        );
+        match lookalike::is_figure(text.trim_ascii()) {
+            true => fault,
+            false => format!(
+                "{fault}. If that value means null, pass {}",
+                word!("--null={}", String::from_utf8_lossy(text))
+            ),
+        }
     }
 
     /// The fault of a value that may be of this `other` kind.

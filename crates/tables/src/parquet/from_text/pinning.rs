@@ -67,6 +67,10 @@ fn correct_key(table: &mut Table, node: &Node) {
         if is_at(table, &key.name, &node.path) && !is_declared_key(table, &node.path) {
             let sampled = Some(match key.key_type {
                 KeyType::Number if signs.has(Sign::Code) => ColumnType::Text,
+                // The rows that the condition leaves out may have shown that it is text.
+                KeyType::Text if table.compared().any(|it| is_at(table, it.0, &node.path)) => {
+                    continue;
+                }
                 KeyType::Text if signs.are_one_null() => ColumnType::Int64,
                 _ => continue,
             });
