@@ -26,6 +26,11 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [A growing Iceberg table](iceberg-tables.md)
 - [Appending to a year of files](appending-to-a-year.md)
 - [Partitions: a cell with many files](partitions.md)
+- [One schema](one-schema.md)
+- [One `Dataset`](one-dataset.md)
+- [One relay for each OUTPUT](one-relay-for-each-output.md)
+- [Pieces of a file](pieces-of-a-file.md)
+- [Reading old data, and re-enacting no old job](old-releases.md)
 - [Taking an earlier result as ready runs](sorted-input.md)
 - [The simulator](simulator.md)
 
@@ -50,6 +55,9 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Scheduling
 
+- [Telling a mass loss from a straggler](mass-loss.md)
+- [Workers that hang at their memory limit](workers-that-hang.md)
+- [Costs that the bill left out](costs-that-were-left-out.md)
 - [Which of the scheduler's rules earn their place](scheduler-rules.md)
 - [Several worker functions, and one for drivers](several-functions.md)
 - [A queue for the quota](a-queue-for-the-quota.md)
@@ -66,6 +74,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## A worker and its link
 
+- [Silence is load](silence-is-load.md)
 - [The sort and merge kernels](kernels.md)
 - [The worker's processor time](worker-processor-time.md)
 - [Why small workers ran out of memory](a-workers-memory.md)
@@ -107,6 +116,10 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tables
 
+- [A table's types are for good](a-tables-types-are-for-good.md)
+- [One pinned type for a filtered column](one-type-for-a-filtered-column.md)
+- [A result does not remember how its folders were spelt](spellings-of-folders.md)
+- [Keeping the list of taken files from other engines' cleaners](keeping-the-taken-files.md)
 - [One binding for each column](one-binding.md)
 - [Proving where a record starts](text-boundaries.md)
 - [Scanners for CSV and JSON, and the level of gzip](text-scanners.md)
@@ -135,6 +148,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## The stand-in cloud
 
+- [Why the stand-in's syncs doubled the last pass](stand-in-syncs.md)
 - [Why a fleet answers 503 after one store is destroyed and another restarts](stand-in-two-stores-out.md)
 - [The stand-in's fleet agrees on entries by majority, and puts bytes on any two stores](stand-in-copies.md)
 - [The stand-in paces sockets, and spreads them over processes](stand-in-links-and-descriptors.md)

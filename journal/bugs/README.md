@@ -422,7 +422,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 [The summary](../mending-0.9.1.md) says which are still open.
 
 - [A merge with JSON loosens declared strings in a struct](merge-with-json-loosens-nested-strings.md)
-- [Several commands pass `--max-cost` in an outage (open)](many-sorts-pass-max-cost.md)
+- [Several commands pass `--max-cost` in an outage](many-sorts-pass-max-cost.md)
 - [`cancel` and `status` outlasted their patience](cancel-outlasts-its-patience.md)
 - [The clean-up of a local partitioned result deleted other programs' hidden files](clean-up-deletes-others-hidden-files.md)
 - [A conversion made strings of a result's nulls](conversion-forgets-a-results-nulls.md)
