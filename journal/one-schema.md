@@ -75,6 +75,19 @@ So 2.2% of ordinary feeds get a new refusal, and the goal was under 1%. In nine 
 three CSV feeds in seven write nulls so, and one column in twenty starts late. In a rolling merge the same week makes strings of the column for good, with no refusal. That is five of the seven with other types.
 The other two filter by zip codes, which now stay strings even if the kept ones have no leading zero.
 
+## What the withdrawn demand gave up
+
+Two laws still compare a job on text with the same job on its converted weeks. They hold on their usual 300 seeds. On `LAW_SEEDS=1000..6000`, the law of orders breaks in 34 cases and that of filters in 16, none of them ordinary.
+These classes come from reading each case, and not from an oracle.
+
+| the column has | orders | filters | why the ways differ |
+| --- | --- | --- | --- |
+| `NA` among figures, beside another null or in JSON | 32 | 15 | Converted together, it is strings, and `NA` is a value. A key of the text sorts `NA` last, and a week of CSV with no other null stores it as one. |
+| `3.10` in one week and `3.1` in another | 2 | 1 | Converted together, it is strings. Converted apart, both are the double 3.1. |
+
+Each way is right for the types that its input has stored. Still, `--unique` on weeks that were converted apart drops rows that one job would keep: `NA` beside a null, as in seed 1796, and `3.10` beside `3.1`, as in seed 1627.
+0.9.1 refused the second.
+
 ## Wrong guesses
 
 - A guessed double seemed to need no note that the sample had rounded a value. Without it a misfit was found only when splits were added up, and the error named no row.
