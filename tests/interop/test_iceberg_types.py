@@ -1,8 +1,10 @@
 """A table's column is compared as it is stored, from its first week, and a value that does not fit it is a bad row."""
 
 import json
+import os
 import re
 import shlex
+import subprocess
 from decimal import Decimal
 from pathlib import Path
 
@@ -297,6 +299,12 @@ def test_append_names_the_new_types_and_counts_what_it_left_out(lake, skysort, i
     lake.put("2.csv", "id,at,sku\n4,2026-01-05,a\n")
     said = skysort(isolated, "append", lake.raw, lake.location, "--by=id", *options).stdout
     assert "New columns: at (date), sku (string)" in said
+
+
+def test_append_needs_only_a_quarter_of_the_usual_stack(lake):
+    lake.put("k=1/1.csv", "id\n1\n")
+    command = [os.environ["SKYSORT"], "append", f"{lake.raw}k=1/", lake.location, "--by=id", "--where=k > 1"]
+    subprocess.run(["sh", "-c", 'ulimit -s 2048 && exec "$@"', "sh", *command], env=lake.env, check=True)
 
 
 def test_the_weekly_command_keeps_its_words_for_null_in_a_week_of_parquet(lake):

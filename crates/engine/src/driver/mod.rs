@@ -306,15 +306,22 @@ impl Client {
 
     /// Does `work` until the client is interrupted. Every write of the driver's is atomic and can be
     /// repeated, so it may be dropped at any point.
-    pub async fn interruptible<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        self.interrupt
-            .run_until_cancelled(work)
-            .await
-            .unwrap_or(Err(Error::interrupted()))
-            .map_err(|error| match self.function_bytes.load(Relaxed) {
-                0 => error,
-                bytes => error.on_function(bytes),
-            })
+    pub fn interruptible<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+    ) -> impl Future<Output = Result<T>> {
+        // Unboxed, each level of these calls holds three copies of its work, and a few levels overflow a stack.
+        let work = Box::pin(work);
+        async move {
+            self.interrupt
+                .run_until_cancelled(work)
+                .await
+                .unwrap_or(Err(Error::interrupted()))
+                .map_err(|error| match self.function_bytes.load(Relaxed) {
+                    0 => error,
+                    bytes => error.on_function(bytes),
+                })
+        }
     }
 
     async fn access(&self, output: &Location, inputs: &[Location]) -> Result<Access> {
