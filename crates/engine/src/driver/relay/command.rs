@@ -186,15 +186,22 @@ impl<'a> Command<'a> {
                         brief: self.brief.clone(),
                         stop: None,
                     };
-                    return it.open(order, seen, standing.unwrap_or(asked), self.detaches);
+                    let has_opened = it.open(order, seen, standing.unwrap_or(asked), self.detaches);
+                    // The limits stay the job's, for the other commands that come back to it.
+                    if let Some((job, bounds)) = own.zip(standing).filter(|_| has_opened) {
+                        it.terms.limit(job, bounds);
+                    }
+                    return has_opened;
                 }
                 if it.runs(id) {
                     it.terms
                         .join(command, self.detaches && approach == Approach::Join);
-                    if let Some(job) =
-                        own.filter(|_| approach == Approach::Join && standing.is_none())
-                    {
-                        it.terms.limit(job, asked.or(it.terms.bounds));
+                    if let Some(job) = own.filter(|_| approach == Approach::Join) {
+                        let bounds = match self.has_limited {
+                            true => it.terms.bounds.or(asked),
+                            false => asked.or(it.terms.bounds),
+                        };
+                        it.terms.limit(job, bounds);
                     }
                 }
                 it.runs(id)

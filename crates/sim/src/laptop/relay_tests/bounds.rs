@@ -122,3 +122,23 @@ fn a_cost_limit_that_is_spent_already_stops_a_command_that_only_followed() {
         }
     }
 }
+
+#[test]
+fn ctrl_c_brings_back_no_earlier_limit() {
+    for seed in 0..4 {
+        run(async {
+            let job = Tenant::new(&World::new(scenario(&format!("--seed {seed}"))), 0, true);
+            let [first, second, last] = [8, 8, 3].map(|it| with_workers(&job, Driver::Cloud, it));
+            let gone = async {
+                sleep(10 * SECOND).await;
+                let end = interrupted(&last, last.resume(), sleep(10 * SECOND)).await;
+                assert_eq!(kind(end), Some(ErrorKind::Interrupted));
+                job.log().len()
+            };
+            let (end, other, events) =
+                futures::join!(first.sort(false), second.sort_at(4 * SECOND, None), gone);
+            assert_eq!(end.unwrap().manifest, other.unwrap().unwrap().manifest);
+            assert_eq!(most_workers_after(&job, events), 3, "seed {seed}");
+        });
+    }
+}

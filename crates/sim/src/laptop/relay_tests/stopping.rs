@@ -510,13 +510,16 @@ fn such_a_ctrl_c_cancels_no_job_that_is_stored_just_then() {
     let mut jobs = 0;
     for millis in (10_000..13_000).step_by(50) {
         run(async {
-            let job = job("");
+            let job = job("--slow-ack 100% --stall-time 20s --fault-keys relay-control");
             let (sort, other) = (Command::new(&job), Command::new(&job));
-            let (mut asleep, mut wait) = (pin!(sort.sort(false)), pin!(other.wait()));
-            futures::future::select(&mut asleep, pin!(await_key(&job, CONTROL))).await;
-            within(millis * SECOND / 1000, &mut wait).await;
-            sort.interrupt();
-            let stopped = asleep.await;
+            let mut wait = pin!(other.wait());
+            let moment = async {
+                await_key(&job, CONTROL).await;
+                // The reply stays held up, while `wait` and Ctrl-C can write that record.
+                set_faults(&job, "");
+                within(millis * SECOND / 1000, &mut wait).await;
+            };
+            let stopped = interrupted(&sort, sort.sort(false), moment).await;
             assert_eq!(kind(stopped), Some(ErrorKind::Interrupted));
             assert!(control(&job).running().is_none());
             job.await_drivers().await;
