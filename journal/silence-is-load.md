@@ -57,10 +57,15 @@ Simulated: 1 TB on 200 workers with `--stall 10%`, 1% killed and 1% slow, one se
 
 The budget of hedges was expected to be the cause, and was not. A stall that ended by itself raised a limit to 30 s, so that the next ones got no second try.
 
-**The target of 1.3 at 10 TB is missed, and nothing was gained there:** 689 s, or 3.1 times the calm job. Real processes show no gain either: 79 to 96 s against 78 to 92, on 150 MB and 64 workers.
+**The target of 1.3 at 10 TB is missed.** Seed 1 takes 689 s, or 3.1 times the calm job, where 6d13babc takes 1,229 s. Real processes show no gain: 79 to 96 s against 78 to 92, on 150 MB and 64 workers.
+Nor does 200 GB on 40 workers while 20% of requests for intermediates hang for 30 s: 332 to 363 s against 332 to 367 (simulated, four seeds). With 10% of the parts' requests stalling, it takes 218 to 221 s against 232 to 238.
 A merge of 300 runs meets 30 stalls one after another, so even a span of one cell takes 17 to 24 s, against 4. But most of the loss is in tails.
 A traced run of the experiment took 553 s: the passes were nearly done after 1.4 times their calm length, and then one or two workers held up each merge pass for about 90 s, and the manifest took 36 s.
 Why those workers were so slow, and were not copied, was not traced. A guess is that their limit on a download's silence had passed 10 s: every stall then ends by itself, and keeps the limit there.
+
+## A bucket that dies
+
+These rules do nothing for it, since it answers with errors. With `--dead-buckets 1 --dead-after 140s`, 10 TB takes 321 and 305 s, against 296 and 313 s at 6d13babc (simulated, seeds 1 and 2). The target of 1.15 times the calm job stays open.
 
 ## What it costs a calm job
 
