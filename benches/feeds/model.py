@@ -46,6 +46,8 @@ class Model:
         if condition.operator not in COMPARISONS:
             is_null = value is None and (not cell.is_junk or cell.text in self.null_words)
             return is_null == (condition.operator == "IS NULL")
+        if cell.is_junk and cell.text not in self.null_words:
+            return condition.operator == "<>"
         return value is not None and bool(COMPARISONS[condition.operator](value, condition.value))
 
     def partition(self, row: Row) -> Any:
