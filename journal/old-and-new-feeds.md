@@ -61,7 +61,7 @@ The first runs newly refused 2.2% and 2.7% of ordinary feeds. Booleans beside `N
 | Errors advised `--null=1.5`, a `--null` that a week of Parquet then refused, and a `--type` that a column of nulls refused | feeds, and by hand |
 | `append --where` overflowed the main thread's 8 MiB stack, in 16 of 986 feeds: its futures were copied by value | feeds |
 
-7253d9c5 has the fixes of all but the last, which 1ea6d018 addresses.
+7253d9c5 has the fixes of all but the last. At 1ea6d018 that command runs in a stack of 1 MiB, and the first 200 feeds have no crash in the default stack.
 
 The list of taken files survived pyiceberg's and Spark's expiry of snapshots, the removal of every file that the metadata does not name, `CREATE OR REPLACE` and `TRUNCATE`.
 `cat`, `files` and use as an INPUT gave the same in both builds for 193 results of 0.9.1, and each passed `verify`.
