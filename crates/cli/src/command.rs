@@ -166,10 +166,9 @@ mod tests {
         assert!(examples.len() > 10);
         for example in examples {
             // A remark follows two spaces.
-            let words = example
-                .trim()
-                .split(' ')
-                .take_while(|word| !["", "|", ">"].contains(word));
+            let command = example.trim().split("  ").next().unwrap();
+            let words = shlex::split(command).unwrap().into_iter();
+            let words = words.take_while(|word| word != "|" && word != ">");
             if let Err(error) = Cli::try_parse_from(words) {
                 panic!("{example}: {error}");
             }

@@ -49,6 +49,6 @@ fn two_quotes_between_tabs_are_an_empty_string_unless_there_is_no_quoting() {
         let rows = sorted("a", text, options);
         String::from_iter(rows.lines().skip(1).map(|row| &row[..1]))
     };
-    assert_eq!(order("--by q"), "231");
+    assert_eq!(order("--by q"), "123");
     assert_eq!(order("--by q --quote none"), "213");
 }

@@ -58,11 +58,11 @@ fn tsv_is_clear_if_its_writer_quotes_what_needs_it_or_all_text() {
     world.run("sort in out --by q:text").ok();
     assert_eq!(
         sorted("a.tsv", "1\t\n2\t\"\"\n3\t\"a\"\n", "--by 2"),
-        "3\t\"a\"\n1\t\n2\t\"\"\n"
+        "2\t\"\"\n3\t\"a\"\n1\t\n"
     );
     assert_eq!(
         sorted("a.tsv", "1\t\"b\"\n2\t\"\"\n3\t\"a\"\n", "--by 2"),
-        "3\t\"a\"\n1\t\"b\"\n2\t\"\"\n"
+        "2\t\"\"\n3\t\"a\"\n1\t\"b\"\n"
     );
 }
 
@@ -446,7 +446,7 @@ fn a_guess_of_quoting_drops_and_joins_no_rows() {
     let quoted = "k\tq\n1\t\"\"\n2\t\"a#b\"\n3\t\"a#b\"\n4\t\n";
     assert_eq!(
         sorted("a.tsv", quoted, "--by q --unique"),
-        "k\tq\n2\t\"a#b\"\n1\t\"\"\n"
+        "k\tq\n1\t\"\"\n2\t\"a#b\"\n4\t\n"
     );
 }
 

@@ -185,9 +185,8 @@ fn they_can_be_given_a_type_even_beside_parquet() {
     world
         .run(&format!("{line} m=date"))
         .fails(1, &["the folder m=01"]);
-    world
-        .run(&format!("{line} id=text"))
-        .fails(1, &["the input is Parquet"]);
+    let sorted = sort(&world, &["parquet"], "texts", "--by id --to parquet --type id=text");
+    assert_eq!(sorted, "{\"id\":\"1\",\"m\":\"01\"}\n");
 }
 
 #[test]

@@ -32,7 +32,11 @@ fn unique_drops_no_row_whose_key_is_equal_only_by_a_guess() {
 #[test]
 fn unique_takes_keys_that_have_one_spelling_each() {
     let world = World::local();
-    world.put("in", b"zip,n\n10001,1\n00501,2\n\"00501\",3\n,4\n\"\",5\n");
+    let rows = "zip,n\n10001,1\n00501,2\n\"00501\",3\n,4\n";
+    world.put("two", format!("{rows}\"\",5\n").as_bytes());
+    let two_nulls = world.run("sort two no --by zip --unique");
+    two_nulls.fails(1, &["both no value and `\"\"`", "--by zip:text"]);
+    world.put("in", format!("{rows},5\n").as_bytes());
     world.run("sort in out --by zip --unique").ok();
     assert_eq!(
         world.run("cat out").ok().out,

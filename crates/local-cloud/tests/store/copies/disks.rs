@@ -143,7 +143,7 @@ async fn nor_does_one_if_an_earlier_version_wrote_all() {
         for file in ["journal.jsonl", "promise.json"].map(|name| dir.join(name)) {
             if let Ok(text) = fs::read_to_string(&file) {
                 let text = text.replace("\"number\":", number);
-                fs::write(file, text.replace("\"lineage\"", "\"unread\"")).unwrap();
+                fs::write(file, super::rig::as_of_an_early_release(&text)).unwrap();
             }
         }
     };

@@ -297,3 +297,9 @@ async fn pass_on(
         to.write_all(&buffer[..bytes]).await?;
     }
 }
+
+/// The `text` of a journal or a promise, without the lineage and the hashes that early releases did not write.
+pub fn as_of_an_early_release(text: &str) -> String {
+    let unhashed = text.lines().map(|it| it.split('\t').next().unwrap());
+    String::from_iter(unhashed.map(|it| it.replace("\"lineage\"", "\"unread\"") + "\n"))
+}

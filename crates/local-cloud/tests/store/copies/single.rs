@@ -194,9 +194,7 @@ async fn stop_without_lineage(rig: &mut Rig) {
     }
     for dir in [rig.dir(0), rig.dir(1)] {
         let journal = fs::read_to_string(dir.join("journal.jsonl")).unwrap();
-        let unhashed = journal.lines().map(|it| it.split('\t').next().unwrap());
-        let journal = String::from_iter(unhashed.map(|it| format!("{it}\n")));
-        let journal = journal.replace("\"lineage\"", "\"unread\"");
+        let journal = super::rig::as_of_an_early_release(&journal);
         fs::write(dir.join("journal.jsonl"), journal).unwrap();
         let mut versions = fs::read(dir.join("versions")).unwrap();
         versions.truncate(16);
