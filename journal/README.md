@@ -168,6 +168,8 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tests and reviews
 
+- [The old and the new build on 5,000 feeds](old-and-new-feeds.md)
+- [Checking the tests of 0.10.0](checking-the-tests-of-0.10.0.md)
 - [Checking the tests that 0.9.0 changed](checking-the-tests-of-0.9.0.md)
 - [Limits of tables and partitions, checked against other tools](lake-limits-and-peers.md)
 - [What the bill's judge got wrong](what-the-bills-judge-got-wrong.md)
