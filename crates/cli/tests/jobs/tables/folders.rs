@@ -185,7 +185,12 @@ fn they_can_be_given_a_type_even_beside_parquet() {
     world
         .run(&format!("{line} m=date"))
         .fails(1, &["the folder m=01"]);
-    let sorted = sort(&world, &["parquet"], "texts", "--by id --to parquet --type id=text");
+    let sorted = sort(
+        &world,
+        &["parquet"],
+        "texts",
+        "--by id --to parquet --type id=text",
+    );
     assert_eq!(sorted, "{\"id\":\"1\",\"m\":\"01\"}\n");
 }
 
