@@ -245,21 +245,23 @@ def test_no_job_begins_whose_uploads_could_not_be_revoked(skysort, job, refused,
     assert not job.names() and not job.uploads()
 
 
-@pytest.mark.parametrize(("refused", "status", "code", "cause"), UNREVOCABLE)
+@pytest.mark.parametrize(
+    ("refused", "status", "code", "cause"), [*UNREVOCABLE, (r"GET .*\?uploads", 500, "InternalError", "InternalError")]
+)
 @pytest.mark.parametrize("is_cancelled", [True, False])
-def test_nor_is_one_ended_or_resumed(skysort, stand_in, is_cancelled, refused, status, code, cause):
-    job = Job(stand_in)
+def test_nor_is_one_ended_or_resumed(skysort, job, is_cancelled, refused, status, code, cause):
     expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
-    late = kill_at(landing("/part-"), stand_in, *job.sort)
+    late = kill_at(landing("/part-"), job.env, *job.sort)
     command = ["cancel", job.output] if is_cancelled else job.sort
-    with refusing(refused, status, code, stand_in) as url:
-        assert cause in skysort(stand_in | {"AWS_ENDPOINT_URL": url}, *command, "--patience=3s", status=1).stderr
+    with refusing(refused, status, code, job.env) as url:
+        assert cause in skysort(job.env | {"AWS_ENDPOINT_URL": url}, *command, "--patience=3s", status=1).stderr
     assert not job.names("/part-")
-    skysort(stand_in, *command)
-    assert deliver(late, stand_in) == 404
+    skysort(job.env, *command)
+    # MinIO and moto look at the condition first, and moto fails on an upload that it does not know.
+    assert deliver(late, job.env) in (404, 412, 500)
     if is_cancelled:
-        assert not job.names("/part-")
-        skysort(stand_in, *job.sort, "--restart")
+        assert not job.names("/part-|/_work/")
+        skysort(job.env, *job.sort, "--restart")
     assert_result(job.s3, job.bucket, "out/", expected)
 
 

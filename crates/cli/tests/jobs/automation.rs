@@ -172,7 +172,7 @@ fn the_limit_that_a_refusal_names_is_accepted() {
     let world = World::cloud("");
     world.run("gen @in --size 100MB").ok();
     for (flag, refused, rest) in [
-        ("--file-size", "90MB", "--memory 48MiB"),
+        ("--file-size", "90MB", "--memory 48MiB --keep-together"),
         ("--passes", "1", "--memory 48MiB"),
         ("--memory", "1MiB", ""),
         ("--memory", "1GiB", ""),
