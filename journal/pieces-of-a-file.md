@@ -87,6 +87,9 @@ The planner was made to join every eight cells, unasked. `--size 10TB --keys cli
 That is 9% cheaper and 6% slower, which the planner's own weights call a loss. So files are joined only if `--file-size` asks for it.
 The saving is in smaller workers more than in writes. The loss is at the end, where 2,000 workers have ten writes each for a bucket that takes 3,500 a second (reasoned).
 
+At 100 TB of random records, with the options below, the planner chose four pieces of 435 MB for a file. That took 469 s and $89.93, against 463 s and $98.89 (simulated, one seed), which its weights call a gain.
+The branch `unfinished/pieces` lets it choose so. No test or document has been brought up to date there.
+
 ## Copies after a refused write
 
 A worker read its part back whenever the store had just refused one of its writes. At large sizes OUTPUT refuses some all the time, though the copy goes to another bucket.
@@ -95,6 +98,10 @@ It now skips only a copy into OUTPUT's own bucket. One build with that rule swit
 | size | before | after |
 | --- | --- | --- |
 | 10 TB | 243 s, $7.00 | 222 s, $6.53 |
+| 100 TB, with `--concurrency 10000` | 521 s, $118.39 | 463 s, $98.89 |
+
+On real processes OUTPUT refuses nothing at 4 GB, and nothing changed. `benches/measured.py 4GB-mission --seed 1` took three turns with each build, on 32 idle cores (measured):
+47.1 to 47.3 s and 3.08 to 3.09 cents at 035e1b6c, and 47.2 to 47.3 s and 3.07 to 3.08 cents at d2844c5c. That job joins no files.
 
 ## What remains
 
