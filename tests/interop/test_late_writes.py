@@ -249,7 +249,7 @@ def test_no_job_begins_whose_uploads_could_not_be_revoked(skysort, job, refused,
     ("refused", "status", "code", "cause"), [*UNREVOCABLE, (r"GET .*\?uploads", 500, "InternalError", "InternalError")]
 )
 @pytest.mark.parametrize("is_cancelled", [True, False])
-def test_nor_is_one_ended_or_resumed(skysort, job, is_cancelled, refused, status, code, cause):
+def test_nor_is_one_ended_or_resumed(skysort, job, stand_in, is_cancelled, refused, status, code, cause):
     expected = upload_records(job.s3, job.bucket, ["in/a"], 1000)
     late = kill_at(landing("/part-"), job.env, *job.sort)
     command = ["cancel", job.output] if is_cancelled else job.sort
@@ -258,7 +258,7 @@ def test_nor_is_one_ended_or_resumed(skysort, job, is_cancelled, refused, status
     assert not job.names("/part-")
     skysort(job.env, *command)
     # MinIO and moto look at the condition first, and moto fails on an upload that it does not know.
-    assert deliver(late, job.env) in (404, 412, 500)
+    assert deliver(late, job.env) in ([404] if job.env == stand_in else [404, 412, 500])
     if is_cancelled:
         assert not job.names("/part-|/_work/")
         skysort(job.env, *job.sort, "--restart")
