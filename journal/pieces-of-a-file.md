@@ -88,7 +88,7 @@ That is 9% cheaper and 6% slower, which the planner's own weights call a loss. S
 The saving is in smaller workers more than in writes. The loss is at the end, where 2,000 workers have ten writes each for a bucket that takes 3,500 a second (reasoned).
 
 At 100 TB of random records, with the options below, the planner chose four pieces of 435 MB for a file. That took 469 s and $89.93, against 463 s and $98.89 (simulated, one seed), which its weights call a gain.
-The branch `unfinished/pieces` lets it choose so. No test or document has been brought up to date there.
+Commit e4cba5e5, which is in the history but not in the tree, lets it choose so. No test or document has been brought up to date there.
 
 ## Copies after a refused write
 

@@ -212,14 +212,23 @@ def test_legacy_dates_are_not_widened_to_timestamps(place):
     assert "legacy calendar" in place.refusal("--by id", **MERGE)
 
 
-@pytest.mark.parametrize("values", [["4.1", "4.10"], ["4.10", "4.1"], ["11000", "12E3"], ["7", "07"]])
-def test_a_later_folder_does_not_lose_its_spelling_in_a_table(isolated, tmp_path, values):
+@pytest.mark.parametrize("values", [["4.1", "4.10"], ["4.10", "4.1"], ["7", "07"]])
+def test_a_tables_column_of_numbers_takes_a_later_folder_by_its_value(isolated, tmp_path, values):
+    lake = Lake(isolated, tmp_path)
+    for n, value in enumerate(values):
+        lake.put(f"k={value}/a.csv", f"id\n{n}\n")
+        lake.append()
+    assert [row["k"] for row in lake.rows()] == [float(values[0])] * 2
+
+
+@pytest.mark.parametrize("values", [["11000", "12E3"], ["7", "007"]])
+def test_a_later_folder_that_is_a_code_is_no_number_in_a_table(isolated, tmp_path, values):
     lake = Lake(isolated, tmp_path)
     lake.put(f"k={values[0]}/a.csv", "id\n1\n")
     lake.append()
     lake.put(f"k={values[1]}/a.csv", "id\n2\n")
     assert f"k={values[1]}" in lake.refusal()
-    assert lake.append("--type=k=" + ("double" if "." in values[0] else "int64"))["records"] == 1
+    assert lake.append("--type=k=int64")["records"] == 1
 
 
 @pytest.mark.parametrize("null", ["", "NA"])
