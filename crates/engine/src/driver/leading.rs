@@ -76,14 +76,6 @@ impl Client {
                     }
                 }
                 sleep(left.clamp(LEAST_PAUSE, PERIOD)).await;
-                if has_limited {
-                    let change = self.changed_bounds(
-                        &open.output.store,
-                        open.stored.job()?.id,
-                        ledger.bounds(),
-                    );
-                    (change.await.iter()).for_each(|it| ledger.set_bounds(it.number, it.bounds));
-                }
             } else if std::mem::take(&mut is_behind) {
                 match catch_up(open, ledger.recorder.sessions()).await? {
                     Some(ending) => return Ok(ending),
@@ -103,6 +95,13 @@ impl Client {
             }
             ledger.look(Purpose::Follow).await?;
             is_behind = true;
+            // A driver that has slept must hear of new limits before it leads again.
+            if has_limited {
+                let (store, job) = (&open.output.store, open.stored.job()?.id);
+                if let Some(terms) = self.changed_bounds(store, job, ledger.bounds()).await {
+                    ledger.set_bounds(terms.number, terms.bounds);
+                }
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use super::lease::PERIOD;
 use super::ledger::Ledger;
 use super::opening::{Estimate, OpenJob, with_retrieval};
 use super::output::{Output, StoredJob};
-use super::relay::{Found, read_control};
+use super::relay::{Found, Standing, read_control};
 use super::resume::outline;
 use super::sessions::{Purpose, Sessions};
 use super::{Access, Client, SortRequest};
@@ -114,6 +114,9 @@ impl Client {
         dollars: Option<f64>,
         sessions: &Sessions,
     ) -> Result<()> {
+        if sessions.have_all_ended() && Found::at(&output.store).await?.incumbent().is_none() {
+            return Ok(());
+        }
         let own = Bounds {
             dollars,
             ..Bounds::default()
@@ -144,8 +147,7 @@ impl Client {
         let found = Found::at(&output.store).await?;
         let terms = &found.control.terms;
         let last = (sessions.leader().and_then(|it| it.request.as_ref())).or(job.request.as_ref());
-        let standing = terms
-            .bounds_of(job.id)
+        let standing = (Standing::of(&found.control, job.id).map(|it| it.bounds))
             .or(last.map(Request::bounds))
             .unwrap_or_default();
         let has_relay = relay.is_none()
@@ -181,7 +183,13 @@ impl Client {
     ) -> Option<Terms> {
         let terms = match &self.shift {
             Some(shift) => shift.terms(),
-            None => read_control(&store.aside()).await.ok()?.terms,
+            None => {
+                let mut control = read_control(&store.aside()).await.ok()?;
+                let Standing { number, bounds, .. } = Standing::of(&control, job)?;
+                control.terms.limit(job, bounds);
+                control.terms.number = number;
+                control.terms
+            }
         };
         let bounds = terms.bounds_of(job).filter(|it| *it != known)?;
         self.note_bounds(known, bounds, "a later");

@@ -31,7 +31,7 @@ mod waiting;
 mod watching;
 
 pub use control::CloudDrivers;
-pub(super) use control::{Found, read_control};
+pub(super) use control::{Found, Standing, read_control};
 pub(super) use records::{Relay, Tallies};
 use serde::{Deserialize, Serialize};
 pub(super) use shift::Shift;

@@ -16,7 +16,7 @@ use super::ledger::Ledger;
 use super::opening::{OpenJob, Outline, occupant};
 use super::output::StoredJob;
 use super::queue::Queue;
-use super::relay::Subject;
+use super::relay::{Standing, Subject, read_control};
 use super::{Access, Client, SortOptions, SortRequest, Sorted, assumed};
 use crate::error::{ErrorKind, Result};
 use crate::fate;
@@ -112,11 +112,23 @@ impl Client {
             .ok_or_else(|| output.removed())?;
         let output = output.of(&stored);
         let job = output.reconsider(&stored, stored.job()).await?;
-        let sessions = fate::sessions(&output.store, "", stored.generation).await?;
+        let sessions = fate::sessions(&output.store, "", stored.generation);
+        let (sessions, control) = tokio::join!(sessions, read_control(&output.store));
+        let sessions = sessions?;
         let is_own = |it: &Session| it.files.as_ref().is_none_or(|it| it.job == job.id);
         let mut sessions = Vec::from_iter(sessions.filter(is_own));
         sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
-        let last = job.last_request(&sessions);
+        let mut last = job.last_request(&sessions).cloned();
+        // A command may have given the job limits that no driver has lived to read.
+        let numbers = sessions
+            .iter()
+            .filter_map(|it| Some(it.request.as_ref()?.number));
+        let read = numbers.max().unwrap_or(0);
+        let unread = Standing::of(&control?, job.id).filter(|it| it.number > read);
+        if let Some((last, unread)) = last.as_mut().zip(unread) {
+            last.set_bounds(unread.bounds);
+        }
+        let last = last.as_ref();
         let options = SortOptions {
             max_dollars: max_dollars.or(last.and_then(|it| it.max_dollars)),
             ..SortOptions::default()

@@ -202,6 +202,11 @@ impl Sessions {
         (self.stored.values()).any(|(session, _)| session.committed_s.is_some())
     }
 
+    /// Whether every other driver that has saved a session has stopped.
+    pub fn have_all_ended(&self) -> bool {
+        (self.stored.values()).all(|(session, _)| session.ended)
+    }
+
     /// Whether another driver has cleaned up after the job.
     pub fn have_cleaned(&self) -> bool {
         (self.stored.values()).any(|(session, _)| session.has_cleaned)

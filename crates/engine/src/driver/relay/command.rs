@@ -13,7 +13,7 @@ use skysort_core::relay::{Approach, BEAT, Ending, Order, SILENT, STANDBY_BEAT};
 use skysort_core::spec::JobSpec;
 use tokio::time::{Instant, timeout};
 
-use super::control::{Control, Found};
+use super::control::{Control, Found, Standing};
 use super::records::{Brief, JobName};
 use super::watching::{Until, Watcher};
 use crate::driver::input::Comparison;
@@ -176,22 +176,22 @@ impl<'a> Command<'a> {
                 .unwrap_or_else(|| client.new_session_id());
             let asked = self.brief.bounds();
             let change = |it: &mut Control| {
-                let standing = own
-                    .and_then(|job| it.terms.bounds_of(job))
-                    .filter(|_| self.has_limited);
                 if !joins {
+                    let standing = job.and_then(|job| Standing::of(it, job.id));
+                    let bounds = standing
+                        .filter(|_| self.has_limited)
+                        .map_or(asked, |it| it.bounds);
+                    let brief = Brief {
+                        standing,
+                        ..self.brief.clone()
+                    };
                     let order = Order {
                         id,
                         command,
-                        brief: self.brief.clone(),
+                        brief,
                         stop: None,
                     };
-                    let has_opened = it.open(order, seen, standing.unwrap_or(asked), self.detaches);
-                    // The limits stay the job's, for the other commands that come back to it.
-                    if let Some((job, bounds)) = own.zip(standing).filter(|_| has_opened) {
-                        it.terms.limit(job, bounds);
-                    }
-                    return has_opened;
+                    return it.open(order, seen, bounds, self.detaches);
                 }
                 if it.runs(id) {
                     it.terms

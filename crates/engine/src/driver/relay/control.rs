@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use skysort_core::formats::sealed::seal;
 use skysort_core::names::{CONTROL, JobId, RELAYS};
-use skysort_core::relay::{Incumbent, LOST, Order};
+use skysort_core::relay::{Bounds, Incumbent, LOST, Order};
 use tokio::time::timeout;
 
 use super::records::{Brief, Bulletin, Relay};
@@ -35,6 +35,34 @@ pub(in crate::driver) struct Found {
     pub(super) bulletin: Option<Bulletin>,
     /// The time since the bulletin was last written, or else the control record, by the store's clock.
     pub(super) age: Duration,
+}
+
+/// The limits that a command has last given a job. They outlast the relays that are opened afterwards.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::driver) struct Standing {
+    job: JobId,
+    pub number: u32,
+    pub bounds: Bounds,
+}
+
+impl Standing {
+    /// The limits that `control` has for `job`, if it has any.
+    pub fn of(control: &Control, job: JobId) -> Option<Self> {
+        let number = control.terms.number;
+        match control.terms.bounds_of(job) {
+            Some(bounds) => Some(Self {
+                job,
+                number,
+                bounds,
+            }),
+            None => control
+                .relay
+                .as_ref()?
+                .brief
+                .standing
+                .filter(|it| it.job == job),
+        }
+    }
 }
 
 /// The control record in `store`. One that is missing or damaged tells nobody to run.

@@ -188,6 +188,7 @@ mod tests {
             settings: Settings::default(),
             job: None,
             has_compared: false,
+            standing: None,
             spent: Default::default(),
             found_dollars: 0.0,
             payer: None,

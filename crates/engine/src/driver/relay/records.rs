@@ -18,7 +18,7 @@ use skysort_core::relay::{
 };
 use skysort_core::spec::JobSpec;
 
-use super::control::read_control;
+use super::control::{Standing, read_control};
 use crate::commit::read_if_sound;
 use crate::driver::ledger::cost_limit;
 use crate::driver::output::StoredJob;
@@ -70,6 +70,8 @@ pub(in crate::driver) struct Brief {
     pub found_dollars: f64,
     /// That job, if the command repeats its sort. It pays even for drivers that never join it.
     pub(super) payer: Option<JobName>,
+    /// The limits that the control record had for a job when the relay was opened.
+    pub(super) standing: Option<Standing>,
     /// What the laptop has used to open the relay.
     pub spent: Usage,
 }

@@ -199,6 +199,7 @@ impl Client {
             spec: request.spec.clone(),
             options: request.options,
             settings: self.settings.clone(),
+            standing: None,
             spent: Usage::default(),
             found_dollars,
             payer: latest.as_ref().filter(is_repeated).and_then(JobName::of),

@@ -142,3 +142,47 @@ fn ctrl_c_brings_back_no_earlier_limit() {
         });
     }
 }
+
+#[test]
+fn nor_does_a_command_that_wakes_after_the_job_has_been_resumed() {
+    for driver in DRIVERS {
+        run(async {
+            let job = Tenant::new(&World::new(scenario("")), 0, true);
+            let (sleeper, lower) = (
+                with_workers(&job, driver, 8),
+                with_workers(&job, Driver::Cloud, 3),
+            );
+            let mut sort = pin!(sleeper.sort(false));
+            within(5 * SECOND, &mut sort).await;
+            for command in [lower, Command::with(&job, |it| it.workers = None)] {
+                interrupted(&command, command.resume(), sleep(15 * SECOND))
+                    .await
+                    .unwrap_err();
+            }
+            let events = job.log().len();
+            sort.await.unwrap();
+            assert_eq!(most_workers_after(&job, events), 3, "{driver:?}");
+        });
+    }
+}
+
+#[test]
+fn a_resume_takes_a_limit_that_no_driver_has_read() {
+    for driver in DRIVERS {
+        run(async {
+            let dying = scenario("--kill-first-drivers 2 --strike-drivers-after 5s");
+            let job = Tenant::new(&World::new(dying), 0, true);
+            within(3 * SECOND, Command::new(&job).sort(false)).await;
+            sleep(3 * SECOND).await;
+            let lower = with_workers(&job, Driver::Cloud, 3);
+            interrupted(&lower, lower.resume(), sleep(3 * SECOND))
+                .await
+                .unwrap_err();
+            job.world.settle().await;
+            let events = job.log().len();
+            let plain = Command::with(&job, |it| (it.driver, it.workers) = (Some(driver), None));
+            plain.resume().await.unwrap();
+            assert_eq!(most_workers_after(&job, events), 3, "{driver:?}");
+        });
+    }
+}
