@@ -1,7 +1,7 @@
 # Checking the tests of 0.10.0, and its promises
 
-An independent checker (a model) read every change to a fault test from 6d13babc to bb913e54, and then ran real jobs under faults. It built nothing, and ran none of the changed tests.
-Four checks had become weaker, and three of them were mended. The jobs gave no wrong result, but passed a limit in five ways.
+An independent checker (a model) read every change to a fault test from 6d13babc to 13c0985c, and then ran real jobs under faults. It built nothing, and ran none of the changed tests.
+Four checks had become weaker, and three of them were mended. The jobs gave no wrong result, but passed a limit in five ways, of which three were mended.
 
 ## The changed tests
 
@@ -24,30 +24,36 @@ No standing seed or numeric limit changed. The tests of tables and of old releas
 | `engine/src/runtime.rs` | It asks whether a late thread is detached. | Stricter about the crash's cause. It no longer checks that prompt threads are awaited. |
 | unit tests of `bounds.rs` and `relay.rs` | They went with their code. | Sound. The outage between two looks is in `relay/silence.rs`. |
 | `local-cloud/tests/store/copies` | A forged old journal loses its hashes too. | As strict. |
-| `sim/src/history`, `sim/tests`, the scheduler's and the store's tests | Only additions. | `the_patience_holds_at_any_lag` is an expected failure. Two limits in `slow_cloud.rs` were set after their results were seen. |
+| `sim/src/history`, `sim/tests`, the scheduler's and the store's tests | Only additions. | `the_patience_holds_at_any_lag` is an expected failure. |
+| `sim/src/slow_cloud.rs` | It is new. Two of its limits were set after their results were seen. | They replace nothing, but pin today's behaviour and no goal. A failing Invoke may cost 6 of 15 jobs 75 s, more than 6d13babc lost in real runs. An overloaded server may cost five times the calm job, where the floor is two. |
+| `relay_tests/bounds.rs` | Three new tests. | They play the first three finds below. |
 
 ## The jobs
 
 All of this is measured, on real processes and the stand-in, with three cores of a busy machine. Each result was compared with a stable sort by numpy or Python.
 Costs and workers were counted from the stand-in's logs. After each success or `cancel`, every bucket was searched for open uploads, intermediates and stray parts.
-56 jobs ran on a release build of 6bd02a39, and 59 on debug builds from shortly before. Five of the latter showed only mistakes of the checker's.
+57 jobs ran on a release build of 6bd02a39, and 59 on debug builds from shortly before. Five of the latter failed by mistakes of the checker's, such as an option that `cancel` lacks.
+About a dozen more were void, since their build lacked the new relay.
 
 | area | jobs | faults |
 | --- | --- | --- |
 | several commands on one OUTPUT | 66 | limits that change, rival inputs, an input that grows, Ctrl-C, `--detach`, `--restart`, `cancel`, sleeping laptops, killed and frozen drivers, outages, stalls, lost replies, and ten random mixtures |
-| joined records, 80 MB files on 64 MiB workers | 29 | kills, twins, pauses, lost replies, errors in a 200, lost and damaged pieces and files, dead buckets, and a kill, `cancel` or `--restart` during a join |
+| joined records, 80 MB files on 64 MiB workers | 30 | kills, twins, pauses, lost replies, errors in a 200, lost and damaged pieces and files, dead buckets, and a kill, `cancel` or `--restart` during a join |
 | joined CSV, gzip, zstd and Parquet, with partitions or `--unique` | 7 | kills, twins, pauses, lost replies, errors in a 200 and damage, all at once |
 | workers that hang, vanish or freeze in numbers; cut invocations | 9 | |
 | a store that answers late, and two controls | 4 | At a lag of 12 s a sort spent 79% of its `--max-cost`. At 8 s a dead driver was replaced in 50 s. |
 
 No result was wrong, no command succeeded with another's input, and nothing stayed behind. No Invoke was answered with 500, since only the simulator has that fault.
 
-| find | seen | at bb913e54 |
+| find | seen | at 13c0985c |
 | --- | --- | --- |
-| After Ctrl-C on the command that had lowered `--workers` from 12 to 4, the second of two watchers wrote 12 again. | 2 of 2 | 6f11dbfe is meant to mend it. |
-| A command that had slept through such a lowering, and through a later `resume`, brought back its own 12. | 4 of 5 | Open. |
-| A limit that no driver had read before Ctrl-C was lost to the next `resume`. | 3 of 3 | Open. |
-| If every size of worker hangs, a job spends 141 and 197% of its `--max-cost`, with about twice its `--workers` alive. A silent worker counts for 60 s, and a hung one is billed for 100 s. | 2 of 2 | Open, as the known issue of frozen workers. |
-| A laptop that took the lease under slow acknowledgements had 7 workers for 0.6 s, under `--workers 6`. | 1 of 10 mixtures | Open. The cause is not known. |
+| After Ctrl-C on the command that had lowered `--workers` from 12 to 4, the second of two watchers wrote 12 again. | 2 of 2 | Mended by 6f11dbfe. |
+| A command that had slept through such a lowering, and through a later `resume`, brought back its own 12. | 4 of 5 | Mended by 13c0985c. |
+| A limit that no driver had read before Ctrl-C was lost to the next `resume`. | 3 of 3 | Mended by 13c0985c. |
+| If every size of worker hangs, a job spends 141 and 197% of its `--max-cost`, with about twice its `--workers` alive. A silent worker counts for 60 s, and a hung one is billed for 100 s. | 2 of 2 | A known issue. |
+| A laptop that took the lease under slow acknowledgements had 7 workers for 0.6 s, under `--workers 6`. | 1 of 10 mixtures | A known issue. The cause is not known. |
+
+34 more jobs with several commands checked the mends. On 4625b928, which has only the first, 14 of 18 passed, and four showed the second and third finds again.
+On a debug build with both, from just before 13c0985c, all 16 passed, among them the seven that play those three finds.
 
 None of the five was tried on 0.9.1, which has neither the control record nor the workers' timer.
