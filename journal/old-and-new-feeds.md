@@ -66,6 +66,25 @@ The first runs newly refused 2.2% and 2.7% of ordinary feeds. Booleans beside `N
 The list of taken files survived pyiceberg's and Spark's expiry of snapshots, the removal of every file that the metadata does not name, `CREATE OR REPLACE` and `TRUNCATE`.
 `cat`, `files` and use as an INPUT gave the same in both builds for 193 results of 0.9.1, and each passed `verify`.
 
+## Feeds that both builds refuse
+
+Of 447 such feeds, 85 differed from the model after the advised option, and 71 stayed refused. A second tester (a model) ran those again at 1ea6d018, and judged them by the docs.
+
+| the 85 | feeds | verdict |
+| --- | --- | --- |
+| `--max-bad-rows` sets aside fractions among a table's longs, or null words among booleans | 50 | the option's meaning |
+| a given type drops zeros, or makes nulls of words | 30 | the option's meaning |
+| rows set aside in a merge, and `--unique-by` before one | 5 | the model was wrong |
+
+| the 71 | feeds | way on |
+| --- | --- | --- |
+| Parquet's type differs from the table's | 24 | `--drop`, which omits the column |
+| the same, in a key or a partition | 3 | none: `--drop` is refused |
+| a week's numbers or times became text, dates in folders, or mixed zones | 15 | it works |
+| `compact` of a table with no rows yet | 25 | It advised `--by`, and refused that. It now has nothing to do. |
+| a week of JSON lacks the key or the filtered column | 3 | none is named |
+| a boolean partition beside `NA` | 1 | It advises `--type`, and refuses that. `--null NA` in the first sort works. |
+
 ## Old bugs' scripts
 
 Of 115 scripts for earlier bugs in rows, results and tables, five have another verdict at c75bd832 than at 6d13babc.

@@ -216,3 +216,11 @@ def test_a_sort_may_select_only_columns_that_older_files_lack(isolated, tmp_path
     for name, options, kept in [("all", [], ["x", None, None]), ("some", ["--where=id<>2"], ["x", None])]:
         outcome(lake.start("sort", lake.location, tmp_path / name, "--by=campaign", "--select=campaign", *options))
         assert pq.read_table(tmp_path / name).to_pydict() == {"campaign": kept}
+
+
+def test_a_table_that_has_had_no_rows_yet_has_nothing_to_compact(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("1.csv", "id\n1\n2\n")
+    assert lake.append("--where=id > 5")["records"] == 0
+    assert lake.compact()["records"] == 0
+    assert lake.compact("--by=id")["records"] == 0

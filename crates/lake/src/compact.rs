@@ -88,6 +88,10 @@ async fn next_batch(
     last_number: i64,
 ) -> Result<Option<(Batch, JobSpec)>> {
     let (objects, table) = (&session.objects, &session.version.metadata);
+    // A table gets its columns and its order with its first rows.
+    if table.current_schema().as_struct().fields().is_empty() {
+        return Ok(None);
+    }
     let mut asked = JobSpec::default();
     asked.order.by = if how.by.is_empty() {
         layout::keys_of(table)?
