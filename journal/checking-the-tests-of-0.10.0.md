@@ -16,7 +16,7 @@ No standing seed or numeric limit changed. The tests of tables and of old releas
 | `cli/tests/jobs/cloud_driver.rs` | Tests wait for the bulletin's end, or for a join. One froze a command as its driver left, and now does so as it joins. | As strict. The old moment no longer exists. |
 | `test_late_writes.py`, a listing of uploads that always fails | It was removed. | **Weakened.** Restored by 24612b67. |
 | the same, aborts that are denied | It ran on one store for three, and no longer looked for intermediates. | **Weakened.** Restored by 24612b67. It now demands a failed `cancel`, where it demanded a safe one, as the promise does. |
-| the same, `KeyTooLongError` for an abort | Another error took its place. | **Weakened**: that answer now counts as success, and has no test. |
+| the same, `KeyTooLongError` for an abort | Another error took its place. | **Weakened**: that answer now counts as success, and had no test. It has one again, which the checker has not read. |
 | the same, stores without uploads | They must be refused. | It follows the product. A known issue is gone. |
 | `tests/promises/{history,judge}.py` | The control record may change, but only on a condition. The probe may abort an upload. Pieces count as records and as a pass. | Stricter, or as strict. |
 | `tests/promises/meter.py` | A sort's relays are those whose bulletin it read. | As strict: no more drivers are left out of the true cost. |

@@ -280,16 +280,18 @@ def test_a_store_that_refuses_a_parts_upload_gets_no_plain_write_of_it(skysort, 
     assert_result(job.s3, job.bucket, "out/", expected)
 
 
-def test_an_upload_that_cannot_be_aborted_does_not_keep_the_others_open(skysort, stand_in):
+# No upload can have a name that is too long, so that answer is no failure.
+@pytest.mark.parametrize(("code", "status"), [("InvalidRequest", 1), ("KeyTooLongError", 0)])
+def test_an_upload_that_cannot_be_aborted_does_not_keep_the_others_open(skysort, stand_in, code, status):
     job = Job(stand_in)
     upload_records(job.s3, job.bucket, ["in/a"], 1000)
     late = kill_at(landing("/part-"), stand_in, *job.sort)
     stem = re.search(r"out/part-\w+-", late.path)[0]
     for cell in range(1, 1100):
         job.s3.create_multipart_upload(Bucket=job.bucket, Key=f"{stem}{cell:08}.dat")
-    with refusing(r"DELETE .*/part-\w+-00000001", 400, "InvalidRequest", stand_in) as url:
-        told = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output, status=1).stderr
-    assert f"{stem}00000001.dat" in told
+    with refusing(r"DELETE .*/part-\w+-00000001", 400, code, stand_in) as url:
+        told = skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "cancel", job.output, status=status).stderr
+    assert (f"{stem}00000001.dat" in told) == bool(status)
     assert job.uploads() == [f"{stem}00000001.dat"]
 
 
