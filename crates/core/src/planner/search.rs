@@ -40,6 +40,8 @@ const MOST_PART_FACTOR: u64 = 4;
 /// and cost it 5% more time on a link of 10 MiB/s (journal/where-the-cents-go.md).
 const LEAST_THRIFTY_DOLLARS: f64 = 0.1;
 const CELL_FACTORS: [f64; 8] = [1.0, 1.2, 1.45, 1.75, 2.1, 2.5, 3.0, 4.0];
+/// How many pieces may make a file of no given size. More would save few writes, and end a span later.
+const PIECES: [u64; 4] = [3, 4, 6, 8];
 const BLOCK_FACTORS: [f64; 7] = [0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 3.0];
 
 /// All that is free to choose in a plan of two or more passes.
@@ -58,8 +60,10 @@ pub(super) struct Choice {
     pub has_backups: bool,
     /// Files that are larger than the merge would like make the commit quicker.
     pub least_part_bytes: u64,
-    /// Whether a file of the size that was asked for may be joined from several cells.
+    /// Whether a file may be joined from several cells.
     pub joins: bool,
+    /// From how many, if no size was asked for.
+    pub pieces: u64,
     /// How many times fewer workers place the cuts than would be quickest, to save their requests.
     pub shard_thrift: u32,
     /// How many times their usual size merged cells are, and files. Larger ones save requests.
@@ -81,8 +85,20 @@ pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
     let is_worth_trying = |&bytes: &u64| {
         whole.is_none() || platform.copy_bytes_per_s.is_some() && bytes >= 2 * COPIED_PIECE_BYTES
     };
-    let joined = (problem.joinable_bytes().filter(is_worth_trying))
-        .and_then(|_| best_that(problem, platform, true));
+    let is_dear = |plan: &Plan| {
+        let usage = Forecast::new(problem, platform, plan).usage;
+        Prices::lambda(platform.architecture).dollars(&usage) >= DEAR_DOLLARS
+    };
+    let joined = match problem.file_bytes {
+        _ if problem.ties.keep_together => None,
+        Some(bytes) => is_worth_trying(&bytes)
+            .then(|| best_that(problem, platform, true))
+            .flatten(),
+        // Unasked, files are joined only to save much, and only by their mergers.
+        None => (whole.as_ref().filter(|it| is_dear(it)))
+            .and_then(|_| best_that(problem, platform, true))
+            .filter(|plan| plan.merges.last().is_some_and(|it| it.joins_at_once)),
+    };
     let ranked = (whole.into_iter().chain(joined)).map(|it| (rank(problem, platform, &it), it));
     ranked.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
 }
@@ -164,6 +180,7 @@ impl Search<'_> {
             has_backups: false,
             least_part_bytes: 0,
             joins: self.joins,
+            pieces: PIECES[1],
             shard_thrift: 1,
             cell_factor: 1.0,
             part_factor: 1.0,
@@ -321,6 +338,9 @@ impl Search<'_> {
     }
 
     fn vary_parts(&self, choice: Choice) -> Vec<Choice> {
+        if choice.joins {
+            return Vec::from(PIECES.map(|pieces| Choice { pieces, ..choice }));
+        }
         let smallest = sizing::smallest_cell_bytes(self.platform);
         let sizes = ladder(smallest, MOST_PART_FACTOR * smallest);
         sizes
