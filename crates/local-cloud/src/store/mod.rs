@@ -10,6 +10,7 @@ mod blobs;
 mod clock;
 mod copies;
 mod disk;
+mod folder_lock;
 mod index;
 mod journal;
 mod layout;

@@ -8,13 +8,11 @@
 
 use std::{
     collections::HashMap,
-    fs::File,
     path::PathBuf,
     sync::{Arc, Mutex, Once},
     time::Duration,
 };
 
-use anyhow::Context;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -24,6 +22,7 @@ use super::{
     blobs::Blobs,
     clock::since_epoch,
     disk::on_disk,
+    folder_lock::FolderLock,
     journal::{Batch, Journal, Place},
     layout::Layout,
     stalls::LONGEST_CALL,
@@ -62,7 +61,7 @@ pub struct Shard {
     settled: watch::Sender<Option<u64>>,
     /// Whether the last try at settling succeeded.
     is_sound: watch::Sender<bool>,
-    lock: File,
+    lock: FolderLock,
 }
 
 impl Shard {
@@ -74,8 +73,7 @@ impl Shard {
         number: usize,
         blobs: Arc<Blobs>,
     ) -> anyhow::Result<Self> {
-        let lock = File::open(&dir)?;
-        lock.try_lock().context("another local-cloud is using it")?;
+        let lock = FolderLock::take(&dir)?;
         let place = Place {
             shard: number,
             shards: layout.shards,
@@ -113,7 +111,7 @@ impl Shard {
     pub fn release(&self) {
         // Waits for an append that is under way.
         let _journal = self.journal.lock().unwrap();
-        _ = self.lock.unlock();
+        self.lock.release();
     }
 
     pub async fn stat(&self, name: &str, version: Option<&str>) -> Result<Option<Entry>> {

@@ -33,8 +33,8 @@ async fn a_journal_that_has_lost_a_change_is_refused_and_no_object_is_deleted() 
     let is_harmful = |text: &Vec<u8>| !(hash..=hash + 1).contains(&text.len());
     for damaged in cuts.chain(flips).chain([Vec::new()]).filter(is_harmful) {
         fs::write(&path, damaged).unwrap();
-        let refusal = start(dir.path(), "").await.err().unwrap();
-        assert!(format!("{refusal:#}").contains("journal.jsonl is damaged"));
+        let refusal = format!("{:#}", start(dir.path(), "").await.err().unwrap());
+        assert!(refusal.contains("journal.jsonl is damaged"), "{refusal}");
     }
     fs::remove_file(&path).unwrap();
     assert!(start(dir.path(), "").await.is_err());

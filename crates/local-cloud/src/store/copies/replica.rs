@@ -4,13 +4,7 @@
 //! loss of memory. The replica keeps out of everything until any lease that it may have granted has
 //! run out. After that it is *current* only once a leader has sent it everything.
 
-use std::{
-    collections::HashMap,
-    fs::{self, File},
-    path::PathBuf,
-    sync::Mutex,
-    time::Duration,
-};
+use std::{collections::HashMap, fs, path::PathBuf, sync::Mutex, time::Duration};
 
 use anyhow::Context;
 use tokio::time::Instant;
@@ -21,6 +15,7 @@ use crate::{
     refusal::{Refusal, Result},
     store::{
         disk::replace_file,
+        folder_lock::FolderLock,
         journal::{Journal, Place, apply},
     },
 };
@@ -44,7 +39,7 @@ pub struct Replica {
     /// The promise that is on disk. If a restart lost it, a later leader could take an earlier term,
     /// and a disk from before then would seem the newest.
     saved_promise: Mutex<Term>,
-    lock: File,
+    lock: FolderLock,
 }
 
 /// The entries that have the state's stamp.
@@ -64,8 +59,7 @@ struct State {
 
 impl Replica {
     pub fn open(dir: PathBuf, place: Place) -> anyhow::Result<Self> {
-        let lock = File::open(&dir)?;
-        lock.try_lock().context("another local-cloud is using it")?;
+        let lock = FolderLock::take(&dir)?;
         let (stamp, entries) = Journal::replay(&dir, place)?;
         let journal = Journal::create(&dir, place, true, stamp, &entries)?;
         let promise = match dir.join(PROMISE_FILE) {
@@ -96,7 +90,7 @@ impl Replica {
     /// Lets another replica open the folder.
     pub fn release(&self) {
         self.contents.lock().unwrap().take();
-        _ = self.lock.unlock();
+        self.lock.release();
     }
 
     pub fn standing(&self) -> Result<Standing> {
