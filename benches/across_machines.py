@@ -7,6 +7,7 @@ sort     sort it, and print the job's report
 verify   check the result against the input
 digest   on every machine: print what it saw from --start to --end, which the job's report gives
 combine  anywhere: print the job's figures from its report and the digests
+account  anywhere: print where its time went, from the digests
 """
 
 import argparse
@@ -15,6 +16,7 @@ import signal
 import sys
 from pathlib import Path
 
+from fleet.account import tables
 from fleet.figures import combine, digest
 from fleet.job import Laptop
 from fleet.member import member
@@ -22,7 +24,7 @@ from fleet.member import member
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("step", choices=["serve", "gen", "sort", "verify", "digest", "combine"])
+    parser.add_argument("step", choices=["serve", "gen", "sort", "verify", "digest", "combine", "account"])
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--objects", type=Path, default=Path("target/fleet/objects"), help="this member's share")
     parser.add_argument("--logs", type=Path, default=Path("target/fleet/logs"), help="this member's logs")
@@ -31,6 +33,8 @@ def main() -> None:
     parser.add_argument("--end", type=float, default=0, help="Unix seconds")
     parser.add_argument("--report", type=Path, help="the file that holds what `sort` printed")
     parser.add_argument("--digests", type=Path, nargs="+", help="the files that hold what `digest` printed")
+    parser.add_argument("--workers", type=int, help="how many the job could run at once")
+    parser.add_argument("--link", type=float, default=75, help="a worker's, in MiB a second [default: 75]")
     split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     args, options = parser.parse_args(sys.argv[1:split]), sys.argv[split + 1 :]
 
@@ -50,6 +54,9 @@ def main() -> None:
         case "combine":
             job, *digests = (json.loads(name.read_text()) for name in [args.report, *args.digests])
             print(json.dumps(combine(job, digests), indent=2))
+        case "account":
+            machines = [json.loads(name.read_text())["account"] for name in args.digests]
+            print(tables(machines, args.workers, args.link * 2**20))
 
 
 if __name__ == "__main__":

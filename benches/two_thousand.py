@@ -12,13 +12,15 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from fleet.figures import combine, digest, steps
+from fleet.account import tables
+from fleet.figures import combine, digest
 from fleet.job import INPUT, Laptop
 from fleet.member import member
 from rig.product import AS_ON_THE_STAND_IN, DRIVER_SLOTS, Json, Skysort
 
 FILE_SIZE = "5MB"
-LINK = "128KiB"
+LINK_BYTES = 128 << 10
+LINK = str(LINK_BYTES)
 # Processes beside the driver have no link limit, so they make and check the data in seconds.
 QUICKLY = ["--local", "--workers", "16", "--memory", "512MiB"]
 SHOWN = ["seconds", "passes", "peak_workers", "reads", "writes", "503s", "read_over_needed", "worker_cpu_seconds"]
@@ -49,9 +51,9 @@ def measure(args: argparse.Namespace) -> Json:
         laptop.verify("sorted", QUICKLY)
     machine = digest(logs, job["start"], job["end"])
     figures = combine(job, [machine])
+    (logs / "account.md").write_text(tables([machine["account"]], args.workers, LINK_BYTES))
     log = (logs / "driver.log").read_text()
     return {
-        "steps": steps(logs, job["start"], job["end"]),
         "running_every_10_s": machine["running_by_second"][5::10],
         "replaced": {why: log.count(f"{why} worker") for why in ("slow", "silent", "overdue")},
         "cpu_busy": figures["cpu_busy_median"],

@@ -9,16 +9,19 @@ from itertools import pairwise
 from pathlib import Path
 
 from rig.product import Json, is_driver
-from rig.timeline import step_name
+
+from .account import UPLOADS, measure
 
 # The totals that a request counts towards if it is not refused, as in the product's bill.
-SERVED = {"get": "reads", "head": "reads", "put": "writes", "copy-part": "copies"}
+SERVED = {"get": "reads", "head": "reads", "put": "writes", "put-part": "writes", "copy-part": "copies"}
 
 
 def digest(logs: Path, start: float, end: float) -> Json:
     """What one machine saw between two Unix times."""
     totals: Counter[str] = Counter()
-    for request in _between(logs / "requests.jsonl", "began", start, end):
+    requests = list(_between(logs / "requests.jsonl", "began", start, end))
+    invocations = list(_between(logs / "invocations.jsonl", "start", start, end))
+    for request in requests:
         totals["requests"] += 1
         if request["status"] == 503:
             totals["503s"] += 1
@@ -29,12 +32,12 @@ def digest(logs: Path, start: float, end: float) -> Json:
             totals["driver_bytes"] += request["bytes"]
         elif request["op"] == "get":
             totals["read_bytes"] += request["bytes"]
-        elif request["op"] == "put":
+        elif request["op"] in UPLOADS:
             totals["written_bytes" if request["status"] == 200 else "discarded_upload_bytes"] += request["bytes"]
 
     running: Counter[int] = Counter()
     worker_peak_bytes = driver_peak_bytes = 0
-    for invocation in _between(logs / "invocations.jsonl", "start", start, end):
+    for invocation in invocations:
         if is_driver(invocation):
             totals["driver_cpu_seconds"] += invocation["cpu_seconds"]
             driver_peak_bytes = max(driver_peak_bytes, invocation["peak_memory_bytes"])
@@ -53,7 +56,7 @@ def digest(logs: Path, start: float, end: float) -> Json:
     ticks, busy, disk_wait = (samples[-1][key] - samples[0][key] for key in ("ticks", "busy_ticks", "disk_wait_ticks"))
     return {
         "totals": totals,
-        "spans": _spans(logs, start, end),
+        "account": measure(invocations, requests, start),
         "cpu_busy_by_period": _busy_by_period(samples, start, end),
         "running_by_second": [running[second] for second in range(math.ceil(end - start))],
         "stored_by_second": [
@@ -64,11 +67,6 @@ def digest(logs: Path, start: float, end: float) -> Json:
         "cpu_busy": busy / ticks,
         "disk_wait": disk_wait / ticks,
     }
-
-
-def steps(logs: Path, start: float, end: float) -> Json:
-    """For each kind of work: its invocations, and the seconds at which the first began, half had ended, and all had."""
-    return _steps([_spans(logs, start, end)])
 
 
 def combine(job: Json, digests: Sequence[Json]) -> Json:
@@ -99,25 +97,7 @@ def combine(job: Json, digests: Sequence[Json]) -> Json:
         "disk_wait_median": round(statistics.median(machine["disk_wait"] for machine in digests), 2),
         "cpu_busy_median_every_30_s": [round(statistics.median(busy), 2) for busy in across("cpu_busy_by_period")],
         "running_every_10_s": list(map(sum, across("running_by_second")[5::10])),
-        "steps": _steps([machine["spans"] for machine in digests]),
     }
-
-
-def _spans(logs: Path, start: float, end: float) -> Json:
-    """For each kind of work: the seconds at which each of its invocations began and ended."""
-    spans: Json = {}
-    for invocation in _between(logs / "invocations.jsonl", "start", start, end):
-        name = "driver" if is_driver(invocation) else step_name(invocation["request"]["work"])
-        spans.setdefault(name, []).append([round(invocation[edge] - start, 1) for edge in ("start", "end")])
-    return spans
-
-
-def _steps(machines: Sequence[Json]) -> Json:
-    def summary(name: str) -> list[float]:
-        starts, ends = zip(*(span for spans in machines for span in spans.get(name, [])), strict=True)
-        return [len(starts), min(starts), round(statistics.median(ends), 1), max(ends)]
-
-    return {name: summary(name) for name in dict.fromkeys(name for spans in machines for name in spans)}
 
 
 def _busy_by_period(samples: Sequence[Json], start: float, end: float) -> list[float]:
