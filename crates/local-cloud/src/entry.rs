@@ -229,6 +229,11 @@ pub fn object_of_upload(record: &str) -> Option<&str> {
     id.starts_with(UPLOAD_MARK).then_some(object)
 }
 
+/// The object that the part with this `name` lies with, if it does.
+pub fn object_of_part(name: &str) -> Option<&str> {
+    Some(name.strip_prefix(PARTS)?.rsplit_once('\0')?.0)
+}
+
 /// The name whose history `record` is part of.
 pub fn name_of_history(record: &str) -> Option<&str> {
     Some(

@@ -63,7 +63,11 @@ impl Member {
                     )
                     .await?,
             ),
-            Errand::Copy(put, source) => json(self.store.copy_here(*put, source).await?),
+            Errand::Copy(put) => {
+                let recipe =
+                    serde_json::from_slice(&collect(body).await?).map_err(Refusal::unavailable)?;
+                json(self.store.copy_here(*put, recipe).await?)
+            }
             Errand::Batch => {
                 let calls: Vec<Call> =
                     serde_json::from_slice(&collect(body).await?).map_err(Refusal::unavailable)?;

@@ -20,8 +20,15 @@ pub enum Errand {
     Functions,
     Read(BlobId, Range<u64>, Reader),
     Put(Box<Put>),
-    /// A [`Put`] whose bytes the store fetches for itself.
-    Copy(Box<Put>, Extent),
+    /// A [`Put`] whose bytes the store fetches for itself. The body is their [`Recipe`].
+    Copy(Box<Put>),
+}
+
+/// The bytes of a new object: these extents, and then the `ending`.
+#[derive(Deserialize, Serialize)]
+pub struct Recipe {
+    pub extents: Vec<Extent>,
+    pub ending: Vec<u8>,
 }
 
 /// Some bytes of a blob, and the stores that hold it.

@@ -18,7 +18,7 @@ use super::{address::object_name, exchange::Exchange, parts};
 use crate::{
     checksum::{Checksum, Coverage},
     entry::{Entry, Put, Summary},
-    messages::Extent,
+    messages::{Extent, Recipe},
     refusal::{Refusal, Result},
     store::Chunks,
 };
@@ -181,7 +181,11 @@ impl Wanted {
     pub async fn copy_to(&self, exchange: &Exchange, put: &Put) -> Result<Summary> {
         let copy = |source: Extent| async move {
             sleep(time_to_copy(exchange, &source.range)).await;
-            exchange.shared.store.copy(put.clone(), source).await
+            let recipe = Recipe {
+                extents: vec![source],
+                ending: Vec::new(),
+            };
+            exchange.shared.store.copy(put.clone(), recipe).await
         };
         Ok(self.with_bytes(exchange, copy).await?.1)
     }

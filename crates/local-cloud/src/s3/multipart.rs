@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::SystemTime};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use s3s::{S3ErrorCode, S3Request, dto::*};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
@@ -24,7 +24,7 @@ use crate::{
         Assembly, Change, Condition, Entry, PARTS, Put, Summary, UPLOAD_MARK, UPLOADS,
         object_of_upload,
     },
-    messages::Access,
+    messages::{Access, Recipe},
     refusal::{Refusal, Result},
     store::Store,
 };
@@ -37,8 +37,8 @@ const MAX_PARTS: i32 = 10_000;
 struct Multipart {
     record: String,
     id: String,
-    /// Its bucket and a slash, so that its parts have as many copies as that bucket's objects. An
-    /// upload that 0.6.0 or earlier opened has none.
+    /// What its parts' names have before its id. That begins with its bucket, so that they have as many
+    /// copies as that bucket's objects. An upload that 0.6.0 or earlier opened has none.
     #[serde(default)]
     folder: String,
     object: Put,
@@ -66,10 +66,17 @@ pub async fn create(
         .find(|coverage| asked.is_none_or(|asked| asked == coverage.name()))
         .ok_or_else(|| invalid("The checksum type does not go with the algorithm."))?;
     let id = format!("{UPLOAD_MARK}{:032x}", rand::random::<u128>());
+    // Parts lie with their object, so that a completion moves no byte between stores. Not so in a scratch
+    // bucket, where the uploads of one name take the copies of all of a job's workers.
+    let scratch = exchange.shared.state.conditions.scratch_bucket_names();
+    let folder = match scratch.contains(&input.bucket) {
+        true => object_name(&input.bucket, ""),
+        false => object_name(&input.bucket, &input.key) + "\0",
+    };
     let upload = Multipart {
         record: record(&input.bucket, &input.key, &id),
         id,
-        folder: object_name(&input.bucket, ""),
+        folder,
         object: new_object!(input).approve(exchange).await?,
         opened: Some(SystemTime::now()),
         algorithm,
@@ -207,22 +214,16 @@ pub async fn complete(
         ..upload.object.clone()
     };
     put.labels.lock_mode = settings.lock_mode.clone();
-    let reader = store.clone();
-    let bodies = stream::iter(parts).then(move |(name, entry)| {
-        let store = reader.clone();
-        async move {
-            store
-                .read_to_copy(store.extent(&name, &entry, 0..entry.summary.bytes))
-                .await
-        }
-    });
-    let chunks = bodies.try_flatten().chain(stream::iter([Ok(table.into())]));
-    let chunks = chunks.chain(write::unless_outdated(exchange, &input.bucket, &put));
+    let whole = |(name, entry): &(String, Entry)| store.extent(name, entry, 0..entry.summary.bytes);
+    let recipe = Recipe {
+        extents: parts.iter().map(whole).collect(),
+        ending: table,
+    };
     // An abort that has come meanwhile wins.
     if object_of_upload(&upload.record).is_some() {
         put.condition = Condition::WhileOpen(upload.record.clone(), put.condition.into());
     }
-    let summary = store.put(put, chunks.boxed()).await?;
+    let summary = store.copy(put, recipe).await?;
     exchange.note(|record| record.etag = Some(summary.etag.clone()));
     let name = upload.object.name.clone();
     upload.discard(store).await?;

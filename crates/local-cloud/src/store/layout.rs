@@ -3,11 +3,13 @@
 
 use twox_hash::XxHash3_64;
 
-use crate::entry::object_of_upload;
+use crate::entry::{object_of_part, object_of_upload};
 
 /// The store that a name hashes to.
 pub fn home_of(name: &str, stores: usize) -> usize {
-    let name = object_of_upload(name).unwrap_or(name);
+    let name = object_of_upload(name)
+        .or(object_of_part(name))
+        .unwrap_or(name);
     (XxHash3_64::oneshot(name.as_bytes()) % stores as u64) as usize
 }
 

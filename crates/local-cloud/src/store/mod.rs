@@ -48,8 +48,8 @@ use self::{
 };
 use crate::{
     entry::{Action, BlobId, Change, Changed, Condition, Entry, PartTable, Put, Summary},
-    fleet::Fleet,
-    messages::{Call, Errand, Extent, Page, Query, Reader},
+    fleet::{Fleet, json},
+    messages::{Call, Errand, Extent, Page, Query, Reader, Recipe},
     refusal::{Refusal, Result},
     setup::Setup,
 };
@@ -195,12 +195,6 @@ impl Store {
         self.blobs.read(blob, range, reader).await
     }
 
-    /// As [`Self::read`], for bytes that go into another object.
-    pub async fn read_to_copy(&self, extent: Extent) -> Result<Chunks> {
-        let reader = Reader::Store;
-        self.read(Extent { reader, ..extent }).await
-    }
-
     /// Stores the object once `chunks` has ended well and the condition holds; otherwise nothing
     /// changes.
     pub async fn put(&self, put: Put, chunks: Chunks) -> Result<Summary> {
@@ -216,15 +210,22 @@ impl Store {
         }
     }
 
-    /// Stores the bytes of `source`, which go straight from store to store. Fails as `read` does.
-    pub async fn copy(&self, put: Put, source: Extent) -> Result<Summary> {
+    /// Stores the bytes of `recipe`, which go straight from store to store. Fails as `read` does.
+    pub async fn copy(&self, put: Put, recipe: Recipe) -> Result<Summary> {
         let member = self.taker(&put.name).await?;
-        let errand = Errand::Copy(Box::new(put), source);
-        self.fleet.ask(member, &errand, Body::empty()).await
+        let errand = Errand::Copy(Box::new(put));
+        self.fleet.ask(member, &errand, json(recipe)).await
     }
 
-    pub async fn copy_here(&self, put: Put, source: Extent) -> Result<Summary> {
-        self.put_here(put, self.read_to_copy(source).await?).await
+    pub async fn copy_here(self: &Arc<Self>, put: Put, recipe: Recipe) -> Result<Summary> {
+        let (store, reader) = (self.clone(), Reader::Store);
+        let bodies = stream::iter(recipe.extents).then(move |extent| {
+            let store = store.clone();
+            async move { store.read(Extent { reader, ..extent }).await }
+        });
+        let ending = stream::iter([Ok(recipe.ending.into())]);
+        self.put_here(put, bodies.try_flatten().chain(ending).boxed())
+            .await
     }
 
     /// The member that is to take the bytes of a new object.
