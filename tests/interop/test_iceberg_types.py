@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import subprocess
+from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
 
@@ -47,12 +48,11 @@ def put_values(lake, name, values, first_id=1):
     ("name", "first"),
     [
         ("1.csv", "id,revision,state\n1,,new\n"),
-        ("1.csv", '"id","revision","state"\n"1","","new"\n'),
         ("1.csv", "id,revision,state\n1,\\N,new\n"),
         ("1.jsonl", [{"id": 1, "revision": None, "state": "new"}]),
         ("1.parquet", pa.table({"id": [1], "revision": pa.nulls(1), "state": ["new"]})),
     ],
-    ids=range(5),
+    ids=range(4),
 )
 @pytest.mark.parametrize("by", ["id,revision:desc", "id"])
 def test_a_column_without_values_gets_no_type_yet(lake, name, first, by):
@@ -63,21 +63,89 @@ def test_a_column_without_values_gets_no_type_yet(lake, name, first, by):
     assert lake.rows() == [{"id": 1, "state": "new", "revision": None}, {"id": 7, "state": "paid", "revision": 10}]
 
 
-def test_nor_does_a_member_an_object_or_an_array(lake):
-    vacant = {"before": None, "geo": {"lat": None}, "tags": [], "props": {}, "items": [{"n": None}, {}]}
-    lake.put("1.jsonl", [{"id": 1, "user": {"id": 1, "age": None, "roles": []}} | vacant])
+def test_nor_does_a_member(lake):
+    lake.put("1.jsonl", [{"id": 1, "user": {"id": 1, "age": None}, "before": None}])
     assert lake.append()["new_columns"] == ["id", "user", "user.id"]
-    row = {"id": 2, "user": {"id": 2, "age": 30, "roles": [7]}, "before": {"qty": 1}, "geo": {"lat": 1.5}}
-    row |= {"tags": [1], "props": {"a": 1}, "items": [{"n": 1}]}
+    row = {"id": 2, "user": {"id": 2, "age": 30}, "before": {"qty": 1}, "tags": [1], "items": [{"n": 1}]}
     lake.put("2.jsonl", [row])
     lake.append()
-    lake.put("3.jsonl", [{"id": 3} | vacant])
+    vacant = {"id": 3, "before": {}, "tags": [], "items": [{"n": None}, {}]}
+    lake.put("3.jsonl", [vacant])
     lake.append()
     assert lake.rows() == [
-        dict.fromkeys(vacant) | {"id": 1, "user": {"id": 1, "age": None, "roles": None}},
+        dict.fromkeys(row) | {"id": 1, "user": {"id": 1, "age": None}},
         row,
-        vacant | {"id": 3, "user": None, "props": {"a": None}, "items": [{"n": None}] * 2},
+        vacant | {"user": None, "before": {"qty": None}, "items": [{"n": None}] * 2},
     ]
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "stored"),
+    [
+        ("1.jsonl", [], [[], "[]"]),
+        ("1.jsonl", {}, ["{}"]),
+        ("1.jsonl", {"a": None}, [{"a": None}, '{"a": null}']),
+        ("1.jsonl", {"a": 1, "b": []}, [{"a": 1, "b": []}, {"a": 1, "b": "[]"}]),
+        ("1.csv", '""', [None, ""]),
+    ],
+    ids=range(5),
+)
+def test_an_empty_value_that_shows_no_type_becomes_no_null_unasked(isolated, tmp_path, name, value, stored):
+    def fresh(folder):
+        put_values(lake := Lake(isolated, tmp_path / folder), name, [value])
+        return lake
+
+    said = fresh("refused").refusal()
+    assert "the new column `v" in said and len(ways_on(said)) == len(stored), said
+    for number, way in enumerate(ways_on(said)):
+        (lake := fresh(str(number))).append(*way)
+        assert column(lake, "v") == [stored[number]]
+
+
+def test_nor_does_an_empty_list_of_parquet(lake):
+    lake.put("1.parquet", pa.table({"id": [1], "v": [[]]}))
+    assert "--drop v" in lake.refusal()
+    assert lake.append("--drop=v")["new_columns"] == ["id"]
+
+
+def test_quotes_alone_are_no_value_in_files_that_write_them_for_null(lake):
+    lake.put("1.csv", '"id","age","revision"\n"1","30",""\n"2","",""\n')
+    assert lake.append()["new_columns"] == ["id", "age"]
+
+
+def test_a_file_that_lacks_a_new_column_spells_no_null(lake):
+    lake.put("1.csv", "id\n1\n")
+    put_values(lake, "2.csv", [9, "NULL"], first_id=2)
+    lake.append()
+    assert column(lake, "v") == [None, 9, None]
+
+
+@pytest.mark.parametrize(("options", "by"), [([], "id,v"), (["--where=v IS NULL"], "id")])
+def test_json_that_lacks_a_column_which_the_table_has_yet_to_get_goes_on_with_its_type(lake, options, by):
+    lake.put("1.jsonl", [{"id": 1}])
+    [way] = ways_on(lake.refusal(*options, by=by))
+    assert lake.append(*options, *way, by=by)["new_column_types"] == {"id": "long", "v": "long"}
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "stored"),
+    [
+        ([1], [2.0], 2),
+        (["a"], [True], "true"),
+        (["a"], [2.5], "2.5"),
+        (["a"], [date(2026, 3, 1)], "2026-03-01"),
+        (["a"], [datetime(2026, 3, 1, 9)], "2026-03-01T09:00:00"),
+        ([False], ["true"], True),
+        ([datetime(2026, 3, 1, tzinfo=UTC)], [datetime(2026, 3, 2)], datetime(2026, 3, 2, tzinfo=UTC)),
+    ],
+    ids=range(7),
+)
+def test_a_key_of_parquet_in_another_type_goes_on_with_the_tables(lake, first, later, stored):
+    lake.put("1.parquet", pa.table({"id": [1], "v": first}))
+    lake.append(by="v")
+    lake.put("2.parquet", pa.table({"id": [2], "v": later}))
+    lake.append(*ways_on(lake.refusal(by="v"))[0], by="v")
+    assert column(lake, "v") == [*first, stored]
 
 
 @pytest.mark.parametrize("by", ["id", "area"])

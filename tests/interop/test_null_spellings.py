@@ -45,3 +45,22 @@ def test_parquet_beside_the_text_declares_its_own_columns(place):
     place.put("b.csv", "id,x,y\n1,7,7\n2,,\n3,NA,NA\n")
     stored = place.table(CONVERT).to_pydict()
     assert (stored["x"], stored["y"]) == ([5, 7, None, None], [None, "7", None, "NA"])
+
+
+@pytest.mark.parametrize("files", [["id\n1\n", "id,x\n2,9\n3,NULL\n"], ["id,x\n2,9\n3,NULL\n", "id\n1\n"]])
+def test_a_file_that_lacks_the_column_spells_no_null(place, files):
+    for number, text in enumerate(files):
+        place.put(f"{number}.csv", text)
+    assert values(place) == [None, 9, None]
+    place.put("2.csv", "id,x\n4,\n")
+    assert values(place, output="both") == [None, "9", "NULL", None]
+
+
+@pytest.mark.parametrize(("word", "other", "stored"), [("NULL", 1, None), ("NA", "NA", None), ("NA", 1, "NA")])
+def test_a_column_of_one_word_has_no_values_unless_that_may_be_a_name(place, word, other, stored):
+    place.put("0/a.csv", f"id,x,y\n1,{word},7\n2,{word},{other}\n")
+    place.put("1/a.csv", "id,x,y\n3,10,7\n")
+    assert values(place, inputs=["in/0"], output="0") == [stored] * 2
+    place.sort(CONVERT, inputs=["in/1"], output="1")
+    if stored is None:
+        assert values(place, inputs=["0", "1"]) == values(place, inputs=["0", "in/1"], output="all") == [None, None, 10]

@@ -106,7 +106,7 @@ def test_a_required_column_and_its_writers_notes_give_way(place):
     assert (frame["x"].dtype, frame["x"].fillna(0).tolist(), frame["kind"].dtype) == (float, [7, 0], "category")
 
 
-@pytest.mark.parametrize("given", ["x=int64", "x=text", "y=int64", "u.v=int64"])
+@pytest.mark.parametrize("given", ["x=int64", "x=json", "y=int64", "u.v=int64"])
 def test_any_other_change_is_refused(place, given):
     place.put("a.parquet", {"id": [1], "x": [2.5], "u": [{"v": "7"}]})
     assert f"`{given.split('=')[0]}`" in place.refusal(TYPED, given)

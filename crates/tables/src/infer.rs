@@ -10,7 +10,7 @@ use skysort_core::table::{
 use crate::parquet::folders::folder_type;
 use crate::text::{self, Head};
 use crate::transform::Projection;
-use crate::{Error, Listing, parquet, partitions};
+use crate::{Error, Listing, parquet, partitions, spellings};
 
 /// The ends of one input file.
 #[derive(Clone, Debug)]
@@ -187,7 +187,7 @@ fn infer_as_asked(
     }
     inferred.table.skip_lines = request.skip_lines;
     inferred.table.no_folder_columns = request.no_folder_columns;
-    folders.mark_empty_nulls(&mut inferred.table)?;
+    spellings::note(&mut inferred.table, listing)?;
     Ok(inferred)
 }
 

@@ -21,6 +21,7 @@ mod parquet;
 mod partitions;
 mod print;
 mod schema;
+mod spellings;
 mod text;
 mod transform;
 mod typed;

@@ -24,6 +24,8 @@ pub struct Listing {
     pub(crate) files: usize,
     /// Whether any is no part of a result.
     pub(crate) has_new_files: bool,
+    /// Whether any of those is named as Parquet.
+    pub(crate) has_new_parquet: bool,
     /// The jobs of the files that are named as parts, whether or not they have a manifest.
     pub(crate) jobs: BTreeSet<String>,
     /// The results that are tables.
@@ -103,6 +105,7 @@ impl Listing {
             let table = manifest.and_then(|it| it.form.table());
             listing.files += 1;
             listing.has_new_files |= table.is_none();
+            listing.has_new_parquet |= table.is_none() && path.ends_with(".parquet");
             if let Some(job) = job_of(&path)
                 && listing.jobs.insert(job.to_owned())
                 && let Some(table) = table

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Profile, Table, is_same_name};
-use crate::input::Refusal;
 
 /// A column that a file gets from a folder in its path, unless it has one of that name itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,9 +20,6 @@ pub struct FolderColumn {
     /// Whether the value `NULL` is a null, as it is among numbers, times or booleans.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_null_word: bool,
-    /// Whether an empty value becomes a null, beside files that get a null in another way.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_empty_null: bool,
     /// Whether a sampled file has it as a column of its own. Without a header, all then have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_field: bool,
@@ -43,7 +39,7 @@ impl FolderColumn {
             == Self {
                 profile: self.profile.clone(),
                 has_null_word: self.has_null_word,
-                is_empty_null: self.is_empty_null,
+
                 is_field: self.is_field,
                 has_implied_type: self.has_implied_type,
                 ..other.clone()
@@ -64,19 +60,6 @@ impl Table {
         table.types.retain(|it| !self.has_implied_type(&it.name));
         table
     }
-
-    /// Refuses to drop rows with equal keys if two folders become one null of a key.
-    pub fn check_unique(&self) -> Result<(), Refusal> {
-        let is_key = |name| self.keys.iter().any(|key| is_same_name(&key.name, name));
-        match (self.folders.iter()).find(|it| it.is_empty_null && is_key(&it.name)) {
-            Some(FolderColumn { name, .. }) => Err(Refusal::Table(format!(
-                "the folder `{name}=` gives a null, since `{name}` is not text, and --unique \
-                 would drop its rows for those of other nulls. Give it a value, or if it means \
-                 a null, rename it `{name}=__HIVE_DEFAULT_PARTITION__`"
-            ))),
-            None => Ok(()),
-        }
-    }
 }
 
 #[cfg(test)]
@@ -90,7 +73,7 @@ mod tests {
             is_literal: false,
             is_early: false,
             constant: None,
-            is_empty_null: false,
+
             is_field: false,
             has_implied_type: false,
             has_null_word,

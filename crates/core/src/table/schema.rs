@@ -48,6 +48,10 @@ pub struct Schema {
     /// The strings whose type those conversions were told, so that they need no check.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub told_strings: Vec<String>,
+    /// How the results and the folders in the input had spelt each column, by its name in lower case. Only the `tables`
+    /// crate can read these bits.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub spellings: BTreeMap<String, u16>,
     /// The fields to drop that a result in the input has dropped from objects before it stored those as strings, under the
     /// job in its parts' names.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

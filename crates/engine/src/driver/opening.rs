@@ -168,11 +168,6 @@ impl Client {
             Some(latest) if is_resumed => (latest, false, None),
             previous => {
                 let number = previous.as_ref().map_or(1, |it| it.generation.0 + 1);
-                if let Some(table) = input.survey.sample.table.as_ref()
-                    && request.spec.order.ties.unique
-                {
-                    table.check_unique()?;
-                }
                 // A job that is refused, or only previewed, starts no probe.
                 let mut job = self.design(request, &input, &fleet, ledger.prices())?;
                 if intent == Intent::Sort

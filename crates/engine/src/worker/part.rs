@@ -173,9 +173,9 @@ impl PartWriter {
                 }
                 let payload = layout.payload(record);
                 match &mut duplicates {
-                    Some(duplicates) if is_dropped => {
-                        duplicates.check(payload).map_err(table_stop)?
-                    }
+                    Some(duplicates) if is_dropped => duplicates
+                        .check(layout.key(record), payload)
+                        .map_err(table_stop)?,
                     Some(duplicates) => duplicates.keep(payload),
                     None => {}
                 }

@@ -89,7 +89,7 @@ pub(crate) fn column_of_type(
         is_early: values.iter().any(|value| is_early(value)),
         has_null_word: false,
         constant: None,
-        is_empty_null: false,
+
         is_field: false,
         has_implied_type: false,
     })
@@ -214,7 +214,7 @@ fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderCo
             is_early: false,
             has_null_word: false,
             constant: None,
-            is_empty_null: false,
+
             is_field: false,
             has_implied_type: false,
         };

@@ -44,6 +44,7 @@ pub use julian::Calendar;
 pub use key_columns::key_columns;
 pub use meaning::column_type;
 pub(crate) use meaning::int96_nanos;
+pub(crate) use profile::spellings_of_text;
 pub use profile::{columns, merge_files, merge_profiles};
 pub(crate) use read::{
     Decoder, align, bounding_seconds, infer, paths_in_samples, stored_types, wanted_tail_bytes,

@@ -1,6 +1,6 @@
 //! What a [`Profile`] holds, and the schema of the result that follows from it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use arrow_schema::DataType;
@@ -22,6 +22,7 @@ use super::schema::Schema;
 use super::target::{check_doubles, fit};
 use super::union::{self, Member, Union};
 use crate::Error;
+use crate::spellings::Spellings;
 use crate::transform::Projection;
 
 /// What some rows have shown.
@@ -167,6 +168,16 @@ pub(super) fn has_only_nulls(profile: &Profile, name: &str) -> bool {
     fields.has_only_nulls(name)
 }
 
+/// The spellings of each column of the text in `profile`, by its name in lower case.
+pub(crate) fn spellings_of_text(profile: &Profile) -> io::Result<BTreeMap<String, Spellings>> {
+    let seen = Seen::parse(profile)?;
+    Ok((seen
+        .iter()
+        .filter_map(Seen::fields)
+        .flat_map(Fields::spellings))
+    .collect())
+}
+
 /// The causes in `profile`. One of Parquet files has none.
 pub(super) fn causes(profile: &Profile) -> io::Result<Causes> {
     match profile.lines().1 {
@@ -226,8 +237,16 @@ fn merge_mixed_files(
     {
         let (plain, _) = unmarked(table, &kinds).map_err(of_input)?;
         let union = Union::of(plain.iter().map(Kind::member)).map_err(of_input)?;
-        fields.conform(union.needed.get_fields());
+        fields.conform(table, union.needed.get_fields());
         fields.widen_keys(table, &union.schema);
+    }
+    if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, true) =
+        (&mut text, kinds.is_empty() && table.target.is_none())
+    {
+        fields.conform(table, &[]);
+    }
+    if let Seen::Fields(fields) | Seen::Renamed { fields, .. } = &mut text {
+        fields.take_lone_words(table);
     }
     kinds.push(Kind {
         file: (telling.last()).map_or("the files of text".to_owned(), |it| it.file.clone()),
@@ -272,6 +291,10 @@ fn merge_text_files(
     let (apart, mut joined) = (fields.clone(), Vec::new());
     fields.join(alike, "", &mut joined);
     from_text::check_joined(table, &joined).map_err(of_input)?;
+    if !table.has_parquet && table.target.is_none() {
+        fields.conform(table, &[]);
+        fields.take_lone_words(table);
+    }
     if fields != apart {
         sum = merge_profiles(
             table,

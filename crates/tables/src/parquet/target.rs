@@ -170,12 +170,13 @@ pub(crate) fn type_in_target(
     Ok(schema.and_then(|it| column_type(it.find(path)?.field)))
 }
 
-/// Whether `target` has a column `name` of times without a zone.
-pub(crate) fn has_local_times(target: &Target, name: &str) -> bool {
-    let is_local =
-        |it: &TypePtr| matches!(Meaning::of(it), Meaning::Timestamp { .. }) && !is_utc(it);
+/// Whether the times in the column `name` of `target` lack a zone, if it has such a column.
+pub(crate) fn has_local_times(target: &Target, name: &str) -> Option<bool> {
+    let is_time = |it: &TypePtr| matches!(Meaning::of(it), Meaning::Timestamp { .. });
     let mut columns = columns_of(target).into_iter().flatten();
-    columns.any(|it| is_same_name(it.name(), name) && is_local(&it))
+    columns
+        .find(|it| is_same_name(it.name(), name) && is_time(it))
+        .map(|it| !is_utc(&it))
 }
 
 /// Refuses a column of the input called `name`, if it would be new to `target` and lock its readers out.
@@ -352,7 +353,7 @@ pub(super) fn has_unit(field: &Field) -> bool {
     }
 }
 
-/// Whether all the leaves of `field` have the null type. A table does not get it until it has a value.
+/// Whether all the leaves of `field` have the null type.
 fn is_untyped(field: &Type) -> bool {
     match field {
         Type::GroupType { fields, .. } => fields.iter().all(|it| is_untyped(it)),
@@ -390,6 +391,29 @@ impl Input<'_> {
             parent: Some(self.field),
             path: self.path_of(fields[index].name()),
         }
+    }
+
+    /// The fault of a new object or array that has no value inside. Left out, its rows would read as null.
+    fn untyped(&self) -> Fault {
+        let path = &self.path;
+        let (what, inner) = match (logical(self.field), self.field.get_fields()) {
+            (Some(LogicalType::List), _) => ("`[]` or arrays", "list.element"),
+            (_, [first, ..]) if !first.name().is_empty() => ("objects", first.name()),
+            _ => ("`{}`", ""),
+        };
+        let typed = match inner {
+            "" => String::new(),
+            _ => format!(
+                "name the type inside, as in --type {}, or ",
+                word!("{path}.{inner}=text")
+            ),
+        };
+        Fault::Refused(format!(
+            "the new column `{path}` has only {what} with no value inside, so its type is unknown. For text, {typed}pass \
+         --type {} to keep it as JSON. To have these rows read as null, pass --drop {} until it has a value",
+            word!("{path}=json"),
+            word!("{}", path.replace(".list.element", ""))
+        ))
     }
 
     fn unsupported(&self) -> Fault {
@@ -480,21 +504,34 @@ impl Fitter {
                 input.path
             )));
         }
+        let way = match column_type(own).filter(|&it| it != ColumnType::Json) {
+            Some(ColumnType::Float) => Some(ColumnType::Double),
+            other => other,
+        };
+        let way = way.map(|it| {
+            format!(
+                "To read each value as that type, pass --type {}. ",
+                word!("{}={it}", input.path)
+            )
+        });
         Err(Fault::Refused(format!(
-            "column `{}` is `{}` in the table, which cannot hold the input's `{}`. For text, --type \
-             sets a column's type and names the rows that do not fit it. Otherwise change the table's \
-             column, or leave this one out with --drop",
+            "column `{}` is `{}` in the table, which cannot hold the input's `{}`. {}Otherwise change the table's \
+     column, or leave this one out with --drop",
             input.path,
             describe(own),
-            describe(input.field)
+            describe(input.field),
+            way.unwrap_or_default()
         )))
     }
 
     /// Adds the table's new field for `input` to its `siblings`.
     fn add(&mut self, input: &Input, siblings: &mut Vec<TypePtr>) -> Result<()> {
         let name = input.field.name();
-        if is_dropped(input.field) || is_untyped(input.field) {
+        if is_dropped(input.field) || Meaning::of(input.field) == Meaning::Null {
             return Ok(());
+        }
+        if is_untyped(input.field) {
+            return Err(input.untyped());
         }
         if name.is_empty() {
             let outer = input.path.trim_end_matches('.');

@@ -154,6 +154,7 @@ impl Decoder {
             window.advance(0, &mut source, allows_cut)?;
             if let Some(own) = &own {
                 let mut scanner = open(own, true)?;
+                profiler.iter_mut().for_each(|it| it.start_file(own));
                 // Only a blank line can belong to the record before it.
                 if own.dialect.is_some() && matches!(window.text(), [b'\r' | b'\n', ..]) {
                     scanner.follow(&file.read(offset.saturating_sub(LOOKBACK_BYTES)..offset)?);
@@ -170,6 +171,7 @@ impl Decoder {
                     (0, second_line::TELLING_ROWS),
                 )?;
                 let mut scanner = open(&own, start < window.text().len())?;
+                profiler.iter_mut().for_each(|it| it.start_file(&own));
                 if job_of(path).is_none() {
                     scanner.doubt_start(table);
                 }

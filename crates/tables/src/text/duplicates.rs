@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 
-use skysort_core::table::{Format, KeyType, Profile, Table};
+use skysort_core::table::{Format, Key, KeyType, Profile, Source, Table, key};
+use skysort_core::word;
 
 use super::csv::quoting;
 use super::fault::excerpt;
@@ -11,6 +12,7 @@ use super::lines;
 use super::scanner::{Record, Scanner};
 use crate::Error;
 use crate::parquet::{AMONG_TEXT, Converter};
+use crate::spellings::{Notes, Spellings};
 use crate::typed::Typer;
 use crate::types::value::is_null_word;
 
@@ -28,6 +30,8 @@ pub struct Duplicates {
     converter: Option<Converter>,
     /// The places of the keys whose types may have made different values equal.
     watched: Vec<usize>,
+    /// How earlier jobs and folders have spelt each key, if that may have made different values equal.
+    spelt: Vec<Spellings>,
     /// The payload of the last row that was kept.
     kept: Vec<u8>,
     /// Its keys as they are written, once a duplicate has needed them.
@@ -53,15 +57,36 @@ impl Duplicates {
         let watched: Vec<usize> = (0..table.identifying_keys().len())
             .filter(is_watched)
             .collect();
+        let notes = Notes::new(table, profile.unwrap_or(&Profile::default()))?;
+        let mut spelt = Vec::from_iter(table.identifying_keys().iter().map(|key| {
+            let source = table.pin(&key.name).map(|it| it.source);
+            match source.is_some_and(|it| it.is_told() || it == Source::Table)
+                && !table.has_implied_type(&key.name)
+                || key.key_type == KeyType::Text
+            {
+                true => Spellings::default(),
+                false => notes.of(&key.name),
+            }
+        }));
+        if !spelt
+            .iter()
+            .any(|it| it.may_differ(true) || it.may_differ(false))
+        {
+            spelt.clear();
+        }
         Ok(
-            (!watched.is_empty() || table.doubts.assume_quotes()).then(|| Self {
-                table: table.clone(),
-                scanner: Scanner::new(table),
-                typer: (table.output == Format::Parquet).then(|| Typer::new(table)),
-                converter,
-                watched,
-                kept: Vec::new(),
-                kept_keys: Vec::new(),
+            (!watched.is_empty() || !spelt.is_empty() || table.doubts.assume_quotes()).then(|| {
+                Self {
+                    table: table.clone(),
+                    scanner: Scanner::new(table),
+                    typer: (table.output == Format::Parquet && table.format != Format::Parquet)
+                        .then(|| Typer::new(table)),
+                    converter,
+                    watched,
+                    spelt,
+                    kept: Vec::new(),
+                    kept_keys: Vec::new(),
+                }
             }),
         )
     }
@@ -93,8 +118,19 @@ impl Duplicates {
         Ok(())
     }
 
-    /// Refuses to drop the row with this `payload` unless its key is written as the kept one's is.
-    pub fn check(&mut self, payload: &[u8]) -> Result<(), Error> {
+    /// Refuses to drop the row with this `key` and `payload` unless its key was written as the kept one's was.
+    pub fn check(&mut self, key: &[u8], payload: &[u8]) -> Result<(), Error> {
+        if !self.spelt.is_empty() {
+            let values = key::decode(&self.table.keys, key);
+            for (index, (spelt, value)) in self.spelt.iter().zip(values).enumerate() {
+                if spelt.may_differ(value.is_none()) {
+                    return Err(respelt(&self.table, index, value));
+                }
+            }
+        }
+        if self.table.format == Format::Parquet {
+            return Ok(());
+        }
         let is_parquet =
             |payload: &[u8]| self.table.has_parquet && payload.first() == Some(&AMONG_TEXT);
         if payload == self.kept {
@@ -183,6 +219,27 @@ fn spelling<'a>(written: &'a [u8], table: &Table) -> Option<(bool, Cow<'a, [u8]>
         Value::Untyped(text) => Some((false, text)),
         Value::String(text) => Some((true, text)),
     }
+}
+
+/// The refusal to drop a row whose key at `index` has this `value`, which may stand for two spellings.
+fn respelt(table: &Table, index: usize, value: Option<String>) -> Error {
+    let Key { name, key_type, .. } = &table.keys[index];
+    let (value, ways) = match value {
+        Some(value) => (
+            value,
+            "numbers in different ways, such as `3.10` and `3.1`, or `07` and `7`",
+        ),
+        None => (
+            "null".to_owned(),
+            "nulls in different ways, such as `NA` and nothing",
+        ),
+    };
+    Error::Input(format!(
+        "--unique would drop a row whose `{name}` is {value}, but the input's text or folders had {ways}, which are now \
+         equal. If those are one value, pass {}. To keep them apart, convert all the text with --type {}",
+        table.option_with(index, *key_type),
+        word!("{name}=text")
+    ))
 }
 
 fn refusal(table: &Table, index: usize, kept: &[u8], dropped: &[u8]) -> Error {

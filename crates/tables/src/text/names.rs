@@ -46,6 +46,7 @@ pub fn known_columns(
     };
     let known = Known {
         is_whole,
+        takes_types: request.target.is_some() && table.format == Format::Jsonl,
         trusts_keys: listing.is_mixed || paths.is_empty(),
         paths,
     };

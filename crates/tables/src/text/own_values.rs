@@ -44,7 +44,7 @@ impl OwnValues {
                 is_local: table
                     .target
                     .iter()
-                    .any(|it| has_local_times(it, &given.name)),
+                    .any(|it| has_local_times(it, &given.name) == Some(true)),
                 given: given.clone(),
             })
         };

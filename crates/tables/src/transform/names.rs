@@ -18,6 +18,8 @@ pub struct Known {
     pub is_whole: bool,
     /// Whether a key needs no type even if it is not among them.
     pub trusts_keys: bool,
+    /// Whether `--type` makes a column that no row has, as it does in JSON that joins a table.
+    pub takes_types: bool,
 }
 
 /// The names of all the columns in the edits of `request`.
@@ -117,6 +119,11 @@ impl Known {
             let seen = named.filter(|name| !table.schema.unseen.contains(name));
             others.extend(seen.map(|name| table.path(&name).to_vec()));
         }
+        let typed = request
+            .types
+            .iter()
+            .filter(|it| self.takes_types && !it.name.contains('.'));
+        others.extend(typed.map(|it| vec![it.name.clone()]));
         for path in others {
             let is_it = |own: &Vec<String>| {
                 own.len() == path.len() && own.iter().zip(&path).all(|(a, b)| is_same_name(a, b))
@@ -157,8 +164,15 @@ impl Known {
 
     /// The fault of an option that names no column.
     pub fn missing(&self, wanted: &str) -> String {
+        let way = match self.takes_types && !wanted.contains('.') {
+            true => format!(
+                ". If later files will have it, give it its type, as in --type {}",
+                word!("{wanted}=int64")
+            ),
+            false => String::new(),
+        };
         format!(
-            "no column is named `{wanted}`. The columns are {}",
+            "no column is named `{wanted}`. The columns are {}{way}",
             list(&self.names())
         )
     }

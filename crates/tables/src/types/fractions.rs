@@ -89,6 +89,11 @@ impl Fractions {
         }
     }
 
+    /// One bit for each number of places to which they may all have been padded.
+    pub fn paddings(&self) -> u16 {
+        (self.paddings.0 / Types::padded_to(0).0) as u16
+    }
+
     /// Adds the `others`.
     pub fn merge(&mut self, others: Self) {
         self.paddings = self.paddings & others.paddings;

@@ -159,7 +159,7 @@ impl Job {
                 duplicates.keep(payload);
                 equal[1..]
                     .iter()
-                    .try_for_each(|it| duplicates.check(it.payload))?;
+                    .try_for_each(|it| duplicates.check(it.key, it.payload))?;
             }
             encoder.push(converter.convert_sorted(key, payload)?.unwrap_or(payload))?;
         }

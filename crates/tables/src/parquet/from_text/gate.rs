@@ -31,6 +31,8 @@ pub(super) struct Gate {
     table: Table,
     /// The record is first.
     pub nodes: Vec<Node>,
+    /// The columns of delimited text that the file in hand lacks.
+    pub lacking: Vec<usize>,
     /// The values of the record in hand that count once it has passed, each with its node and its token's column.
     pending: Vec<(usize, Sign, u16, Option<Holding>)>,
     room: Vec<u8>,
@@ -74,6 +76,7 @@ impl Gate {
         let mut gate = Self {
             table: table.clone(),
             nodes: vec![root],
+            lacking: Vec::new(),
             pending: Vec::new(),
             room: Vec::new(),
         };
@@ -98,6 +101,10 @@ impl Gate {
         } else {
             for index in 0..self.nodes[0].members.len() {
                 let Some(item) = reader.value() else { break };
+                if self.lacking.contains(&index) {
+                    held.admit(item.token.column, Class::NULL.into());
+                    continue;
+                }
                 self.value(
                     self.nodes[0].members[index].1,
                     item,
@@ -190,7 +197,7 @@ impl Gate {
             (true, _) => whole.into(),
         };
         let written = match (is_json, whole) {
-            (false, _) if text.is_empty() => Written::Null,
+            (false, []) => Written::Null,
             (false, _) => Written::Field(&text),
             (true, [b'n', ..]) => Written::Null,
             (true, [b'"', ..]) => Written::String(&text),
@@ -338,7 +345,7 @@ impl Node {
     fn takes(&self, written: Written<'_>, sign: Sign) -> bool {
         use ValueKind::{Boolean, LocalTime, Number, String, UtcTime};
         match (self.rule, sign) {
-            (Rule::Any | Rule::Open, _) | (_, Sign::Empty) => true,
+            (Rule::Any | Rule::Open, _) | (_, Sign::Empty | Sign::Quotes) => true,
             (Rule::Fixed(fixed), _) => !matches!(written, Written::Nested) && fixed.fits(written),
             (Rule::Nested(_), _) => false,
             (Rule::Pinned(String), _) => matches!(written, Written::String(_)),

@@ -35,24 +35,27 @@ impl Fields {
 
     fn join_fields(&mut self, table: &Table, prefix: &str, stored: &[TypePtr]) -> Result<()> {
         let names = Vec::from_iter(stored.iter().map(|it| it.name()));
-        // `NA` is also a country and a continent, unless these files write it for null in another column.
-        let has_na = |signs: &Signs| signs.null_word() == Some("NA");
-        let is_na_null = (self.1.values())
-            .any(|it| has_na(it) && it.kind().is_some_and(|it| it != ValueKind::String));
+        self.take_lone_words(table);
+        let are_quotes_null = self.show_null(Sign::Quotes);
         for (name, shape) in &mut self.0 {
             let field = match find_columns(&names, name)[..] {
                 [index] => Some(&*stored[index]),
                 _ => None,
             };
             let signs = self.1.get(name).copied().unwrap_or_default();
-            let has_no_value = signs.are_one_null() && (is_na_null || !has_na(&signs));
-            if has_no_value
-                && field.is_none()
-                && matches!(shape, Shape::Scalar(it) if it.are_null_words())
+            let path = format!("{prefix}{name}");
+            if *shape == Shape::Null
+                && signs.has(Sign::Quotes)
+                && !are_quotes_null
+                && !takes_null_words(table, &path)
             {
-                *shape = Shape::Null;
+                return Err(Fault::Refused(format!(
+                    "the new column `{path}` has `\"\"` and no value that shows its type. If that stands for a null, pass \
+         '--null='. To store it as strings, pass --type {}",
+                    word!("{path}=text")
+                )));
             }
-            join(table, &format!("{prefix}{name}"), (shape, signs), field)?;
+            join(table, &path, (shape, signs), field)?;
         }
         Ok(())
     }
@@ -71,9 +74,9 @@ fn join(
         // Among strings, `""` is a value.
         (Shape::Null, Some(it)) if it.column_type == ColumnType::Text => {}
         (_, Some(it)) if it.column_type == ColumnType::Json => *shape = Shape::JSON,
-        (Shape::Null, _) => *shape = Shape::Untyped,
+        (Shape::Null, _) | (Shape::Word, None) => *shape = Shape::Untyped,
         (_, Some(fixed)) => *shape = fixed.shape(),
-        // Parquet has no struct without fields. The table gets neither this one nor its object.
+        // Parquet has no struct without fields, and the table refuses one that has no typed field.
         (Shape::Struct(fields), _) if fields.0.is_empty() && stored.is_none() => {
             fields.0.push((String::new(), Shape::Untyped))
         }

@@ -6,6 +6,7 @@ use skysort_core::table::{ColumnType, Pin, Table, find_columns};
 
 use super::fixed::element_of;
 use super::shape::{Fields, Shape};
+use super::takes_null_words;
 use crate::parquet::cast::is_utc;
 use crate::parquet::hints::{Hint, Hints};
 use crate::parquet::meaning::{Meaning, logical};
@@ -15,18 +16,24 @@ use crate::types::{Type, Types};
 const NANOS: Types = Types::of(&[Type::LocalNanos, Type::UtcNanos]);
 
 impl Fields {
-    /// Takes the type of each of the `stored` fields where all its values fit that.
-    pub fn conform(&mut self, stored: &[TypePtr]) {
+    /// Takes the type of each of the `stored` fields where all its values fit that. Any other column with two spellings
+    /// of null becomes text, which keeps them apart.
+    pub fn conform(&mut self, table: &Table, stored: &[TypePtr]) {
         let names = Vec::from_iter(stored.iter().map(|it| it.name()));
         for (name, shape) in &mut self.0 {
             match find_columns(&names, name)[..] {
                 [index] if Meaning::of(&stored[index]) != Meaning::Null => {
-                    conform(shape, &stored[index])
+                    conform(table, shape, &stored[index])
                 }
-                _ if self.1.get(name).is_some_and(|it| it.have_two_nulls()) => {
+                _ if self.1.get(name).is_some_and(|it| it.have_two_nulls())
+                    && !takes_null_words(table, name) =>
+                {
                     shape.narrow(|types| types & Types::TEXT)
                 }
                 _ => {}
+            }
+            if shape.is_text() {
+                self.1.remove(name);
             }
         }
     }
@@ -81,22 +88,22 @@ pub(super) fn take_zone(shape: &mut Shape, stored: &Field) {
     }
 }
 
-fn conform(shape: &mut Shape, stored: &Field) {
+fn conform(table: &Table, shape: &mut Shape, stored: &Field) {
     match (&mut *shape, logical(stored)) {
         (Shape::Given(..), _) => take_zone(shape, stored),
         (Shape::Rounded(_), _) => {}
         // Even a column with no values may have `""`.
         (_, Some(LogicalType::Json)) => *shape = Shape::JSON,
         (Shape::Untyped, Some(LogicalType::String)) => *shape = Shape::Null,
-        (Shape::Null | Shape::Untyped, _) => {}
-        (Shape::Struct(fields), _) => fields.conform(members(stored).unwrap_or_default()),
+        (Shape::Null | Shape::Untyped | Shape::Word, _) => {}
+        (Shape::Struct(fields), _) => fields.conform(table, members(stored).unwrap_or_default()),
         (Shape::List(own), _) => element_of(stored)
             .into_iter()
-            .for_each(|it| conform(own, it)),
+            .for_each(|it| conform(table, own, it)),
         (Shape::Scalar(types) | Shape::Fractions(types, _), Some(LogicalType::Decimal(_)))
             if types.has(Type::Decimal) && !types.are_null_words() =>
         {
-            *shape = Shape::Scalar(types.without(Type::Double));
+            shape.narrow(|types| types.without(Type::Double));
         }
         (Shape::Scalar(types) | Shape::Fractions(types, _), _) => {
             if let Some(one) = type_of(stored).filter(|&it| types.has(it)) {
@@ -131,7 +138,7 @@ fn type_of(field: &Field) -> Option<Type> {
 /// Adds the hint of each leaf of `shape` to `all`.
 fn add_hints(shape: &Shape, all: &mut Vec<Option<Hint>>) {
     match (shape, shape.scalar()) {
-        (Shape::Null | Shape::Untyped, _) => all.push(Some(Hint::NoValues)),
+        (Shape::Null | Shape::Untyped | Shape::Word, _) => all.push(Some(Hint::NoValues)),
         (Shape::Struct(fields), _) if fields.0.is_empty() => all.push(Some(Hint::EmptyObjects)),
         (Shape::Struct(fields), None) => fields.0.iter().for_each(|(_, it)| add_hints(it, all)),
         (Shape::List(element), None) => add_hints(element, all),

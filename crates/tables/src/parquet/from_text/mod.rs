@@ -120,7 +120,7 @@ fn add_named(table: &Table, fields: &mut Fields) {
 
 /// Whether records with these `fields` have anything but nulls at `path`.
 pub(super) fn has_values(fields: &Fields, path: &[String]) -> bool {
-    !matches!(fields.clone().reach(path), Some(Shape::Null))
+    !matches!(fields.clone().reach(path), Some(Shape::Null | Shape::Word))
 }
 
 /// The schema of a result with these `fields`.

@@ -7,11 +7,13 @@ use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::errors::Result;
 use parquet::schema::types::{Type, TypePtr};
 use serde::{Deserialize, Serialize};
-use skysort_core::table::ColumnType;
+use skysort_core::table::{ColumnType, Table, ValueKind};
 
 use super::scalar::Scalar;
-use super::signs::Signs;
-use crate::types::Type::{Boolean, Double};
+use super::signs::{Sign, Signs};
+use super::takes_null_words;
+use crate::spellings::Spellings;
+use crate::types::Type::{Boolean, Double, Text};
 use crate::types::fractions::Fractions;
 use crate::types::{Types, given};
 
@@ -33,6 +35,8 @@ pub(in crate::parquet) enum Shape {
     Null,
     /// The same, in a column that is to have no type, since it joins a table.
     Untyped,
+    /// Nothing but a word for null. It is stored as strings that are all null, as any column without values is.
+    Word,
     /// Values that all fit these types.
     Scalar(Types),
     /// Fields that all fit these types, and those of them that may yet turn out to be versions.
@@ -59,10 +63,8 @@ pub(in crate::parquet) enum Breadth {
 #[serde(from = "StoredFields", into = "StoredFields")]
 pub(in crate::parquet) struct Fields(
     pub(super) Vec<(String, Shape)>,
-    /// The signs of each whose type a table, or the Parquet files beside the text, may yet settle.
+    /// The signs of each whose type only all the rows can settle.
     pub(super) BTreeMap<String, Signs>,
-    /// In any other result, the spellings of null in each that is not text.
-    BTreeMap<String, Signs>,
 );
 
 /// Manifests up to format 8 have the first form.
@@ -73,7 +75,6 @@ enum StoredFields {
     Signed {
         shapes: Vec<(String, Shape)>,
         signs: BTreeMap<String, Signs>,
-        nulls: BTreeMap<String, Signs>,
     },
 }
 
@@ -81,31 +82,23 @@ impl From<StoredFields> for Fields {
     fn from(stored: StoredFields) -> Self {
         match stored {
             StoredFields::Plain(shapes) => Self::from_iter(shapes),
-            StoredFields::Signed {
-                shapes,
-                signs,
-                nulls,
-            } => Self(shapes, signs, nulls),
+            StoredFields::Signed { shapes, signs } => Self(shapes, signs),
         }
     }
 }
 
 impl From<Fields> for StoredFields {
-    fn from(Fields(shapes, signs, nulls): Fields) -> Self {
-        match signs.is_empty() && nulls.is_empty() {
+    fn from(Fields(shapes, signs): Fields) -> Self {
+        match signs.is_empty() {
             true => Self::Plain(shapes),
-            false => Self::Signed {
-                shapes,
-                signs,
-                nulls,
-            },
+            false => Self::Signed { shapes, signs },
         }
     }
 }
 
 impl FromIterator<(String, Shape)> for Fields {
     fn from_iter<T: IntoIterator<Item = (String, Shape)>>(shapes: T) -> Self {
-        Self(Vec::from_iter(shapes), BTreeMap::new(), BTreeMap::new())
+        Self(Vec::from_iter(shapes), BTreeMap::new())
     }
 }
 
@@ -212,7 +205,9 @@ impl Shape {
                 self.forget_fractions_of_text();
             }
             Self::Rounded(shape) => shape.narrow(narrow),
-            Self::Null | Self::Untyped => *self = Self::Scalar(narrow(Types::OF_COLUMN)),
+            Self::Null | Self::Untyped | Self::Word => {
+                *self = Self::Scalar(narrow(Types::OF_COLUMN))
+            }
             Self::List(_) | Self::Struct(_) => *self = Self::JSON,
         }
     }
@@ -243,10 +238,18 @@ impl Shape {
         }
     }
 
-    fn scalar_types(&self) -> Option<Types> {
+    /// Whether it is stored as strings that keep every spelling.
+    pub(super) fn is_text(&self) -> bool {
         match self {
-            Self::Rounded(shape) => shape.scalar_types(),
-            Self::Scalar(types) => Some(*types),
+            Self::Rounded(shape) => shape.is_text(),
+            other => other.breadth() == Breadth::Text,
+        }
+    }
+
+    fn fractions(&self) -> Option<&Fractions> {
+        match self {
+            Self::Rounded(shape) => shape.fractions(),
+            Self::Fractions(_, fractions) => Some(fractions),
             _ => None,
         }
     }
@@ -265,7 +268,7 @@ impl Shape {
         match *self {
             Self::Null => Some(Scalar::new(Types::TEXT, None)),
             // Any type but text makes nulls of all its values.
-            Self::Untyped => Some(Scalar::new(Types::of(&[Boolean]), None)),
+            Self::Untyped | Self::Word => Some(Scalar::new(Types::of(&[Boolean]), None)),
             Self::Scalar(types) | Self::Fractions(types, _) => Some(Scalar::new(types, None)),
             Self::Rounded(ref shape) => shape.scalar(),
             Self::Given(given, types) => Some(Scalar::new(types, Some(given))),
@@ -296,6 +299,7 @@ impl Shape {
     fn field(&self, name: &str) -> Result<TypePtr> {
         let group = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
         let field = match (self.scalar(), self) {
+            (_, Self::Word) => return Self::Null.field(name),
             (_, Self::Untyped) => Type::primitive_type_builder(name, Physical::INT32)
                 .with_logical_type(Some(LogicalType::Unknown))
                 .build(),
@@ -326,7 +330,6 @@ impl Fields {
             guess = index + 1;
         }
         (other.1.iter()).for_each(|(name, signs)| self.add_signs(name, *signs));
-        self.add_nulls(other.2);
     }
 
     pub(super) fn add_signs(&mut self, name: &str, signs: Signs) {
@@ -335,17 +338,41 @@ impl Fields {
         }
     }
 
-    /// Adds to the spellings of null that the named columns have. One that has two becomes text, which keeps them apart.
-    pub(super) fn add_nulls(&mut self, more: impl IntoIterator<Item = (String, Signs)>) {
-        for (name, signs) in more.into_iter().filter(|it| !it.1.is_empty()) {
-            self.2.entry(name).or_default().add(signs);
-        }
+    /// How each column that is not stored as text was spelt, by its name in lower case.
+    pub fn spellings(&self) -> impl Iterator<Item = (String, Spellings)> {
+        let typed = self.0.iter().filter(|it| !it.1.is_text());
+        typed.map(|(name, shape)| {
+            let nulls = self
+                .1
+                .get(name)
+                .copied()
+                .unwrap_or_default()
+                .null_spellings();
+            let spelt = Spellings::new(shape.fractions().unwrap_or(&Fractions::default()), nulls);
+            (name.to_lowercase(), spelt)
+        })
+    }
+
+    /// Whether a column of figures has `sign`, so that these files write that for a null.
+    pub(super) fn show_null(&self, sign: Sign) -> bool {
+        self.0.iter().any(|(name, shape)| {
+            let is_typed = shape.scalar().is_some_and(|it| it.stored_as != Text);
+            (self.1.get(name)).is_some_and(|it| {
+                it.has(sign) && (is_typed || it.kind() == Some(ValueKind::Boolean))
+            })
+        })
+    }
+
+    /// Makes nulls of each column of `table` that has nothing but one word for null. `NA` must be shown to be one.
+    pub fn take_lone_words(&mut self, table: &Table) {
+        let is_na_null = self.show_null(Sign::NA);
         for (name, shape) in &mut self.0 {
-            if self.2.get(name).is_some_and(|it| it.have_two_nulls()) {
-                shape.narrow(|types| types & Types::TEXT);
-            }
-            if shape.scalar_types() == Some(Types::TEXT) {
-                self.2.remove(name);
+            let signs = self.1.get(name).copied().unwrap_or_default();
+            let is_null = signs.are_one_null() && (is_na_null || !signs.has(Sign::NA));
+            if matches!(shape, Shape::Scalar(it) if it.are_null_words())
+                && (is_null || takes_null_words(table, name))
+            {
+                *shape = Shape::Word;
             }
         }
     }
@@ -354,7 +381,7 @@ impl Fields {
     pub fn has_only_nulls(&self, name: &str) -> bool {
         position(&self.0, name.as_bytes(), 0).is_some_and(|index| match self.0[index].1 {
             Shape::Scalar(types) => types.are_null_words(),
-            ref shape => *shape == Shape::Null,
+            ref shape => matches!(shape, Shape::Null | Shape::Word),
         })
     }
 

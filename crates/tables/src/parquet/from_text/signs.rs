@@ -23,12 +23,17 @@ pub(super) enum Sign {
     Placeholder,
     /// An empty field, or JSON's null.
     Empty,
+    /// A field of only quotes, which is a null among figures.
+    Quotes,
     /// One of the [`NULL_WORDS`].
     NullWord(u32),
 }
 
 impl Sign {
-    pub const COUNT: usize = KINDS.len() + 3 + NULL_WORDS.len();
+    pub const COUNT: usize = KINDS.len() + 4 + NULL_WORDS.len();
+
+    /// `NA`, which is also a country and a continent.
+    pub const NA: Self = Self::NullWord(0);
 
     pub fn of(written: Written<'_>) -> Self {
         let text = written.text().trim_ascii();
@@ -37,6 +42,7 @@ impl Sign {
         }
         Self::Value(match (written, written.types().best()) {
             (Written::Null, _) => return Self::Empty,
+            (Written::Field([]), _) => return Self::Quotes,
             (_, Type::Boolean) => ValueKind::Boolean,
             (Written::Bare(_), _) => ValueKind::Number,
             (_, Type::Signed | Type::Unsigned | Type::Double | Type::Decimal) => ValueKind::Number,
@@ -58,7 +64,8 @@ impl Sign {
             Self::Code => KINDS.len(),
             Self::Placeholder => KINDS.len() + 1,
             Self::Empty => KINDS.len() + 2,
-            Self::NullWord(word) => KINDS.len() + 3 + word as usize,
+            Self::Quotes => KINDS.len() + 3,
+            Self::NullWord(word) => KINDS.len() + 4 + word as usize,
         }
     }
 }
@@ -96,7 +103,7 @@ impl Signs {
 
     /// Whether they are one spelling of null, and nothing else.
     pub fn are_one_null(self) -> bool {
-        self == self.nulls() && self.0.count_ones() == 1
+        self == self.nulls() && self.null_spellings().count() == 1
     }
 
     /// The kind of all the values that are no nulls, if they have one.
@@ -115,15 +122,24 @@ impl Signs {
         Self(self.0 & !(Self::NULLS << 1) | u16::from(has_word) << Sign::Placeholder.index())
     }
 
+    /// Each way in which they spell null. `""` and an empty field count as one.
+    pub fn null_spellings(self) -> impl Iterator<Item = &'static str> {
+        let words = (0..)
+            .zip(NULL_WORDS)
+            .filter(move |it| self.has(Sign::NullWord(it.0)));
+        words
+            .map(|it| it.1)
+            .chain((self.has(Sign::Empty) || self.has(Sign::Quotes)).then_some(""))
+    }
+
     /// The first word for null among them.
     pub fn null_word(self) -> Option<&'static str> {
-        let mut words = (0..).zip(NULL_WORDS);
-        Some(words.find(|it| self.has(Sign::NullWord(it.0)))?.1)
+        self.null_spellings().find(|it| !it.is_empty())
     }
 
     /// Whether a typed column would make one null of two different values.
     pub fn have_two_nulls(self) -> bool {
-        self.nulls().0.count_ones() > 1
+        self.null_spellings().count() > 1
     }
 }
 

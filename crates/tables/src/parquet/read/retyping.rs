@@ -7,17 +7,18 @@ use std::collections::BTreeMap;
 
 use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
-use skysort_core::table::{ColumnType, GivenType, KeyType, Table, is_same_name};
+use skysort_core::table::{ColumnType, GivenType, Key, KeyType, Table, is_same_name, key};
 
 use super::entries::Batch;
 use super::values::Pieces;
-use crate::parquet::cast::Cast;
-use crate::parquet::datum::{Entry, Leaf, NULL_DATUM, number};
+use crate::parquet::cast::{Cast, is_utc};
+use crate::parquet::datum::{Entry, Leaf, NULL_DATUM};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::field_ids::field_id;
 use crate::parquet::folders::{Typed, column_of_type};
-use crate::parquet::meaning::{Meaning, column_type, logical, sign_extended};
-use crate::parquet::notes::has_noted_unit;
+use crate::parquet::keys::KeyColumn;
+use crate::parquet::meaning::{Meaning, column_type, logical};
+use crate::parquet::notes::{has_noted_unit, is_rebased};
 use crate::parquet::schema::Schema;
 use crate::parquet::union::rebuild_as;
 use crate::text::json;
@@ -29,29 +30,41 @@ pub(super) struct Retyped {
     pub leaf: usize,
     given: GivenType,
     stored: TypePtr,
+    /// What gives the text of a number, a time or a boolean.
+    as_key: KeyColumn,
     /// A value of the new type, which tells whether its times have a zone.
     example: &'static str,
     /// The words of `--null`.
     nulls: Vec<String>,
 }
 
-/// Whether `--type` turns the values of `field` into the `given` type: strings and JSON into any other, integers into
-/// strings, integers and floats into doubles, and dates into timestamps.
+/// Whether `--type` turns the values of `field` into the `given` type, by reading each as its text.
 pub(super) fn is_retyped(table: &Table, schema: &Schema, field: &Type, given: ColumnType) -> bool {
-    // A duration would lose its unit.
-    let is_integer = matches!(logical(field), None | Some(LogicalType::Integer(_)))
-        && !has_noted_unit(schema, field.name()).unwrap_or(true);
+    // The digits of these would lose their unit or their calendar.
+    let has_text = !matches!(logical(field), Some(LogicalType::Time(_)))
+        && !has_noted_unit(schema, field.name()).unwrap_or(true)
+        && !is_rebased(&schema.notes, Meaning::of(field));
     match (column_type(field), given) {
-        (_, ColumnType::Json) | (Some(ColumnType::Text), ColumnType::Text) => false,
+        (None, _) | (_, ColumnType::Json) => false,
+        (Some(ColumnType::Timestamp), ColumnType::Timestamp) => {
+            has_text
+                && Meaning::of(field) != Meaning::Int96
+                && is_utc(field) == is_local(table, field.name())
+        }
+        (Some(own), _) if own == given => false,
         (Some(ColumnType::Json), _) => true,
         (Some(ColumnType::Text), _) => logical(field) == Some(LogicalType::String),
-        (Some(ColumnType::Int64), ColumnType::Text) => is_integer,
         // An Iceberg table widens them to its own type.
-        _ if table.target.is_some() => false,
-        (Some(ColumnType::Date), ColumnType::Timestamp | ColumnType::TimestampMicros) => true,
-        (Some(ColumnType::Int64), ColumnType::Double) => is_integer,
-        (own, given) => (own, given) == (Some(ColumnType::Float), ColumnType::Double),
+        (Some(own), _) => has_text && !(table.target.is_some() && own.widen(given) == Some(given)),
     }
+}
+
+fn is_local(table: &Table, name: &str) -> bool {
+    table
+        .schema
+        .local_times
+        .iter()
+        .any(|it| is_same_name(it, name))
 }
 
 impl Retyped {
@@ -59,13 +72,6 @@ impl Retyped {
     pub fn all(table: &Table, stored: &Schema) -> Result<(Vec<Self>, Schema)> {
         let (mut all, mut columns) = (Vec::new(), stored.columns().to_vec());
         let is_folder = |name| table.folders.iter().any(|it| is_same_name(&it.name, name));
-        let is_local = |name| {
-            table
-                .schema
-                .local_times
-                .iter()
-                .any(|it| is_same_name(it, name))
-        };
         for given in table
             .types
             .iter()
@@ -83,13 +89,21 @@ impl Retyped {
             else {
                 continue;
             };
+            let key = Key {
+                name: given.name.clone(),
+                key_type: column_type(column)
+                    .and_then(ColumnType::key_type)
+                    .unwrap_or(KeyType::Text),
+                descending: false,
+            };
             let retyped = Self {
                 leaf: found.leaf,
+                as_key: KeyColumn::new(table, &key, stored),
                 given: given.clone(),
                 stored: column.clone(),
                 nulls: table.edits.nulls.clone(),
                 example: match given.column_type.key_type() {
-                    Some(KeyType::Timestamp) if is_local(&given.name) => "2000-01-01",
+                    Some(KeyType::Timestamp) if is_local(table, &given.name) => "2000-01-01",
                     Some(KeyType::Timestamp) => "2000-01-01T00:00:00Z",
                     _ => "0",
                 },
@@ -126,16 +140,36 @@ impl Retyped {
         )?)?)
     }
 
-    /// The text of a `stored` string or value of JSON, unless it is a null in the new type.
-    fn text<'a>(&self, stored: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    /// The text of the `stored` value in this `datum`, unless it is a null in the new type.
+    fn text<'a>(&self, stored: &'a [u8], datum: &[u8]) -> Result<Option<Cow<'a, [u8]>>> {
         let text = match (column_type(&self.stored), stored.trim_ascii()) {
-            (Some(ColumnType::Json), b"null") => return None,
+            (Some(ColumnType::Json), b"null") => return Ok(None),
             (Some(ColumnType::Json), string @ [b'"', .., b'"']) => json::unescape(string),
-            _ => stored.into(),
+            (Some(ColumnType::Json | ColumnType::Text), _) => stored.into(),
+            (own, _) => {
+                let mut encoded = Vec::new();
+                self.as_key.encode(datum, &mut encoded)?;
+                let text = key::decode(std::slice::from_ref(&self.as_key.key), &encoded)
+                    .pop()
+                    .flatten()
+                    .unwrap_or_default();
+                let unsaid = match own {
+                    Some(ColumnType::Date) => "T00:00:00Z",
+                    _ if is_utc(&self.stored) => "",
+                    _ => "Z",
+                };
+                return Ok(Some(
+                    text.strip_suffix(unsaid)
+                        .unwrap_or(&text)
+                        .as_bytes()
+                        .to_vec()
+                        .into(),
+                ));
+            }
         };
         let is_null = text.is_empty() || value::is_null_word(&text);
         let is_named = self.nulls.iter().any(|it| *it.as_bytes() == *text);
-        (!is_named && (self.given.column_type == ColumnType::Text || !is_null)).then_some(text)
+        Ok((!is_named && (self.given.column_type == ColumnType::Text || !is_null)).then_some(text))
     }
 
     /// The new datums of the `stored` ones, which are of this `leaf`. One that does not fit becomes a null, and `misfits`
@@ -147,31 +181,24 @@ impl Retyped {
         misfits: &mut BTreeMap<(usize, usize), Fault>,
     ) -> Result<Pieces> {
         let (mut typed, mut datums) = (self.typed()?, Pieces::default());
-        let (mut cast, meaning) = (
-            Cast::new(&self.stored, &typed.field),
-            Meaning::of(&self.stored),
-        );
-        // A cast would leave JSON's strings in their quotes.
-        cast.take_if(|_| meaning == Meaning::Bytes);
-        let GivenType { name, column_type } = &self.given;
+        let GivenType {
+            name,
+            column_type: given,
+        } = &self.given;
+        // A float becomes the double that it equals, and not that of its digits.
+        let is_wider = column_type(&self.stored)
+            .is_some_and(|it| it != *given && it.widen(*given) == Some(*given));
+        let cast = Cast::new(&self.stored, &typed.field).filter(|_| is_wider);
         for index in 0..stored.spans.len() {
             let out = &mut datums.bytes;
             let outcome = match leaf.take_entry(&mut stored.datum(index).0) {
                 Entry::Value(value) if let Some(cast) = &cast => {
                     cast.put(value, Leaf::TOP_LEVEL, out)
                 }
-                Entry::Value(integer) if meaning != Meaning::Bytes => {
-                    let digits = match meaning {
-                        Meaning::Signed { bytes, .. } => {
-                            sign_extended(number(integer), bytes).to_string()
-                        }
-                        _ => number(integer).to_string(),
-                    };
-                    Leaf::TOP_LEVEL.put_bytes(digits.as_bytes(), out);
-                    Ok(())
-                }
-                Entry::Value(stored) if let Some(text) = self.text(stored) => {
-                    let fits = given::fitting(*column_type, &text, false) != Types::NONE;
+                Entry::Value(value)
+                    if let Some(text) = self.text(value, stored.datum(index).0)? =>
+                {
+                    let fits = given::fitting(*given, &text, false) != Types::NONE;
                     let text = String::from_utf8_lossy(&text);
                     let datum = fits.then(|| typed.datum(Some(&text)).ok()).flatten();
                     datum
@@ -187,7 +214,7 @@ impl Retyped {
                 out.extend(NULL_DATUM);
                 misfits.insert(
                     (index, self.leaf),
-                    Fault::Refused(given::misfit(name, *column_type, shown.as_bytes())),
+                    Fault::Refused(given::misfit(name, *given, shown.as_bytes())),
                 );
             }
             datums.end_piece();

@@ -1,0 +1,70 @@
+"""`--unique` drops no row for one that only an earlier conversion has made equal to it."""
+
+import pytest
+
+CONVERT = "--by id --to parquet"
+UNIQUE = "--unique --to parquet --by k"
+
+
+def convert_apart(place, weeks, options=CONVERT):
+    for number, values in enumerate(weeks):
+        place.put(f"{number}/a.csv", "id,k\n" + "".join(f"{10 * number + n},{it}\n" for n, it in enumerate(values)))
+        place.sort(options, inputs=[f"in/{number}"], output=f"week{number}")
+
+
+@pytest.mark.parametrize(
+    "weeks", [(["3.1"], ["3.10"]), (["3.10"], ["3.1"]), ([1, "NA"], [2, ""]), ([1, ""], [2, "NA"])]
+)
+@pytest.mark.parametrize("inputs", [["week0", "week1"], ["week0", "in/1"], ["merged"], ["again"]], ids=str)
+def test_two_spellings_need_a_type(place, weeks, inputs):
+    convert_apart(place, weeks)
+    place.sort(CONVERT, inputs=["week0", "week1"], output="merged")
+    place.sort(CONVERT, inputs=["merged"], output="again")
+    assert "k:number" in place.refusal(UNIQUE, inputs=inputs)
+    assert len(place.ids(f"{UNIQUE}:number --restart", inputs=inputs)) == len(weeks[0] + weeks[1]) - 1
+
+
+def test_so_does_a_word_beside_the_null_of_another_format(place):
+    convert_apart(place, [[1, "NA"]])
+    place.put("b.parquet", {"id": [7, 8], "k": [2, None]})
+    place.put("b.jsonl", [{"id": 7, "k": 2}, {"id": 8, "k": None}])
+    for kind in ("parquet", "jsonl"):
+        assert "k:number" in place.refusal(UNIQUE, inputs=["week0", f"in/b.{kind}"], output=kind)
+
+
+@pytest.mark.parametrize(
+    ("weeks", "kept"),
+    [
+        ((["2.50", "3.14"], ["2.50", "7.00"]), 3),
+        ((["2.5", "3.14"], ["2.5", "7"]), 3),
+        (([1, "NA"], [2, "NA"], [2]), 3),
+        (([1, "NA"], [1]), 2),
+        ((["3.1"], ["4.10"]), 2),
+        ((["2.50", "3.1", "3.1"],), 2),
+    ],
+)
+def test_one_spelling_or_no_duplicate_needs_none(place, weeks, kept):
+    convert_apart(place, weeks)
+    assert len(place.ids(UNIQUE, inputs=[f"week{it}" for it in range(len(weeks))])) == kept
+
+
+def test_nor_does_a_type_that_the_conversions_were_told(place):
+    convert_apart(place, [["3.1"], ["3.10"]], f"{CONVERT} --type k=double")
+    assert place.ids(UNIQUE, inputs=["week0", "week1"]) == [0]
+
+
+@pytest.mark.parametrize(("kind", "to"), [("csv", "--to parquet"), ("jsonl", ""), ("parquet", "")])
+@pytest.mark.parametrize(("first", "is_refused"), [("7", True), ("12", False)])
+def test_a_padded_folder_is_not_dropped_for_a_stored_digit(place, kind, to, first, is_refused):
+    for folder, ids in [(f"0/k={first}", [1]), ("1/k=07", [2, 3])]:
+        as_csv = "id\n" + "".join(f"{it}\n" for it in ids)
+        place.put(
+            f"{folder}/a.{kind}", {"csv": as_csv, "jsonl": [{"id": it} for it in ids], "parquet": {"id": ids}}[kind]
+        )
+    place.sort(f"--by id {to}", inputs=["in/0"], output="week")
+    options, inputs = f"--unique {to} --by k", ["week", "in/1"]
+    if is_refused:
+        assert "k:number" in place.refusal(options, inputs=inputs)
+        assert place.ids(f"{options}:number --restart", inputs=inputs) == [1]
+    else:
+        assert place.ids(options, inputs=inputs) == [2, 1]
