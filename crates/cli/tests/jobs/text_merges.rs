@@ -185,7 +185,7 @@ fn an_empty_folder_value_is_not_dropped_for_the_null_partition() {
         sort(&world, "in", "all", &format!("--by c {to}"));
         sort(&world, "in", "other", &format!("--by k --unique {to}"));
         let unique = world.run(&format!("sort in out --by c --unique {to}"));
-        unique.fails(1, &["`c=`", null]);
+        unique.fails(1, &["`c` is null", "--by c:number"]);
     }
 }
 
