@@ -76,24 +76,26 @@ fn sort(data: &Data, codec: Codec, out: &mut [u8]) -> Outcome {
         memory.clear();
         memory
     };
-    let mut held = used(run_bytes);
+    let mut held = vec![1; run_bytes + run_bytes / 8];
     let mut runs = Vec::from_iter((0..RUNS).map(|_| used(run_bytes)));
     let mut cell = [used(data.records.len())];
     let mut held_bytes = 0;
 
     let first_s = timed(|| {
         for (input, run) in data.records.chunks(run_bytes).zip(&mut runs) {
-            let (mut sorter, mut packer) = (Sorter::new(layout), is_packed.then(packer));
+            let (mut sorter, mut packer) = match is_packed {
+                true => (Sorter::packed(packed), Some(packer())),
+                false => (Sorter::new(layout), None),
+            };
             let mut chunks = Vec::new();
-            held.clear();
+            let mut filled = 0;
             for chunk in input.chunks(layout.fit(CHUNK_BYTES) as usize) {
-                let start = held.len();
-                for record in sorter.sort(chunk) {
-                    held.extend_from_slice(packer.as_mut().map_or(record, |it| it.pack(record)));
-                }
-                chunks.push(start..held.len());
+                let chunk = packer.as_mut().map_or(chunk, |it| it.pack(chunk));
+                let start = filled;
+                filled += sorter.sort(chunk).fill(&mut held[start..]);
+                chunks.push(start..filled);
             }
-            held_bytes += held.len();
+            held_bytes += filled;
             merge(
                 layout,
                 codec,
@@ -154,7 +156,8 @@ where
     let Ok(body) = match Packed::new(&layout).filter(|_| codec == Codec::Packed) {
         Some(packed) => {
             let Ok(mut merger) = Merger::packed(packed, sources);
-            let fill = |block: &mut PackedBlock| merger.take_while(None, |it| Ok(block.push(it)));
+            let fill =
+                |block: &mut PackedBlock| merger.take_from_blocks(None, |it, _| Ok(block.push(it)));
             encoder.encode_packed(packed, "", fill, write)
         }
         None => {

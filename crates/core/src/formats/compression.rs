@@ -160,7 +160,16 @@ impl Expander {
             buffer[..payload_bytes].clone_into(&mut self.payload);
             return match unpacking {
                 Unpacking::Later(packed) => packed_block::to_packed(*packed, &self.payload, buffer),
-                Unpacking::Now(packer) => packed_block::to_plain(packer, &self.payload, buffer),
+                Unpacking::Now(packer) => {
+                    let bytes = packed_block::to_packed(packer.packed(), &self.payload, buffer)?;
+                    self.payload.clear();
+                    packer.unpack(&buffer[..bytes], |it| self.payload.extend_from_slice(it))?;
+                    let records = buffer.get_mut(..self.payload.len());
+                    let records =
+                        records.ok_or_else(|| Damage::new("a block is larger than planned"))?;
+                    records.copy_from_slice(&self.payload);
+                    Ok(records.len())
+                }
             };
         }
         match kind {

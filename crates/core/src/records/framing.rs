@@ -1,9 +1,26 @@
 //! What the kernels need to know of a layout. They are compiled once for each kind.
 
-use super::{Fixed, Row};
+use super::{Fixed, Layout, Packed, Row};
 
 /// How many bytes of a key a [`tag`](Framing::tag) holds.
 pub(super) const TAG_KEY_BYTES: usize = 12;
+
+/// Which [`Framing`] some records have.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Form {
+    Fixed(Fixed),
+    Rows,
+    Packed(Packed),
+}
+
+impl From<Layout> for Form {
+    fn from(layout: Layout) -> Self {
+        match layout {
+            Layout::Fixed(fixed) => Self::Fixed(fixed),
+            Layout::Rows { .. } => Self::Rows,
+        }
+    }
+}
 
 /// Finds records and keys in bytes that start with a whole record.
 pub(super) trait Framing: Copy {
@@ -96,6 +113,9 @@ pub(super) fn same_key_bits(a: u128, b: u128) -> bool {
 pub(super) fn prefetch(bytes: &[u8], at: usize, length: usize) {
     const LINE_BYTES: usize = 64;
     const MOST_BYTES: usize = 1024;
+    if length <= LINE_BYTES {
+        return prefetch_index::prefetch_index(bytes, at + LINE_BYTES);
+    }
     // Four lines at a time, so that records of like size take the same branches.
     let mut done = 0;
     while done < length.min(MOST_BYTES) {

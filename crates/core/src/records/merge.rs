@@ -3,8 +3,9 @@
 use cmov::Cmov as _;
 use serde::{Deserialize, Serialize};
 
-use super::framing::{Framing, RowFraming, prefetch, same_key_bits};
-use super::{Fixed, Layout, Packed, code};
+use super::framing::{Form, Framing, RowFraming, prefetch, same_key_bits};
+use super::short::copy_at_least;
+use super::{Layout, Packed, code};
 
 /// Where a block starts in a source, which is a sequence of objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,14 +60,6 @@ pub struct Merger<S, B> {
     last_key: Vec<u8>,
 }
 
-/// How the records of a merge are framed.
-#[derive(Clone, Copy)]
-enum Form {
-    Fixed(Fixed),
-    Rows,
-    Packed(Packed),
-}
-
 struct Head<S, B> {
     source: S,
     block: Option<Block<B>>,
@@ -108,10 +101,7 @@ where
 {
     /// Takes the first block of each source.
     pub fn new(layout: Layout, sources: impl IntoIterator<Item = S>) -> Result<Self, E> {
-        match layout {
-            Layout::Fixed(fixed) => Self::of(Form::Fixed(fixed), sources),
-            Layout::Rows { .. } => Self::of(Form::Rows, sources),
-        }
+        Self::of(layout.into(), sources)
     }
 
     /// Like [`new`](Self::new), for sources of packed records, which stay packed.
@@ -143,16 +133,16 @@ where
     }
 
     /// Copies the next records that come before `until` into `out`, and returns how many bytes that
-    /// was. It stops only there, at the end, or at a record that does not fit.
+    /// was. It stops only there, at the end, or at a record that does not fit. It may write over the rest of `out`.
     pub fn fill(&mut self, out: &mut [u8], until: Option<Point>) -> Result<usize, E> {
         let mut filled = 0;
-        self.take_while(until, |record| {
-            let slot = out.get_mut(filled..filled + record.len());
-            Ok(slot.is_some_and(|slot| {
-                slot.copy_from_slice(record);
-                filled += record.len();
-                true
-            }))
+        self.take_from_blocks(until, |bytes, len| {
+            let fits = filled + len <= out.len();
+            if fits {
+                copy_at_least(&mut out[filled..], bytes, len);
+                filled += len;
+            }
+            Ok(fits)
         })?;
         Ok(filled)
     }
@@ -163,7 +153,18 @@ where
     pub fn take_while(
         &mut self,
         until: Option<Point>,
-        take: impl FnMut(&[u8]) -> Result<bool, E>,
+        mut take: impl FnMut(&[u8]) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        self.take_from_blocks(until, |bytes, len| take(&bytes[..len]))
+    }
+
+    /// Like [`take_while`](Self::take_while), but `take` gets all that is left of the record's block, and
+    /// the record's size. It can then move a fixed number of bytes, which is quicker.
+    #[inline]
+    pub fn take_from_blocks(
+        &mut self,
+        until: Option<Point>,
+        take: impl FnMut(&[u8], usize) -> Result<bool, E>,
     ) -> Result<(), E> {
         match self.form {
             Form::Fixed(fixed) => self.take_with(fixed, until, take),
@@ -180,8 +181,12 @@ where
             winners[count + source] = tag(framing, head.rest(), None, source);
         }
         for node in (1..count).rev() {
-            (winners[node], self.tree[node]) =
-                self.play(framing, winners[2 * node], winners[2 * node + 1]);
+            (winners[node], self.tree[node]) = play(
+                framing,
+                &self.heads,
+                winners[2 * node],
+                winners[2 * node + 1],
+            );
         }
         self.tree[0] = winners.get(1).copied().unwrap_or(SPENT);
         Ok(())
@@ -191,31 +196,51 @@ where
         &mut self,
         framing: impl Framing,
         until: Option<Point>,
-        mut take: impl FnMut(&[u8]) -> Result<bool, E>,
+        mut take: impl FnMut(&[u8], usize) -> Result<bool, E>,
     ) -> Result<(), E> {
         while self.tree[0] != SPENT {
-            let source = self.tree[0] as u32 as usize;
+            let last = self.tree[0];
+            let source = last as u32 as usize;
             let head = &mut self.heads[source];
-            let record = framing.record(head.rest());
-            if head.at == 0 && head.point(source) == until || !take(record)? {
+            if head.at == 0 && head.point(source) == until {
                 break;
             }
-            let record_bytes = record.len();
-            let rest = &head.rest()[record_bytes..];
-            prefetch(rest, PREFETCH_RECORDS * record_bytes, record_bytes);
-            let mut winner = if rest.is_empty() {
-                self.leave_block(framing, source)?
-            } else {
+            let mut rest = head.rest();
+            let mut at = head.at;
+            // A record that has the key of the one before it wins every match that that one did.
+            let mut winner = loop {
+                let record = framing.record(rest);
+                if !take(rest, record.len())? {
+                    head.at = at;
+                    return Ok(());
+                }
+                rest = &rest[record.len()..];
+                prefetch(rest, PREFETCH_RECORDS * record.len(), record.len());
+                if rest.is_empty() {
+                    head.at = at;
+                    break self.leave_block(framing, source)?;
+                }
+                at += record.len();
                 let next = tag(framing, rest, Some(framing.key(record)), source);
-                head.at += record_bytes;
-                next
+                if !framing.tags_decide() || next != last {
+                    head.at = at;
+                    break next;
+                }
             };
-            let mut node = (self.heads.len() + source) / 2;
+            let (heads, tree) = (&self.heads[..], &mut self.tree[..]);
+            let mut node = (tree.len() + source) / 2;
+            if framing.tags_decide() {
+                // A loop of its own, which tests nothing else.
+                while let Some(loser) = tree.get_mut(node).filter(|_| node > 0) {
+                    (winner, *loser) = by_tag(winner, *loser);
+                    node /= 2;
+                }
+            }
             while node > 0 {
-                (winner, self.tree[node]) = self.play(framing, winner, self.tree[node]);
+                (winner, tree[node]) = play(framing, heads, winner, tree[node]);
                 node /= 2;
             }
-            self.tree[0] = winner;
+            tree[0] = winner;
         }
         Ok(())
     }
@@ -228,34 +253,48 @@ where
         head.next_block()?;
         Ok(tag(framing, head.rest(), Some(&self.last_key), source))
     }
+}
 
-    /// The tags of the winner and of the loser.
-    #[inline(always)]
-    fn play(&self, framing: impl Framing, a: u128, b: u128) -> (u128, u128) {
-        if !framing.tags_decide() && same_key_bits(a, b) && a != SPENT && !code::is_duplicate(a) {
-            return self.play_by_key(framing, a, b);
-        }
-        // Who wins is a coin toss. LLVM compiles every plain way to choose between two `u128`s to a
-        // branch, `select_unpredictable` included, and mispredicting that takes as long as all the
-        // rest.
-        let (mut winner, mut loser) = (a, b);
-        let b_wins = (b < a).into();
-        winner.cmovnz(&b, b_wins);
-        loser.cmovnz(&a, b_wins);
-        (winner, loser)
+/// The tags of the winner and of the loser.
+#[inline(always)]
+fn play<S, B: AsRef<[u8]>>(
+    framing: impl Framing,
+    heads: &[Head<S, B>],
+    a: u128,
+    b: u128,
+) -> (u128, u128) {
+    if !framing.tags_decide() && same_key_bits(a, b) && a != SPENT && !code::is_duplicate(a) {
+        return by_key(framing, heads, a, b);
     }
+    by_tag(a, b)
+}
 
-    #[inline(never)]
-    fn play_by_key(&self, framing: impl Framing, a: u128, b: u128) -> (u128, u128) {
-        let key = |tag: u128| framing.key(self.heads[tag as u32 as usize].rest());
-        let (order, code) = code::break_tie(a, key(a), key(b));
-        let (winner, loser) = if order.then(a.cmp(&b)).is_lt() {
-            (a, b)
-        } else {
-            (b, a)
-        };
-        (winner, code | u128::from(loser as u32))
-    }
+/// Who wins is a coin toss. LLVM compiles every plain way to choose between two `u128`s to a branch,
+/// `select_unpredictable` included, and mispredicting that takes as long as all the rest.
+#[inline(always)]
+fn by_tag(a: u128, b: u128) -> (u128, u128) {
+    let (mut winner, mut loser) = (a, b);
+    let b_wins = (b < a).into();
+    winner.cmovnz(&b, b_wins);
+    loser.cmovnz(&a, b_wins);
+    (winner, loser)
+}
+
+#[inline(never)]
+fn by_key<S, B: AsRef<[u8]>>(
+    framing: impl Framing,
+    heads: &[Head<S, B>],
+    a: u128,
+    b: u128,
+) -> (u128, u128) {
+    let key = |tag: u128| framing.key(heads[tag as u32 as usize].rest());
+    let (order, code) = code::break_tie(a, key(a), key(b));
+    let (winner, loser) = if order.then(a.cmp(&b)).is_lt() {
+        (a, b)
+    } else {
+        (b, a)
+    };
+    (winner, code | u128::from(loser as u32))
 }
 
 /// The tag of the record that `bytes` starts with, if any. It follows the key `before` in `source`.

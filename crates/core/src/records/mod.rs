@@ -9,6 +9,7 @@ mod merge;
 mod packed;
 mod pen;
 mod row;
+pub(crate) mod short;
 mod sort;
 mod summary;
 mod ties;

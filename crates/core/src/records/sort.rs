@@ -1,7 +1,12 @@
 //! The sort kernel.
 
-use super::Layout;
-use super::framing::{Framing, RowFraming, TAG_KEY_BYTES, common_prefix, prefetch, same_key_bits};
+use wide::bytemuck::{cast, cast_slice_mut};
+
+use super::framing::{
+    Form, Framing, RowFraming, TAG_KEY_BYTES, common_prefix, prefetch, same_key_bits,
+};
+use super::short::copy_at_least;
+use super::{Layout, Packed};
 
 /// Fewer tags than this are not worth the tables of a counting sort.
 const FEWEST_COUNTED: usize = 512;
@@ -22,7 +27,7 @@ const MOST_COMPARED: usize = 4;
 /// [`Merger`](super::Merger).
 #[derive(Debug)]
 pub struct Sorter {
-    layout: Layout,
+    form: Form,
     tags: Vec<u128>,
     scratch: Vec<u128>,
 }
@@ -30,8 +35,17 @@ pub struct Sorter {
 impl Sorter {
     /// A sorter that reuses its scratch space from chunk to chunk.
     pub fn new(layout: Layout) -> Self {
+        Self::of(layout.into())
+    }
+
+    /// Like [`new`](Self::new), for chunks of packed records, which stay packed.
+    pub fn packed(packed: Packed) -> Self {
+        Self::of(Form::Packed(packed))
+    }
+
+    fn of(form: Form) -> Self {
         Self {
-            layout,
+            form,
             tags: Vec::new(),
             scratch: Vec::new(),
         }
@@ -39,12 +53,13 @@ impl Sorter {
 
     /// The records of `chunk`, which must be whole and under 4 GiB, in order.
     pub fn sort<'a>(&'a mut self, chunk: &'a [u8]) -> Sorted<'a> {
-        match self.layout {
-            Layout::Fixed(fixed) => self.sort_with(fixed, chunk),
-            Layout::Rows { .. } => self.sort_with(RowFraming, chunk),
+        match self.form {
+            Form::Fixed(fixed) => self.sort_with(fixed, chunk),
+            Form::Rows => self.sort_with(RowFraming, chunk),
+            Form::Packed(packed) => self.sort_with(packed, chunk),
         }
         Sorted {
-            layout: self.layout,
+            form: self.form,
             chunk,
             tags: self.tags.iter(),
         }
@@ -101,31 +116,45 @@ fn sort_alike(
 /// The records of a chunk, in order.
 #[derive(Debug)]
 pub struct Sorted<'a> {
-    layout: Layout,
+    form: Form,
     chunk: &'a [u8],
     tags: std::slice::Iter<'a, u128>,
 }
 
 impl<'a> Sorted<'a> {
-    #[inline]
-    fn peek(&self) -> Option<&'a [u8]> {
-        let offset = *self.tags.as_slice().first()? as u32 as usize;
-        let record = self.layout.record(&self.chunk[offset..]);
+    /// Whether every record has been taken.
+    pub fn is_empty(&self) -> bool {
+        self.tags.as_slice().is_empty()
+    }
+
+    /// The bytes that start with the next record, and its size.
+    #[inline(always)]
+    fn peek(&self, framing: impl Framing) -> Option<(&'a [u8], usize)> {
+        let bytes = &self.chunk[*self.tags.as_slice().first()? as u32 as usize..];
+        let len = framing.record(bytes).len();
         if let Some(&later) = self.tags.as_slice().get(PREFETCH_RECORDS) {
-            prefetch(self.chunk, later as u32 as usize, record.len());
+            prefetch(self.chunk, later as u32 as usize, len);
         }
-        Some(record)
+        Some((bytes, len))
     }
 
     /// Copies the next records into `out`, and returns how many bytes that was. It stops only at
-    /// the end, or at a record that does not fit.
+    /// the end, or at a record that does not fit. It may write over the rest of `out`.
     pub fn fill(&mut self, out: &mut [u8]) -> usize {
+        match self.form {
+            Form::Fixed(fixed) => self.fill_with(fixed, out),
+            Form::Rows => self.fill_with(RowFraming, out),
+            Form::Packed(packed) => self.fill_with(packed, out),
+        }
+    }
+
+    fn fill_with(&mut self, framing: impl Framing, out: &mut [u8]) -> usize {
         let mut filled = 0;
-        while let Some(record) = self.peek()
-            && let Some(slot) = out.get_mut(filled..filled + record.len())
+        while let Some((bytes, len)) = self.peek(framing)
+            && filled + len <= out.len()
         {
-            slot.copy_from_slice(record);
-            filled += record.len();
+            copy_at_least(&mut out[filled..], bytes, len);
+            filled += len;
             self.tags.next();
         }
         filled
@@ -137,47 +166,129 @@ impl<'a> Iterator for Sorted<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<&'a [u8]> {
-        let record = self.peek()?;
+        let (bytes, len) = match self.form {
+            Form::Fixed(fixed) => self.peek(fixed),
+            Form::Rows => self.peek(RowFraming),
+            Form::Packed(packed) => self.peek(packed),
+        }?;
         self.tags.next();
-        Some(record)
+        Some(&bytes[..len])
     }
 }
 
 /// Bits that one counting pass sorts by.
 const DIGIT_BITS: u32 = 11;
+const MOST_DIGITS: usize = 4;
+/// What a word has left, below its digits, for the number of its tag.
+const NUMBER_BITS: u32 = u64::BITS - MOST_DIGITS as u32 * DIGIT_BITS;
+/// Digits are used until they can tell apart this many times as many keys as there are tags.
+const SPARSENESS: usize = 32;
 
-/// Two counting passes sort `tags` by the first 22 bits in which they differ. That leaves little to
-/// compare: random keys seldom agree in so many bits, and equal keys are still in order.
+/// Counting passes sort `tags` by the first bits in which they differ: 22 for random keys, and up
+/// to 44 for text. That leaves little to compare, since other keys seldom agree in so many, and
+/// equal keys are still in order. The passes move only a word for each tag.
 #[inline(never)] // Its tables would otherwise be in every frame of a recursion.
 fn sort_tags(tags: &mut [u128], scratch: &mut Vec<u128>) {
     if tags.is_sorted() {
         return;
     }
-    if tags.len() < FEWEST_COUNTED {
+    let count = tags.len();
+    if !(FEWEST_COUNTED..1 << NUMBER_BITS).contains(&count) {
         return tags.sort_unstable();
     }
-    let differing = tags.iter().fold(0, |bits, tag| bits | (tag ^ tags[0]));
     // Tags that are out of order differ in their keys, which lie above the lowest 32 bits.
-    let shift = differing.ilog2() + 1 - 2 * DIGIT_BITS;
-    scratch.resize(tags.len(), 0);
-    sort_by_digit(tags, scratch, shift);
-    sort_by_digit(scratch, tags, shift + DIGIT_BITS);
-    tags.chunk_by_mut(|a, b| (a ^ b) >> shift == 0)
-        .filter(|alike| alike.len() > 1)
-        .for_each(<[_]>::sort_unstable);
+    let differing = tags.iter().fold(0, |bits, tag| bits | (tag ^ tags[0])) >> 32 << 32;
+    let skipped = differing.leading_zeros();
+    let digits_of = |tag: u128| ((tag & differing) << skipped >> u64::BITS) as u64 >> NUMBER_BITS;
+
+    scratch.resize(count, 0);
+    let words: &mut [u64] = cast_slice_mut(scratch);
+    let (mut to, mut from) = words.split_at_mut(count);
+    let mut counts = [[0_u32; 1 << DIGIT_BITS]; MOST_DIGITS];
+    for ((word, &tag), number) in from.iter_mut().zip(&*tags).zip(0..) {
+        *word = digits_of(tag) << NUMBER_BITS | number;
+        for (place, counts) in counts.iter_mut().enumerate() {
+            counts[digit(*word, place)] += 1;
+        }
+    }
+    let values = |counts: &[u32; _]| counts.iter().filter(|&&it| it > 0).count();
+    let first_keys = values(&counts[0]).saturating_mul(values(&counts[1]));
+    // An even number of passes leaves the words where they began.
+    let digits = if first_keys >= SPARSENESS * count {
+        2
+    } else {
+        MOST_DIGITS
+    };
+    for place in (0..digits).rev() {
+        let next = &mut counts[place];
+        let mut start = 0;
+        next.iter_mut()
+            .for_each(|count| start += std::mem::replace(count, start));
+        for &word in &*from {
+            let slot = &mut next[digit(word, place)];
+            to[*slot as usize] = word;
+            *slot += 1;
+        }
+        std::mem::swap(&mut from, &mut to);
+    }
+    // Each tag takes the place of words that have been read.
+    for at in 0..count {
+        let tag: [u64; 2] = cast(tags[words[count + at] as usize % (1 << NUMBER_BITS)]);
+        words[2 * at..][..2].copy_from_slice(&tag);
+    }
+    tags.copy_from_slice(scratch);
+
+    let sorted_by = |tag: &u128| digits_of(*tag) >> ((MOST_DIGITS - digits) as u32 * DIGIT_BITS);
+    let mut rest = tags;
+    while let Some(fall) = rest.windows(2).position(|pair| pair[0] > pair[1]) {
+        let differs = |tag: &u128| sorted_by(tag) != sorted_by(&rest[fall]);
+        let start = rest[..fall]
+            .iter()
+            .rposition(differs)
+            .map_or(0, |it| it + 1);
+        let end = rest[fall..]
+            .iter()
+            .position(differs)
+            .map_or(rest.len(), |it| fall + it);
+        rest[start..end].sort_unstable();
+        rest = &mut rest[end..];
+    }
 }
 
-/// Copies `from` to `to`, sorted stably by the digit at bit `shift`.
-fn sort_by_digit(from: &[u128], to: &mut [u128], shift: u32) {
-    let digit = |tag: u128| (tag >> shift) as usize % (1 << DIGIT_BITS);
-    let mut next = [0_u32; 1 << DIGIT_BITS];
-    from.iter().for_each(|&tag| next[digit(tag)] += 1);
-    let mut start = 0;
-    next.iter_mut()
-        .for_each(|count| start += std::mem::replace(count, start));
-    for &tag in from {
-        let slot = &mut next[digit(tag)];
-        to[*slot as usize] = tag;
-        *slot += 1;
+/// The digit of `word` at `place`, counted from the top.
+#[inline(always)]
+fn digit(word: u64, place: usize) -> usize {
+    (word >> (u64::BITS - (place as u32 + 1) * DIGIT_BITS)) as usize % (1 << DIGIT_BITS)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng as _, SeedableRng as _};
+
+    use super::*;
+
+    /// Few values in a byte take more digits, and leave more keys that the digits do not tell apart.
+    #[test]
+    fn tags_are_sorted_whatever_their_bytes_can_be() {
+        let mut dice = StdRng::seed_from_u64(1);
+        for values in [1, 2, 3, 16, 200, 256] {
+            for (shared_bytes, key_bytes) in [(0, 1), (0, 3), (0, 12), (5, 12), (11, 12)] {
+                let tag = |offset: u128| {
+                    let mut bytes = [0; 16];
+                    bytes[..shared_bytes].fill(b'x');
+                    bytes[shared_bytes..key_bytes].fill_with(|| dice.random_range(0..values) as u8);
+                    u128::from_be_bytes(bytes) | offset
+                };
+                let mut tags = Vec::from_iter((0..5001).map(tag));
+                let mut expected = tags.clone();
+                expected.sort_unstable();
+                sort_tags(&mut tags, &mut vec![7; 9000]);
+                assert!(
+                    tags == expected,
+                    "{values} values in {shared_bytes}..{key_bytes}"
+                );
+            }
+        }
     }
 }

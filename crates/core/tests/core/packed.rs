@@ -76,7 +76,7 @@ fn merge(packed: Packed, sources: Vec<Vec<Vec<u8>>>) -> Vec<Vec<u8>> {
     );
     let payloads = std::iter::from_fn(|| {
         let mut block = PackedBlock::new(packed, BLOCK_BYTES);
-        let Ok(()) = merger.take_while(None, |record| Ok(block.push(record)));
+        let Ok(()) = merger.take_from_blocks(None, |bytes, _| Ok(block.push(bytes)));
         let most_bytes = block.record_bytes() + block.records() * Packed::GROWTH_BYTES;
         assert!(block.payload().len() <= most_bytes);
         (block.records() > 0).then(|| block.payload().to_vec())
@@ -107,8 +107,10 @@ proptest! {
         let mut later = Expander::of_packed(Unpacking::Later(packed));
         let mut run = |input: &[u8]| {
             let chunks = input.chunks(70 * data.record_size).map(|chunk| {
-                let mut sorter = Sorter::new(layout);
-                vec![sorter.sort(chunk).flat_map(|it| packer.pack(it).to_vec()).collect()]
+                let chunk = packer.pack(chunk);
+                let mut sorted = vec![0; chunk.len()];
+                assert_eq!(Sorter::packed(packed).sort(chunk).fill(&mut sorted), chunk.len());
+                vec![sorted]
             });
             let payloads = merge(packed, chunks.collect());
             payloads.iter().map(|it| expand(&mut later, it).unwrap()).collect()
@@ -117,6 +119,21 @@ proptest! {
         let mut now = Expander::of_packed(Unpacking::Now(packer.into()));
         let result = cell.iter().flat_map(|it| expand(&mut now, it).unwrap());
         prop_assert!(result.eq(data.sorted(&input)));
+    }
+
+    /// A worker that takes over has packed other records before, and beside them.
+    #[test]
+    fn a_packed_record_does_not_depend_on_the_others(data in packable(), style: u64) {
+        let layout = layout(&data);
+        let like = records(&data, style, 100);
+        let mut changed = like.clone();
+        changed.iter_mut().step_by(61).for_each(|byte| *byte ^= 0x55);
+        let fresh = packer(&layout, &like);
+        let input = [like, changed, data.records(30)].concat();
+        let alone = layout.records(&input).flat_map(|it| fresh.clone().pack(it).to_vec());
+        let mut used = fresh.clone();
+        used.pack(&data.records(100));
+        prop_assert!(alone.eq(used.pack(&input).iter().copied()));
     }
 
     #[test]
@@ -177,6 +194,25 @@ fn clicks_far_from_the_sample_pack_nearly_as_well_as_it_does() {
             "{ratio} at {first}, not {}",
             packing.held_ratio
         );
+    }
+}
+
+/// The columns of clicks are constants, decimal and hexadecimal digits, and others.
+#[test]
+fn a_click_may_have_any_byte_in_any_place() {
+    let sample = clicks(0);
+    let mut packer = packer(&Layout::default(), &sample);
+    for at in 0..100 {
+        let mut records = sample[..256 * 100].to_vec();
+        for (record, byte) in records.chunks_mut(100).zip(0..=u8::MAX) {
+            record[at] = byte;
+        }
+        let (packed, mut plain) = (packer.pack(&records).to_vec(), Vec::new());
+        assert!(packed.len() < records.len() / 2, "{} bytes", packed.len());
+        packer
+            .unpack(&packed, |it| plain.extend_from_slice(it))
+            .unwrap();
+        assert!(plain == records, "at {at}");
     }
 }
 

@@ -4,7 +4,7 @@
 //! there, another merges them, and their pages pass to the run as they empty. So a run takes only
 //! its own size in memory, and the download goes on while it is merged and compressed.
 //!
-//! If the job packs its records, that is done as each chunk is sorted. A split is then one run if it
+//! If the job packs its records, that is done before each chunk is sorted. A split is then one run if it
 //! fits the [room](PackedRoom) for one. If not, it is read again and cut into smaller runs, since
 //! its chunks came out of order. A misread can make it overflow too, so once a stage has been
 //! planned from a split, that says which it is.
@@ -122,7 +122,7 @@ impl Sort<'_> {
             budget,
             run_bytes,
             pool: self.pool.clone(),
-            sorter: Sorter::new(layout),
+            sorter: merger.packed.map_or(Sorter::new(layout), Sorter::packed),
             packer,
         };
         compute(move || {
@@ -210,10 +210,11 @@ impl ChunkSorter {
 
     /// The records of `chunk` in order, unless `run` has no room for them.
     fn sort(&mut self, chunk: &[u8], run: &Run) -> Option<Vec<Page>> {
-        let mut sorted = self.sorter.sort(chunk);
         if let Some(packer) = &mut self.packer {
-            return pack(sorted, packer, &self.pool, self.budget.packed_room(), run);
+            let sorted = self.sorter.sort(packer.pack(chunk));
+            return hold_packed(sorted, &self.pool, self.budget.packed_room(), run);
         }
+        let mut sorted = self.sorter.sort(chunk);
         let count = (chunk.len() as u64).div_ceil(self.budget.page_bytes());
         let reserve = self.budget.reserve_pages(self.run_bytes);
         let mut pages = self.pool.blocking_pages(count as usize, reserve as usize);
@@ -225,10 +226,9 @@ impl ChunkSorter {
     }
 }
 
-/// The `sorted` records of a chunk, packed, unless `run` would then exceed its `room`.
-fn pack(
-    sorted: Sorted<'_>,
-    packer: &mut Packer,
+/// The pages of a chunk's `sorted`, packed records, unless `run` would then exceed its `room`.
+fn hold_packed(
+    mut sorted: Sorted<'_>,
     pool: &Pool,
     room: PackedRoom,
     run: &Run,
@@ -236,17 +236,18 @@ fn pack(
     if run.chunks.len() as u64 == room.chunks {
         return None;
     }
-    let mut pages: Vec<Page> = Vec::new();
-    for record in sorted {
-        let record = packer.pack(record);
-        if (pages.last_mut()).is_none_or(|page| page.room().len() < record.len()) {
-            if run.pages + pages.len() as u64 == room.pages {
-                return None;
-            }
-            pages.extend(pool.blocking_pages(1, room.reserve_pages as usize));
+    let mut pages = Vec::new();
+    while !sorted.is_empty() {
+        if run.pages + pages.len() as u64 == room.pages {
+            return None;
         }
-        let rest = pages.last_mut().expect("there is one").append(record);
-        assert!(rest.is_empty(), "a page holds many records");
+        let mut page = pool
+            .blocking_pages(1, room.reserve_pages as usize)
+            .remove(0);
+        let filled = sorted.fill(page.room());
+        assert!(filled > 0, "a page holds many records");
+        page.advance(filled);
+        pages.push(page);
     }
     Some(pages)
 }

@@ -3,10 +3,16 @@
 //! Each column takes a fixed number of bits, which is none if it is constant. So there is no branch
 //! on the data. A byte that is not among its column's symbols is put right by a *patch*, which is
 //! its offset and its value.
+//!
+//! [Strips](super::strips) code the columns that they can, and tables the others. Each goes over a
+//! whole batch of records in turn, so that what it needs stays in registers.
 
 use std::array::from_fn;
+use std::hint::cold_path;
 
 use super::model::Column;
+use super::sheet::{Sheet, get, get_mut};
+use super::strips::Strip;
 
 /// A record is coded in groups of this many neighbouring bytes. Their codes then fit in a word,
 /// after up to seven bits of the group before, and below [`MISFIT`].
@@ -15,86 +21,135 @@ const GROUP_BYTES: usize = 7;
 const MISFIT: u64 = 1 << 63;
 
 /// The tables for the columns of a model.
+#[derive(Clone)]
 pub(super) struct Columns {
-    /// Those that have any columns, in order.
+    record_size: usize,
+    strips: Vec<Strip>,
+    /// Those that have any columns, in order. Their codes follow those of the strips.
     groups: Vec<Group>,
     code_bytes: usize,
 }
 
-/// The tables for neighbouring bytes. One that is not a column has no code, and is decoded as 0.
+/// The tables for neighbouring bytes. One that is not a column has no code.
+#[derive(Clone)]
 struct Group {
     offset: usize,
     /// Where its word starts in a record's code.
     code_offset: usize,
-    /// How many bits of its word lie before the next group's word.
-    own_bits: u32,
+    /// All ones for the bits of its word that earlier groups have.
+    earlier: u64,
     /// For each of its bytes, the code of each value, in its place in the word.
     codes: [[u64; 256]; GROUP_BYTES],
-    shifts: [u8; GROUP_BYTES],
-    /// For each of its bytes, the value for the word's eight bits at that byte's shift.
-    symbols: [[u8; 256]; GROUP_BYTES],
+    fields: Vec<Field>,
+}
+
+/// Where the code of one column of a group lies, and what it stands for.
+#[derive(Clone)]
+struct Field {
+    offset: usize,
+    /// The bits before it in a record's code.
+    bits: usize,
+    /// The value for the eight bits from there on.
+    symbols: [u8; 256],
 }
 
 impl Columns {
     /// The tables for `columns`, which are in order, of records of `record_size`.
     pub fn new(columns: &[Column], record_size: usize) -> Self {
-        // Groups count from the end, so only the first can overlap another, which is decoded later.
-        let group_offset = |column: &Column| {
-            let from_end = record_size - usize::from(column.offset);
-            record_size.saturating_sub(from_end.next_multiple_of(GROUP_BYTES))
-        };
-        let mut bits = 0;
-        let groups = (columns.chunk_by(|a, b| group_offset(a) == group_offset(b)))
-            .map(|columns| Group::new(group_offset(&columns[0]), columns, &mut bits))
-            .collect();
+        let (strips, strip_bytes, columns) = Strip::cover(columns);
+        let (mut groups, mut bits) = (Vec::new(), 8 * strip_bytes as u32);
+        let mut rest = &columns[..];
+        while let [first, ..] = rest {
+            let offset = usize::from(first.offset);
+            let own;
+            (own, rest) = rest
+                .split_at(rest.partition_point(|it| usize::from(it.offset) < offset + GROUP_BYTES));
+            groups.push(Group::new(offset, own, &mut bits));
+        }
         Self {
+            record_size,
+            strips,
             groups,
             code_bytes: bits.div_ceil(8) as usize,
         }
     }
 
-    /// Writes the codes of `record` at the start of `out`, which needs eight bytes to spare.
-    /// Returns their size, and whether the record needs patches.
-    #[inline]
-    pub fn encode(&self, record: &[u8], out: &mut [u8]) -> (usize, bool) {
-        let (mut carried, mut all) = (0, 0);
-        for group in &self.groups {
-            let codes = group.word(record);
-            let word = carried | codes & !MISFIT;
-            out[group.code_offset..][..8].copy_from_slice(&word.to_le_bytes());
-            carried = word >> group.own_bits;
-            all |= codes;
-        }
-        (self.code_bytes, all & MISFIT != 0)
+    /// The size of a record's codes.
+    pub fn code_bytes(&self) -> usize {
+        self.code_bytes
     }
 
-    /// Gives `take` the patches that `record` needs.
-    pub fn patch(&self, record: &[u8], mut take: impl FnMut([u8; 2])) {
-        for group in (self.groups.iter()).filter(|group| group.word(record) & MISFIT != 0) {
-            for (offset, codes) in (group.offset..).zip(&group.codes) {
-                if codes[usize::from(record[offset])] == MISFIT {
-                    take([offset as u8, record[offset]]);
-                }
+    /// Writes the codes of `count` `records`, at most 64, to `out`: from `first` on, and `stride` apart. Each may write
+    /// over the eight bytes after it. Returns a bit for each record that needs patches.
+    pub fn encode(
+        &self,
+        records: &Sheet,
+        count: usize,
+        out: &mut Sheet,
+        first: usize,
+        stride: usize,
+    ) -> u64 {
+        let (size, mut misfits) = (self.record_size, 0);
+        let mut note = |number: usize, is_misfit: bool| {
+            if is_misfit {
+                cold_path();
+                misfits |= 1 << number;
             }
+        };
+        for &strip in &self.strips {
+            for number in 0..count {
+                note(
+                    number,
+                    strip.encode(records, number * size, out, first + number * stride),
+                );
+            }
+        }
+        for group in &self.groups {
+            let Group {
+                offset,
+                code_offset,
+                earlier,
+                ..
+            } = *group;
+            for number in 0..count {
+                let codes = group.word(get(records, number * size + offset));
+                let word = get_mut(out, first + number * stride + code_offset);
+                *word = (u64::from(word[0]) & earlier | codes).to_le_bytes();
+                note(number, codes & MISFIT != 0);
+            }
+        }
+        misfits
+    }
+
+    /// Gives `take` the offset of each byte that needs a patch, in the record at `at` in `records`.
+    pub fn misfits(&self, records: &Sheet, at: usize, mut take: impl FnMut(usize)) {
+        for strip in &self.strips {
+            strip.misfits(records, at).for_each(&mut take);
+        }
+        for group in &self.groups {
+            let bytes = get::<GROUP_BYTES>(records, at + group.offset);
+            let misfits =
+                (0..GROUP_BYTES).filter(|&at| group.codes[at][usize::from(bytes[at])] == MISFIT);
+            misfits.for_each(|at| take(group.offset + at));
         }
     }
 
-    /// Fills the columns of `record` from the start of `code`, and returns the rest of that. Other
-    /// bytes of the record may be written over.
-    #[inline]
-    pub fn decode<'a>(&self, code: &'a [u8], record: &mut [u8]) -> Option<&'a [u8]> {
-        let rest = code.get(self.code_bytes..)?;
-        for group in &self.groups {
-            let code = &code[group.code_offset..];
-            let word = match code.first_chunk() {
-                Some(&bytes) => u64::from_le_bytes(bytes),
-                None => (code.iter().rev()).fold(0, |word, &byte| word << 8 | u64::from(byte)),
-            };
-            for (at, byte) in record[group.offset..][..GROUP_BYTES].iter_mut().enumerate() {
-                *byte = group.symbols[at][usize::from((word >> group.shifts[at]) as u8)];
+    /// Fills the columns of `records`, from the codes at `starts` in `packed`.
+    pub fn decode(&self, packed: &Sheet, starts: &[usize], records: &mut Sheet) {
+        let size = self.record_size;
+        for &strip in &self.strips {
+            for (number, &start) in starts.iter().enumerate() {
+                strip.decode(packed, start, records, number * size);
             }
         }
-        Some(rest)
+        for field in self.groups.iter().flat_map(|group| &group.fields) {
+            let Field { offset, bits, .. } = *field;
+            for (number, &start) in starts.iter().enumerate() {
+                let code = u16::from_le_bytes(*get(packed, start + bits / 8)) >> (bits % 8);
+                *get_mut(records, number * size + offset) =
+                    [field.symbols[usize::from(code as u8)]];
+            }
+        }
     }
 }
 
@@ -105,10 +160,9 @@ impl Group {
         let mut group = Self {
             offset,
             code_offset: code_offset as usize,
-            own_bits: 0,
+            earlier: (1 << (*bits % 8)) - 1,
             codes: [[0; _]; _],
-            shifts: [0; _],
-            symbols: [[0; _]; _],
+            fields: Vec::new(),
         };
         for column in columns {
             let (at, shift) = (usize::from(column.offset) - offset, *bits - 8 * code_offset);
@@ -121,17 +175,19 @@ impl Group {
                 group.codes[at][usize::from(symbol)] = code << shift;
             }
             let symbol = |code: usize| symbols.get(code % (1 << column.bits())).copied();
-            group.symbols[at] = from_fn(|code| symbol(code).unwrap_or_default());
-            group.shifts[at] = shift as u8;
+            group.fields.push(Field {
+                offset: column.offset.into(),
+                bits: *bits as usize,
+                symbols: from_fn(|code| symbol(code).unwrap_or_default()),
+            });
             *bits += column.bits();
         }
-        group.own_bits = 8 * (*bits / 8 - code_offset);
         group
     }
 
-    #[inline]
-    fn word(&self, record: &[u8]) -> u64 {
-        let bytes = &record[self.offset..][..GROUP_BYTES];
+    /// The codes of its `bytes`.
+    #[inline(always)]
+    fn word(&self, bytes: &[u8; GROUP_BYTES]) -> u64 {
         (0..GROUP_BYTES).fold(0, |word, at| word | self.codes[at][usize::from(bytes[at])])
     }
 }

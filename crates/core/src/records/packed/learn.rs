@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::Packed;
 use super::model::{Column, Model};
 use super::packer::stretches;
-use super::phrases::{ESCAPE, LONGEST_BYTES, Phrases, Text};
+use super::phrases::{ESCAPE, LONGEST_BYTES, Phrases};
 
 /// A patch, or an escaped byte.
 const MISFIT_BITS: f64 = 16.0;
@@ -59,19 +59,17 @@ impl Model {
     /// then takes as text.
     fn learn_phrases(&mut self, packed: Packed, records: &[&[u8]]) -> Vec<f64> {
         let stretches = stretches(packed, &self.columns);
-        let gather = |record: &&[u8]| {
-            let mut text = Text::new(&stretches);
-            text.gather(&stretches, record);
+        let text = |record: &&[u8]| {
+            let mut text = Vec::from_iter(stretches.iter().cloned().flatten().map(|at| record[at]));
+            text.extend([text.last().copied().unwrap_or_default(); LONGEST_BYTES]);
             text
         };
-        let texts: Vec<_> = records.iter().map(gather).collect();
-        let mut phrases = Phrases::new();
+        let texts: Vec<_> = records.iter().map(text).collect();
+        let (mut phrases, mut chosen) = Phrases::new([]);
         for round in 1..=ROUNDS {
-            let candidates = candidates(&phrases, &texts, round < ROUNDS);
-            phrases = Phrases::new();
-            let chosen = candidates.into_iter().filter(|it| phrases.add(it));
-            self.phrases = chosen.map(<[u8]>::to_vec).collect();
+            (phrases, chosen) = Phrases::new(candidates(&phrases, &texts, round < ROUNDS));
         }
+        self.phrases = chosen.into_iter().map(<[u8]>::to_vec).collect();
 
         let offsets: Vec<_> = stretches.into_iter().flatten().collect();
         let mut bits = vec![f64::INFINITY; packed.record_size()];
@@ -90,11 +88,11 @@ impl Model {
 
 /// The `phrases` that `texts` use and their first bytes, and with `pairs`, each two that follow
 /// each other. Those that would cover the most bytes come first.
-fn candidates<'a>(phrases: &Phrases, texts: &'a [Text], pairs: bool) -> Vec<&'a [u8]> {
+fn candidates<'a>(phrases: &Phrases, texts: &'a [Vec<u8>], pairs: bool) -> Vec<&'a [u8]> {
     #[expect(clippy::disallowed_types, reason = "it is sorted before it is used")]
     let mut counts = std::collections::HashMap::<&[u8], usize>::new();
     for text in texts {
-        let mut count = |place: Range<usize>| *counts.entry(text.get(place)).or_default() += 1;
+        let mut count = |place: Range<usize>| *counts.entry(&text[place]).or_default() += 1;
         let mut before: Option<usize> = None;
         phrases.parse(text, |_, place| {
             if place.len() > 1 {

@@ -15,6 +15,8 @@ mod learn;
 mod model;
 mod packer;
 mod phrases;
+mod sheet;
+mod strips;
 
 use std::ops::RangeInclusive;
 
@@ -53,12 +55,6 @@ impl Packed {
     /// Bytes in a key.
     pub fn key_size(self) -> usize {
         self.0.key_size
-    }
-
-    /// The key and the code of the whole packed `record`.
-    #[inline]
-    pub fn split(self, record: &[u8]) -> (&[u8], &[u8]) {
-        record[1..].split_at(self.0.key_size)
     }
 
     /// The offsets of a record's bytes outside its key.
