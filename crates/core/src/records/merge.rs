@@ -135,12 +135,23 @@ where
     /// Copies the next records that come before `until` into `out`, and returns how many bytes that
     /// was. It stops only there, at the end, or at a record that does not fit. It may write over the rest of `out`.
     pub fn fill(&mut self, out: &mut [u8], until: Option<Point>) -> Result<usize, E> {
+        self.fill_up_to(usize::MAX, out, until)
+    }
+
+    /// Like [`fill`](Self::fill), but it also stops after so many `records`.
+    pub fn fill_up_to(
+        &mut self,
+        mut records: usize,
+        out: &mut [u8],
+        until: Option<Point>,
+    ) -> Result<usize, E> {
         let mut filled = 0;
         self.take_from_blocks(until, |bytes, len| {
-            let fits = filled + len <= out.len();
+            let fits = filled + len <= out.len() && records > 0;
             if fits {
                 copy_at_least(&mut out[filled..], bytes, len);
                 filled += len;
+                records -= 1;
             }
             Ok(fits)
         })?;

@@ -30,6 +30,7 @@ mod spills;
 mod split;
 mod stop;
 mod table;
+mod unpack;
 #[cfg(target_os = "linux")]
 mod watchdog;
 

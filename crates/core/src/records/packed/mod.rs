@@ -47,6 +47,11 @@ impl Packed {
         }
     }
 
+    /// That of the records when they are not packed.
+    pub fn layout(self) -> Layout {
+        Layout::Fixed(self.0)
+    }
+
     /// Bytes in a record that is not packed.
     pub fn record_size(self) -> usize {
         self.0.record_size

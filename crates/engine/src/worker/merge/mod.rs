@@ -24,6 +24,7 @@ use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
 use super::part::PartWriter;
 use super::pool::Pool;
+use super::unpack::Unpacker;
 
 pub(super) async fn run(
     invocation: &Invocation,
@@ -62,17 +63,20 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let cells = invocation.task.cells.clone();
     let last_cut = (cells.end.saturating_add(group.reach.cuts)).min(group.cells);
     // Packed records stay so until they go into the result.
-    let packed = Packed::new(&layout).filter(|_| group.is_packed && group.target.blocks.is_some());
-    let expander = async {
-        Ok(Expander::of_packed(match packed {
-            Some(packed) => Unpacking::Later(packed),
-            None if group.is_packed => Unpacking::Now(fetch::packer(invocation).await?.into()),
-            None => return Ok(Expander::default()),
-        }))
+    let stays_packed = group.target.blocks.is_some() || Unpacker::serves(invocation, group);
+    let packed = Packed::new(&layout).filter(|_| group.is_packed && stays_packed);
+    let packer = async {
+        match group.is_packed && group.is_last() {
+            true => fetch::packer(invocation).await.map(Some),
+            false => Ok(None),
+        }
     };
     let job = invocation.task.context.job;
     let cuts = fetch::cuts(&invocation.output, job, group, cells.start..last_cut + 1);
-    let (cuts, expander) = futures::try_join!(cuts, expander)?;
+    let (cuts, mut packer) = futures::try_join!(cuts, packer)?;
+    let unpacking =
+        (packed.map(Unpacking::Later)).or_else(|| Some(Unpacking::Now(packer.take()?.into())));
+    let expander = unpacking.map(Expander::of_packed).unwrap_or_default();
 
     let pool_bytes = invocation.budget.merge(group).pool_bytes;
     let page_bytes = invocation.budget.page_bytes();
@@ -112,6 +116,7 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let room_bytes = invocation.budget.largest_block_bytes();
     let mut span_index = SpanIndex::new(job, group.id, cells.clone(), room_bytes);
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
+    let mut unpacker = packer.map(|packer| Unpacker::new(packer, &pool, &outbox));
     compute(move || {
         let mut merger = match packed {
             Some(packed) => Merger::packed(packed, streams)?,
@@ -126,9 +131,12 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
             let advance = |bytes| outbox.advance(bytes);
             outbox.send(match &mut writer {
                 None => {
-                    let cell = write_plain(layout, &pool, number, |out| {
-                        merger.fill(out, cut).inspect(|&it| advance(it as u64))
-                    })?;
+                    let cell = match &mut unpacker {
+                        Some(unpacker) => unpacker.write(number, &mut merger, cut),
+                        None => write_plain(layout, &pool, number, |out| {
+                            merger.fill(out, cut).inspect(|&it| advance(it as u64))
+                        }),
+                    }?;
                     match pieces {
                         Some(_) => cell.into_piece(),
                         None => cell,
