@@ -31,7 +31,7 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
         made = client.run(f"gen s3://bench/in/ {data} {QUICKLY}")
         rig = Rig(client, memory_mib << 20, {"bytes": BLOCK_BYTES, "codec": codec})
         pieces = rig.input_pieces()
-        rig.adopt_job(pieces[0])
+        rig.adopt_job(pieces[:: FAN_IN // 3][:3])
         packs = codec == "packed"
 
         files_in_run = int((PACKED_RUN_SHARE if packs else RUN_SHARE[keys]) * rig.memory_bytes * FAN_IN / size)
@@ -82,10 +82,11 @@ class Rig:
     blocks: Json
     job: str = "000000000000"
 
-    def adopt_job(self, piece: Json) -> None:
-        """Takes on the record of a real job on the file of `piece`. Workers need it, and read the model there."""
+    def adopt_job(self, pieces: list[Json]) -> None:
+        """Takes on the record of a real job on the files of `pieces`. Workers need it, and read the model there."""
+        inputs = " ".join(f"s3://bench/in/{piece['path']}" for piece in pieces)
         options = f"--passes 2 --worker-link 100KiB {QUICKLY}"
-        self.client.run(f"sort s3://bench/in/{piece['path']} s3://bench/model/ {options}")
+        self.client.run(f"sort {inputs} s3://bench/model/ {options}")
         s3 = self.service("s3")
         record = s3.get_object(Bucket="bench", Key=f"model/{JOB_RECORD}")["Body"].read()
         s3.put_object(Bucket="bench", Key=f"out/{JOB_RECORD}", Body=record)
