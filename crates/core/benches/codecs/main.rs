@@ -157,7 +157,7 @@ where
         Some(packed) => {
             let Ok(mut merger) = Merger::packed(packed, sources);
             let fill =
-                |block: &mut PackedBlock| merger.take_from_blocks(None, |it, _| Ok(block.push(it)));
+                |block: &mut PackedBlock| block.fill(&mut merger, None);
             encoder.encode_packed(packed, "", fill, write)
         }
         None => {

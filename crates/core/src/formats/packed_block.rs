@@ -13,7 +13,7 @@ use wide::u8x16;
 
 use super::Damage;
 use crate::records::short::{copy_at_least, load, place};
-use crate::records::{Packed, common_prefix};
+use crate::records::{Block, Merger, Packed, Point, common_prefix};
 
 /// A key of up to this size is compared and completed as one vector.
 const SHORT_KEY_BYTES: usize = 16;
@@ -87,6 +87,15 @@ impl PackedBlock {
         self.records += 1;
         self.unshared_bytes = unshared_bytes;
         true
+    }
+
+    /// Appends the records of `merger` that come before `until`, until it is full.
+    pub fn fill<S, B, E>(&mut self, merger: &mut Merger<S, B>, until: Option<Point>) -> Result<(), E>
+    where
+        S: Iterator<Item = Result<Block<B>, E>>,
+        B: AsRef<[u8]>,
+    {
+        merger.take_from_blocks(until, #[inline(always)] |bytes, _| Ok(self.push(bytes)))
     }
 
     /// What its frame holds.

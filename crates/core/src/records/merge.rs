@@ -135,23 +135,17 @@ where
     /// Copies the next records that come before `until` into `out`, and returns how many bytes that
     /// was. It stops only there, at the end, or at a record that does not fit. It may write over the rest of `out`.
     pub fn fill(&mut self, out: &mut [u8], until: Option<Point>) -> Result<usize, E> {
-        self.fill_up_to(usize::MAX, out, until)
+        self.fill_while(out, until, |_| true)
     }
 
-    /// Like [`fill`](Self::fill), but it also stops after so many `records`.
-    pub fn fill_up_to(
-        &mut self,
-        mut records: usize,
-        out: &mut [u8],
-        until: Option<Point>,
-    ) -> Result<usize, E> {
+    /// Like [`fill`](Self::fill), but it also stops at a record whose size `admit` declines.
+    pub fn fill_while(&mut self, out: &mut [u8], until: Option<Point>, mut admit: impl FnMut(usize) -> bool) -> Result<usize, E> {
         let mut filled = 0;
-        self.take_from_blocks(until, |bytes, len| {
-            let fits = filled + len <= out.len() && records > 0;
+        self.take_from_blocks(until, #[inline(always)] |bytes, len| {
+            let fits = filled + len <= out.len() && admit(len);
             if fits {
                 copy_at_least(&mut out[filled..], bytes, len);
                 filled += len;
-                records -= 1;
             }
             Ok(fits)
         })?;
@@ -171,8 +165,8 @@ where
 
     /// Like [`take_while`](Self::take_while), but `take` gets all that is left of the record's block, and
     /// the record's size. It can then move a fixed number of bytes, which is quicker.
-    #[inline]
-    pub fn take_from_blocks(
+    #[inline(always)]
+    pub(crate) fn take_from_blocks(
         &mut self,
         until: Option<Point>,
         take: impl FnMut(&[u8], usize) -> Result<bool, E>,
@@ -203,6 +197,7 @@ where
         Ok(())
     }
 
+    #[inline(always)]
     fn take_with(
         &mut self,
         framing: impl Framing,

@@ -6,7 +6,7 @@
 /// Copies the first `len` bytes of `from` to the start of `to`. It may copy more.
 #[inline(always)]
 pub(crate) fn copy_at_least(to: &mut [u8], from: &[u8], len: usize) {
-    const BYTES: usize = 64;
+    const BYTES: usize = 48;
     match (to.first_chunk_mut::<BYTES>(), from.first_chunk()) {
         (Some(to), Some(from)) if len <= BYTES => *to = *from,
         _ => to[..len].copy_from_slice(&from[..len]),

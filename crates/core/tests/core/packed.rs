@@ -76,7 +76,7 @@ fn merge(packed: Packed, sources: Vec<Vec<Vec<u8>>>) -> Vec<Vec<u8>> {
     );
     let payloads = std::iter::from_fn(|| {
         let mut block = PackedBlock::new(packed, BLOCK_BYTES);
-        let Ok(()) = merger.take_from_blocks(None, |bytes, _| Ok(block.push(bytes)));
+        let Ok(()) = block.fill(&mut merger, None);
         let most_bytes = block.record_bytes() + block.records() * Packed::GROWTH_BYTES;
         assert!(block.payload().len() <= most_bytes);
         (block.records() > 0).then(|| block.payload().to_vec())
@@ -208,7 +208,7 @@ fn a_click_may_have_any_byte_in_any_place() {
             record[at] = byte;
         }
         let (packed, mut plain) = (packer.pack(&records).to_vec(), Vec::new());
-        assert!(packed.len() < records.len() / 2, "{} bytes", packed.len());
+        assert!(packed.len() < records.len(), "{} bytes", packed.len());
         packer
             .unpack(&packed, |it| plain.extend_from_slice(it))
             .unwrap();

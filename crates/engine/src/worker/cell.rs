@@ -242,7 +242,7 @@ impl BlockWriter {
         let write = |bytes: &[u8]| pages.append(bytes);
         let body = if let Some(packed) = self.packed {
             let fill = |block: &mut PackedBlock| {
-                merger.take_from_blocks(until, |bytes, _| Ok(block.push(bytes)))?;
+                block.fill(merger, until)?;
                 advance(block.record_bytes() as u64);
                 Ok(())
             };

@@ -8,7 +8,6 @@
 //! whole batch of records in turn, so that what it needs stays in registers.
 
 use std::array::from_fn;
-use std::hint::cold_path;
 
 use super::model::Column;
 use super::sheet::{Sheet, get, get_mut};
@@ -19,6 +18,9 @@ use super::strips::Strip;
 const GROUP_BYTES: usize = 7;
 /// Set in a group's word if one of its bytes needs a patch.
 const MISFIT: u64 = 1 << 63;
+
+/// Says of a record that it needs no patch: a bit for each lane of a strip.
+pub(super) const FITS: u16 = u16::MAX;
 
 /// The tables for the columns of a model.
 #[derive(Clone)]
@@ -79,46 +81,27 @@ impl Columns {
         self.code_bytes
     }
 
-    /// Writes the codes of `count` `records`, at most 64, to `out`: from `first` on, and `stride` apart. Each may write
-    /// over the eight bytes after it. Returns a bit for each record that needs patches.
-    pub fn encode(
-        &self,
-        records: &Sheet,
-        count: usize,
-        out: &mut Sheet,
-        first: usize,
-        stride: usize,
-    ) -> u64 {
-        let (size, mut misfits) = (self.record_size, 0);
-        let mut note = |number: usize, is_misfit: bool| {
-            if is_misfit {
-                cold_path();
-                misfits |= 1 << number;
-            }
-        };
+    /// Writes the codes of `records` to `out`: from `first` on, and `stride` apart. Each may write over the eight
+    /// bytes after it. There is one of `fits` for each record, which stays [`FITS`] unless that needs patches.
+    pub fn encode(&self, records: &Sheet, fits: &mut [u16], out: &mut Sheet, first: usize, stride: usize) {
+        let size = self.record_size;
         for &strip in &self.strips {
-            for number in 0..count {
-                note(
-                    number,
-                    strip.encode(records, number * size, out, first + number * stride),
-                );
+            let fits = fits.iter_mut().enumerate();
+            if strip.has_digits() {
+                fits.for_each(|(number, fits)| *fits &= strip.encode(records, number * size, out, first + number * stride));
+            } else {
+                fits.for_each(|(number, fits)| *fits &= strip.check_constants(records, number * size));
             }
         }
         for group in &self.groups {
-            let Group {
-                offset,
-                code_offset,
-                earlier,
-                ..
-            } = *group;
-            for number in 0..count {
+            let Group { offset, code_offset, earlier, .. } = *group;
+            for (number, fits) in fits.iter_mut().enumerate() {
                 let codes = group.word(get(records, number * size + offset));
                 let word = get_mut(out, first + number * stride + code_offset);
                 *word = (u64::from(word[0]) & earlier | codes).to_le_bytes();
-                note(number, codes & MISFIT != 0);
+                *fits &= !u16::from(codes & MISFIT != 0);
             }
         }
-        misfits
     }
 
     /// Gives `take` the offset of each byte that needs a patch, in the record at `at` in `records`.
@@ -138,8 +121,11 @@ impl Columns {
     pub fn decode(&self, packed: &Sheet, starts: &[usize], records: &mut Sheet) {
         let size = self.record_size;
         for &strip in &self.strips {
-            for (number, &start) in starts.iter().enumerate() {
-                strip.decode(packed, start, records, number * size);
+            let starts = starts.iter().enumerate();
+            if strip.has_digits() {
+                starts.for_each(|(number, &start)| strip.decode(packed, start, records, number * size));
+            } else {
+                starts.for_each(|(number, _)| strip.put_constants(records, number * size));
             }
         }
         for field in self.groups.iter().flat_map(|group| &group.fields) {

@@ -53,11 +53,13 @@ impl Packed {
     }
 
     /// Bytes in a record that is not packed.
+    #[inline]
     pub fn record_size(self) -> usize {
         self.0.record_size
     }
 
     /// Bytes in a key.
+    #[inline]
     pub fn key_size(self) -> usize {
         self.0.key_size
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Packed;
-use super::columns::Columns;
+use super::columns::{Columns, FITS};
 use super::model::{Column, Model};
 use super::phrases::{Cursor, LONGEST_BYTES, Phrases};
 use super::sheet::{Sheet, copy, get, get_mut};
@@ -25,6 +25,7 @@ pub struct Packer {
     phrases: Box<Phrases>,
     /// Where a record's text lies.
     stretches: Vec<Range<usize>>,
+    stretches_before_key: usize,
     text_bytes: usize,
     /// The plain records of a batch, their texts, and the packed records.
     sheets: Box<[Sheet]>,
@@ -44,6 +45,7 @@ impl Packer {
             packed,
             columns: Columns::new(&model.columns, packed.record_size()),
             phrases,
+            stretches_before_key: stretches.partition_point(|it| it.start < packed.0.key_offset),
             text_bytes: stretches.iter().map(Range::len).sum(),
             stretches,
             sheets: vec![[0; _]; 3].into(),
@@ -106,29 +108,19 @@ impl Packer {
             copy(slots, slot + 1, records, at + key_offset, key_size);
             *cursor = Cursor::new(number, text_bytes, slot + phrases_at, text_at);
         }
-        let misfits = (self.columns).encode(records, count, slots, head_bytes, stride);
+        let mut fits = [FITS; BATCH_RECORDS];
+(self.columns).encode(records, &mut fits[..count], slots, head_bytes, stride);
         if text_bytes > 0 {
             self.phrases.encode(texts, &mut cursors, count, slots);
         }
 
         let (all, most_bytes) = (&mut self.out[..], 1 + record_size);
-        for (number, cursor) in cursors[..count].iter().enumerate() {
-            let out = &mut all[filled..];
-            let mut bytes = (cursor.code_at() - number * stride).min(most_bytes);
-            copy_at_least(out, &slots[number * stride..], bytes);
-            let record = || &batch[number * record_size..][..record_size];
-            if misfits >> number & 1 != 0 && bytes < most_bytes {
-                self.columns
-                    .misfits(records, number * record_size, |offset| {
-                        let patch: Patch = [offset as u8, record()[offset]];
-                        out[bytes..][..patch.len()].copy_from_slice(&patch);
-                        bytes = (bytes + patch.len()).min(most_bytes);
-                    });
-            }
-            if bytes == most_bytes {
-                let (before, after) = out[head_bytes..bytes].split_at_mut(key_offset);
-                before.copy_from_slice(&record()[..key_offset]);
-                after.copy_from_slice(&record()[key_offset + key_size..]);
+        for (number, (cursor, fits)) in cursors.iter().zip(&fits[..count]).enumerate() {
+            let (out, slot) = (&mut all[filled..], number * stride);
+            let mut bytes = (cursor.code_at() - slot).min(most_bytes);
+            copy_at_least(out, &slots[slot..], bytes);
+            if *fits != FITS || bytes == most_bytes {
+                bytes = mend(&self.columns, self.packed.0, (records, number * record_size), out, bytes);
             }
             out[0] = (bytes - head_bytes) as u8;
             filled += bytes;
@@ -179,25 +171,26 @@ impl Packer {
         if text_bytes > 0 {
             self.phrases.decode(codes, &mut cursors, count, texts);
         }
+        // What is written past the end of a stretch or a key is put right by what is written later.
         for number in 0..count {
-            let mut text_at = number * text_stride;
-            for stretch in &self.stretches {
-                let len = stretch.end - stretch.start;
-                copy(
-                    records,
-                    number * record_size + stretch.start,
-                    texts,
-                    text_at,
-                    len,
-                );
-                text_at += len;
-            }
+            let (at, mut text_at) = (number * record_size, number * text_stride);
+            let key = |records: &mut Sheet| copy(records, at + key_offset, codes, starts[number] - key_size, key_size);
+            let (before, after) = self.stretches.split_at(self.stretches_before_key);
+            let mut scatter = |stretches: &[Range<usize>], records: &mut Sheet| {
+                for stretch in stretches {
+                    let len = stretch.end - stretch.start;
+                    copy(records, at + stretch.start, texts, text_at, len);
+                    text_at += len;
+                }
+            };
+            scatter(before, records);
+            key(records);
+            scatter(after, records);
         }
         self.columns.decode(codes, &starts[..count], records);
         let records = &mut records[..count * record_size];
         for (number, record) in records.chunks_exact_mut(record_size).enumerate() {
             let (start, end) = (starts[number], starts[number + 1] - 1 - key_size);
-            record[key_offset..][..key_size].copy_from_slice(&codes[start - key_size..start]);
             if end - start == record_size - key_size {
                 let (before, after) = codes[start..end].split_at(key_offset);
                 record[..key_offset].copy_from_slice(before);
@@ -213,13 +206,33 @@ impl Packer {
     }
 }
 
+/// Adds its patches to the packed record that has the first `bytes` of `out`, and returns its size. If that would
+/// save nothing, its code becomes the record as it is, which lies `at` some place in `records`.
+#[inline(never)]
+fn mend(columns: &Columns, fixed: Fixed, (records, at): (&Sheet, usize), out: &mut [u8], mut bytes: usize) -> usize {
+    let (record, most_bytes) = (&records[at..][..fixed.record_size], 1 + fixed.record_size);
+    if bytes < most_bytes {
+        columns.misfits(records, at, |offset| {
+            let patch: Patch = [offset as u8, record[offset]];
+            out[bytes..][..patch.len()].copy_from_slice(&patch);
+            bytes = (bytes + patch.len()).min(most_bytes);
+        });
+    }
+    if bytes == most_bytes {
+        let (before, after) = out[1 + fixed.key_size..bytes].split_at_mut(fixed.key_offset);
+        before.copy_from_slice(&record[..fixed.key_offset]);
+        after.copy_from_slice(&record[fixed.key_offset + fixed.key_size..]);
+    }
+    bytes
+}
+
 fn three(sheets: &mut [Sheet]) -> &mut [Sheet; 3] {
     sheets.try_into().expect("there are three")
 }
 
 /// The room for a text of `bytes`, and for what a [`copy`] or a phrase writes past its end.
 fn text_stride(bytes: usize) -> usize {
-    bytes + 64
+    bytes + LONGEST_BYTES
 }
 
 /// The stretches of a record that are neither key nor `columns`, which are in order.

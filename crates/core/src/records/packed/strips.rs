@@ -103,6 +103,10 @@ impl Strip {
         }
     }
 
+    pub fn has_digits(&self) -> bool {
+        self.mask.to_array()[0] != 0
+    }
+
     fn add(&mut self, column: &Column) {
         let lane = usize::from(column.offset) - self.offset;
         let constant = Alphabet {
@@ -124,20 +128,26 @@ impl Strip {
     }
 
     /// Writes its part of the code at `code_at` in `out`, for the record at `at` in `records`. It may write over
-    /// the eight bytes after that part. Returns whether the record needs patches.
+    /// the eight bytes after that part. Returns a bit for each lane that needs no patch.
     #[inline(always)]
-    pub fn encode(&self, records: &Sheet, at: usize, out: &mut Sheet, code_at: usize) -> bool {
-        let (codes, misfits) = self.codes(records, at);
+    pub fn encode(&self, records: &Sheet, at: usize, out: &mut Sheet, code_at: usize) -> u16 {
+        let (codes, fits) = self.codes(records, at);
         let pairs: u16x8 = cast(codes);
         let pairs: i16x8 = cast((pairs | pairs >> 4_u32) & u16x8::splat(0xff));
         let [bytes, _]: [[u8; 8]; 2] = cast(u8x16::narrow_i16x8(pairs, pairs));
         *get_mut(out, code_at + self.code_offset) = bytes;
-        misfits != 0
+        fits
+    }
+
+    /// The same, sooner, if it has no digits.
+    #[inline(always)]
+    pub fn check_constants(&self, records: &Sheet, at: usize) -> u16 {
+        self.compare(self.first, u8x16::from_array(*get(records, at + self.offset)))
     }
 
     /// The offsets of the bytes that need patches, in the record at `at` in `records`.
     pub fn misfits(&self, records: &Sheet, at: usize) -> impl Iterator<Item = usize> {
-        let (_, misfits) = self.codes(records, at);
+        let misfits = !self.codes(records, at).1;
         let rest = std::iter::successors(Some(misfits), |bits| Some(bits & bits.wrapping_sub(1)));
         (rest.take_while(|&bits| bits != 0))
             .map(|bits| self.offset + bits.trailing_zeros() as usize)
@@ -148,19 +158,33 @@ impl Strip {
     pub fn decode(&self, packed: &Sheet, code_at: usize, records: &mut Sheet, at: usize) {
         let pairs: u8x16 = cast([*get::<8>(packed, code_at + self.code_offset), [0; 8]]);
         let seconds: u8x16 = cast(cast::<_, u16x8>(pairs) >> 4_u32);
-        let symbols = self.symbols(u8x16::interleave_low(pairs, seconds) & self.mask);
+        self.put(self.symbols(u8x16::interleave_low(pairs, seconds) & self.mask), records, at);
+    }
+
+    /// The same, sooner, if it has no digits.
+    #[inline(always)]
+    pub fn put_constants(&self, records: &mut Sheet, at: usize) {
+        self.put(self.first, records, at);
+    }
+
+    #[inline(always)]
+    fn put(&self, symbols: u8x16, records: &mut Sheet, at: usize) {
         let bytes = get_mut(records, at + self.offset);
         *bytes = (symbols | u8x16::from_array(*bytes) & !self.owned).to_array();
     }
 
-    /// The code in each lane, and a bit for each lane whose byte has none.
+    /// The code in each lane, and a bit for each lane whose byte has one.
     #[inline(always)]
-    fn codes(&self, records: &Sheet, at: usize) -> (u8x16, u32) {
+    fn codes(&self, records: &Sheet, at: usize) -> (u8x16, u16) {
         let bytes = u8x16::from_array(*get(records, at + self.offset));
         let steps = bytes - self.first;
         let codes = (steps - self.gap_before(steps)) & self.mask;
-        let fits = self.symbols(codes).simd_eq(bytes & self.owned);
-        (codes, fits.to_bitmask() ^ 0xffff)
+        (codes, self.compare(self.symbols(codes), bytes))
+    }
+
+    #[inline(always)]
+    fn compare(&self, symbols: u8x16, bytes: u8x16) -> u16 {
+        symbols.simd_eq(bytes & self.owned).to_bitmask() as u16
     }
 
     /// Zero in the lanes that it does not own.
