@@ -18,6 +18,8 @@ const OWN_MAPPING_BYTES: usize = 33 << 20;
 const HUGE_PAGES_FROM_BYTES: usize = 8 << 20;
 
 static KEPT: Mutex<Kept> = Mutex::new(Kept(Vec::new()));
+/// Pieces that have yet to join those. A pool's pages can come back one by one, and sorting all for each would take long.
+static RETURNED: Mutex<Vec<BytesMut>> = Mutex::new(Vec::new());
 
 /// Stretches of memory that have been touched, and that nothing uses, shortest first.
 struct Kept(Vec<BytesMut>);
@@ -39,7 +41,7 @@ pub(super) fn reuse(bytes: usize) -> Option<BytesMut> {
 
 /// Keeps `pieces` for [`reuse`].
 pub(super) fn keep(pieces: Vec<BytesMut>) {
-    kept().add(pieces);
+    lock(&RETURNED).extend(pieces);
 }
 
 /// Gives back to the system whatever is kept beyond `bytes`, and whatever the allocator keeps.
@@ -67,7 +69,15 @@ pub(super) fn release(mut memory: BytesMut) {
 }
 
 fn kept() -> MutexGuard<'static, Kept> {
-    KEPT.lock().unwrap_or_else(PoisonError::into_inner)
+    let (mut kept, returned) = (lock(&KEPT), std::mem::take(&mut *lock(&RETURNED)));
+    if !returned.is_empty() {
+        kept.add(returned);
+    }
+    kept
+}
+
+fn lock<T>(mutex: &'static Mutex<T>) -> MutexGuard<'static, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Kept {
