@@ -289,17 +289,19 @@ impl<'a> PlainReading<'a> {
         let (from_head, rest) = buffer.split_at_mut(self.head.len().min(buffer.len()));
         from_head.copy_from_slice(&self.head.split_to(from_head.len()));
         self.source.progress.add(from_head.len() as u64);
+        // Each step is checked while it is in the cache, unless another reading may replace it.
+        let mut early = self.check.as_mut().filter(|_| !self.source.is_doubted);
+        early.iter_mut().for_each(|check| check.update(from_head));
         for step in rest.chunks_mut(STEP_BYTES) {
             self.reader.read_exact(step).await.map_err(input_stop)?;
+            early.iter_mut().for_each(|check| check.update(step));
             self.source.progress.add(step.len() as u64);
         }
         if self.source.is_doubted && !buffer.is_empty() {
             self.source.confirm(self.piece, self.offset, buffer).await?;
+            self.check.iter_mut().for_each(|check| check.update(buffer));
         }
         self.offset += buffer.len() as u64;
-        if let Some(check) = &mut self.check {
-            check.update(buffer);
-        }
         Ok(())
     }
 
