@@ -156,8 +156,7 @@ where
     let Ok(body) = match Packed::new(&layout).filter(|_| codec == Codec::Packed) {
         Some(packed) => {
             let Ok(mut merger) = Merger::packed(packed, sources);
-            let fill =
-                |block: &mut PackedBlock| block.fill(&mut merger, None);
+            let fill = |block: &mut PackedBlock| block.fill(&mut merger, None);
             encoder.encode_packed(packed, "", fill, write)
         }
         None => {

@@ -90,12 +90,20 @@ impl PackedBlock {
     }
 
     /// Appends the records of `merger` that come before `until`, until it is full.
-    pub fn fill<S, B, E>(&mut self, merger: &mut Merger<S, B>, until: Option<Point>) -> Result<(), E>
+    pub fn fill<S, B, E>(
+        &mut self,
+        merger: &mut Merger<S, B>,
+        until: Option<Point>,
+    ) -> Result<(), E>
     where
         S: Iterator<Item = Result<Block<B>, E>>,
         B: AsRef<[u8]>,
     {
-        merger.take_from_blocks(until, #[inline(always)] |bytes, _| Ok(self.push(bytes)))
+        merger.take_from_blocks(
+            until,
+            #[inline(always)]
+            |bytes, _| Ok(self.push(bytes)),
+        )
     }
 
     /// What its frame holds.

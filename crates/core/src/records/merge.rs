@@ -139,16 +139,25 @@ where
     }
 
     /// Like [`fill`](Self::fill), but it also stops at a record whose size `admit` declines.
-    pub fn fill_while(&mut self, out: &mut [u8], until: Option<Point>, mut admit: impl FnMut(usize) -> bool) -> Result<usize, E> {
+    pub fn fill_while(
+        &mut self,
+        out: &mut [u8],
+        until: Option<Point>,
+        mut admit: impl FnMut(usize) -> bool,
+    ) -> Result<usize, E> {
         let mut filled = 0;
-        self.take_from_blocks(until, #[inline(always)] |bytes, len| {
-            let fits = filled + len <= out.len() && admit(len);
-            if fits {
-                copy_at_least(&mut out[filled..], bytes, len);
-                filled += len;
-            }
-            Ok(fits)
-        })?;
+        self.take_from_blocks(
+            until,
+            #[inline(always)]
+            |bytes, len| {
+                let fits = filled + len <= out.len() && admit(len);
+                if fits {
+                    copy_at_least(&mut out[filled..], bytes, len);
+                    filled += len;
+                }
+                Ok(fits)
+            },
+        )?;
         Ok(filled)
     }
 

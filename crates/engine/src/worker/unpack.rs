@@ -54,7 +54,12 @@ impl Unpacker {
         write_plain(layout, &self.pool, number, |out| {
             let mut most_records = out.len() / record_size;
             self.packed.resize(most_records * (record_size + 1), 0);
-            let bytes = merger.fill_while(&mut self.packed, until, |_| most_records.checked_sub(1).map(|left| most_records = left).is_some())?;
+            let bytes = merger.fill_while(&mut self.packed, until, |_| {
+                most_records
+                    .checked_sub(1)
+                    .map(|left| most_records = left)
+                    .is_some()
+            })?;
             let mut filled = 0;
             let unpacked = self.packer.unpack(&self.packed[..bytes], |records| {
                 out[filled..][..records.len()].copy_from_slice(records);

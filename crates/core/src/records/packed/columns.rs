@@ -83,18 +83,34 @@ impl Columns {
 
     /// Writes the codes of `records` to `out`: from `first` on, and `stride` apart. Each may write over the eight
     /// bytes after it. There is one of `fits` for each record, which stays [`FITS`] unless that needs patches.
-    pub fn encode(&self, records: &Sheet, fits: &mut [u16], out: &mut Sheet, first: usize, stride: usize) {
+    pub fn encode(
+        &self,
+        records: &Sheet,
+        fits: &mut [u16],
+        out: &mut Sheet,
+        first: usize,
+        stride: usize,
+    ) {
         let size = self.record_size;
         for &strip in &self.strips {
             let fits = fits.iter_mut().enumerate();
             if strip.has_digits() {
-                fits.for_each(|(number, fits)| *fits &= strip.encode(records, number * size, out, first + number * stride));
+                fits.for_each(|(number, fits)| {
+                    *fits &= strip.encode(records, number * size, out, first + number * stride)
+                });
             } else {
-                fits.for_each(|(number, fits)| *fits &= strip.check_constants(records, number * size));
+                fits.for_each(|(number, fits)| {
+                    *fits &= strip.check_constants(records, number * size)
+                });
             }
         }
         for group in &self.groups {
-            let Group { offset, code_offset, earlier, .. } = *group;
+            let Group {
+                offset,
+                code_offset,
+                earlier,
+                ..
+            } = *group;
             for (number, fits) in fits.iter_mut().enumerate() {
                 let codes = group.word(get(records, number * size + offset));
                 let word = get_mut(out, first + number * stride + code_offset);
@@ -123,7 +139,9 @@ impl Columns {
         for &strip in &self.strips {
             let starts = starts.iter().enumerate();
             if strip.has_digits() {
-                starts.for_each(|(number, &start)| strip.decode(packed, start, records, number * size));
+                starts.for_each(|(number, &start)| {
+                    strip.decode(packed, start, records, number * size)
+                });
             } else {
                 starts.for_each(|(number, _)| strip.put_constants(records, number * size));
             }

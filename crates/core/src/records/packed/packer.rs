@@ -109,7 +109,7 @@ impl Packer {
             *cursor = Cursor::new(number, text_bytes, slot + phrases_at, text_at);
         }
         let mut fits = [FITS; BATCH_RECORDS];
-(self.columns).encode(records, &mut fits[..count], slots, head_bytes, stride);
+        (self.columns).encode(records, &mut fits[..count], slots, head_bytes, stride);
         if text_bytes > 0 {
             self.phrases.encode(texts, &mut cursors, count, slots);
         }
@@ -120,7 +120,13 @@ impl Packer {
             let mut bytes = (cursor.code_at() - slot).min(most_bytes);
             copy_at_least(out, &slots[slot..], bytes);
             if *fits != FITS || bytes == most_bytes {
-                bytes = mend(&self.columns, self.packed.0, (records, number * record_size), out, bytes);
+                bytes = mend(
+                    &self.columns,
+                    self.packed.0,
+                    (records, number * record_size),
+                    out,
+                    bytes,
+                );
             }
             out[0] = (bytes - head_bytes) as u8;
             filled += bytes;
@@ -172,9 +178,11 @@ impl Packer {
             self.phrases.decode(codes, &mut cursors, count, texts);
         }
         // What is written past the end of a stretch or a key is put right by what is written later.
-        for number in 0..count {
+        for (number, start) in starts[..count].iter().enumerate() {
             let (at, mut text_at) = (number * record_size, number * text_stride);
-            let key = |records: &mut Sheet| copy(records, at + key_offset, codes, starts[number] - key_size, key_size);
+            let key = |records: &mut Sheet| {
+                copy(records, at + key_offset, codes, start - key_size, key_size)
+            };
             let (before, after) = self.stretches.split_at(self.stretches_before_key);
             let mut scatter = |stretches: &[Range<usize>], records: &mut Sheet| {
                 for stretch in stretches {
@@ -209,7 +217,13 @@ impl Packer {
 /// Adds its patches to the packed record that has the first `bytes` of `out`, and returns its size. If that would
 /// save nothing, its code becomes the record as it is, which lies `at` some place in `records`.
 #[inline(never)]
-fn mend(columns: &Columns, fixed: Fixed, (records, at): (&Sheet, usize), out: &mut [u8], mut bytes: usize) -> usize {
+fn mend(
+    columns: &Columns,
+    fixed: Fixed,
+    (records, at): (&Sheet, usize),
+    out: &mut [u8],
+    mut bytes: usize,
+) -> usize {
     let (record, most_bytes) = (&records[at..][..fixed.record_size], 1 + fixed.record_size);
     if bytes < most_bytes {
         columns.misfits(records, at, |offset| {

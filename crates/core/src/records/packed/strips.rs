@@ -142,7 +142,10 @@ impl Strip {
     /// The same, sooner, if it has no digits.
     #[inline(always)]
     pub fn check_constants(&self, records: &Sheet, at: usize) -> u16 {
-        self.compare(self.first, u8x16::from_array(*get(records, at + self.offset)))
+        self.compare(
+            self.first,
+            u8x16::from_array(*get(records, at + self.offset)),
+        )
     }
 
     /// The offsets of the bytes that need patches, in the record at `at` in `records`.
@@ -158,7 +161,11 @@ impl Strip {
     pub fn decode(&self, packed: &Sheet, code_at: usize, records: &mut Sheet, at: usize) {
         let pairs: u8x16 = cast([*get::<8>(packed, code_at + self.code_offset), [0; 8]]);
         let seconds: u8x16 = cast(cast::<_, u16x8>(pairs) >> 4_u32);
-        self.put(self.symbols(u8x16::interleave_low(pairs, seconds) & self.mask), records, at);
+        self.put(
+            self.symbols(u8x16::interleave_low(pairs, seconds) & self.mask),
+            records,
+            at,
+        );
     }
 
     /// The same, sooner, if it has no digits.
