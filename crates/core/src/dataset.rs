@@ -3,6 +3,9 @@
 //! A result and an Iceberg table's snapshot each resolve to a [`Dataset`], so a reader needs to know neither kind of
 //! manifest. A dataset may be a page of the whole, with only the files that can hold some range of keys.
 
+mod bounds;
+
+pub use self::bounds::KeyBounds;
 use crate::form::Form;
 use crate::formats::manifest::{File, Manifest};
 use crate::input::InputFile;

@@ -115,23 +115,14 @@ impl<W: Write + Send> Encoder<W> {
     }
 }
 
-/// What must stand before and after the bytes in `range` of a joined file of `table`, which are whole pieces, for them
-/// to be a file. `tail` is what follows the last piece of that file.
-pub fn around_pieces(table: &Table, range: Range<u64>, tail: Tail) -> Result<[Vec<u8>; 2], Error> {
-    let (head, footer) = match table.output {
-        Format::Parquet => {
-            let footer = parquet::footer_of(&[(tail, range.clone())])?;
-            (b"PAR1".to_vec(), footer)
-        }
-        _ => (text::head(table)?, Vec::new()),
-    };
-    Ok([if range.start == 0 { Vec::new() } else { head }, footer])
+/// What must stand before later pieces of a joined file of text, for them to be a file of `table`.
+pub fn head_of_pieces(table: &Table) -> Result<Vec<u8>, Error> {
+    Ok(text::head(table)?)
 }
 
 /// The indexes and the footer of the Parquet file that is joined from the pieces with these `tails`.
 pub fn joined_footer(tails: Vec<Tail>) -> Result<Vec<u8>, Error> {
-    let sources = Vec::from_iter(tails.into_iter().map(|it| (it, 0..u64::MAX)));
-    parquet::footer_of(&sources)
+    parquet::footer_of(&tails)
 }
 
 /// What follows the last row group of a Parquet file.

@@ -5,7 +5,7 @@
 //!   what lies between them into [rows](skysort_core::records::Row).
 //! - A [`Converter`] gives a row the form that the result has, and an [`Encoder`] writes a file.
 //!   A [`Compressor`] compresses one as a whole, whatever it holds.
-//! - [`write_clicks`] makes test data, and [`print()`] shows a result as text.
+//! - [`write_clicks`] makes test data, and [`printers`] show a result as text.
 
 mod census;
 mod compressor;
@@ -30,7 +30,7 @@ mod types;
 pub use census::doubt_about;
 pub use compressor::Compressor;
 pub use decoder::{Decoder, align};
-pub use encoder::{Converter, Encoder, Tail, around_pieces, joined_footer};
+pub use encoder::{Converter, Encoder, Tail, head_of_pieces, joined_footer};
 pub use error::Error;
 pub use generate::{clicks_profile, clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer, infer_empty, infer_in};
@@ -38,12 +38,13 @@ pub use io::{File, Rows};
 pub use listing::Listing;
 pub use parquet::folders::folder_type;
 pub use parquet::{
-    Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, column_type, columns,
-    decimal_storage, key_columns, merge_files, merge_profiles, named_as_partition, target,
+    BlockChecksums, Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, Sought,
+    Source, column_type, columns, decimal_storage, key_columns, merge_files, merge_profiles,
+    named_as_partition, target,
 };
 pub use partitions::expected_partitions;
-pub use print::keyed::{KeyedLine, keyed_lines, stretches};
-pub use print::{Reader, print};
+pub use print::keyed::{KeyedLine, TableFile};
+pub use print::{Printer, Reader, printers};
 pub use text::Duplicates;
 pub use transform::Pruner;
 

@@ -2,6 +2,7 @@
 
 mod json;
 pub(crate) mod keyed;
+mod text;
 mod times;
 mod values;
 
@@ -9,45 +10,42 @@ use std::io::{self, BufReader, Read, Write};
 use std::sync::Arc;
 
 use serde_json::Value;
-use skysort_core::records::Row;
+use skysort_core::dataset::KeyBounds;
 use skysort_core::table::{Column, Format, KeyType, Table, find_columns};
 
-use crate::{Decoder, Error, File, Rows};
+use self::json::Json;
+use crate::parquet::Lookup;
+use crate::{Error, File, Source};
 
 /// Enough to decode whatever a worker can have encoded. It is a limit, and little of it is used.
 const DECODER_BYTES: u64 = 4 << 30;
 /// How much is read, and how many rows are gathered, at a time.
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// Writes a line for each row of `file` whose key `is_wanted`, with no header. Text keeps its
+/// Writes some consecutive lines. It needs nothing of the others, so each can have a thread.
+pub type Printer = Box<dyn FnOnce(&mut dyn Write) -> Result<(), Error> + Send>;
+
+/// What writes a line for each row of `file` whose key is within `bounds`, in order and with no header. Text keeps its
 /// bytes, and Parquet becomes JSON Lines. The file is one of the `result`, whose columns are `schema`.
-pub fn print(
+pub fn printers(
     result: &Table,
     schema: &[Column],
-    file: &Arc<dyn File>,
-    is_wanted: impl Fn(&[u8]) -> bool,
-    out: &mut impl Write,
-) -> Result<(), Error> {
+    file: Arc<dyn Source>,
+    bounds: KeyBounds,
+) -> Result<Vec<Printer>, Error> {
     if result.format != Format::Parquet {
-        return for_each_row(result, file, |row| {
-            if is_wanted(row.key) {
-                out.write_all(row.payload)?;
-                out.write_all(b"\n")?;
-            }
-            Ok(())
-        });
+        let (table, file) = (result.clone(), file as Arc<dyn File>);
+        return Ok(vec![Box::new(move |out| {
+            text::print(&table, &file, &bounds, out)
+        })]);
     }
-    let mut selection = Vec::new();
-    for_each_row(result, file, |row| {
-        selection.push(is_wanted(row.key));
-        Ok(())
-    })?;
-    json::print(
-        file,
-        selection,
-        &folder_values(result, schema, file.name()),
-        out,
-    )
+    let of_folders = folder_values(result, schema, file.name());
+    let json = Arc::new(Json::new(Lookup::new(result, file, &bounds)?, of_folders)?);
+    let printer = |group| {
+        let json = Arc::clone(&json);
+        Box::new(move |out: &mut dyn Write| json.print(group, out)) as Printer
+    };
+    Ok(json.lookup.groups().into_iter().map(printer).collect())
 }
 
 /// The name and the JSON of each column that the folders of the file called `name` give.
@@ -65,22 +63,6 @@ fn folder_values(result: &Table, schema: &[Column], name: &str) -> Vec<(String, 
         let literal = (value.as_ref().filter(|_| is_literal)).and_then(|it| it.parse().ok());
         Some((column.name.clone(), literal.unwrap_or(value.into())))
     }))
-}
-
-fn for_each_row(
-    table: &Table,
-    file: &Arc<dyn File>,
-    mut take: impl FnMut(Row<'_>) -> io::Result<()>,
-) -> Result<(), Error> {
-    let mut deliver = |chunk: &mut Vec<u8>| {
-        Row::all(chunk).try_for_each(&mut take)?;
-        chunk.clear();
-        Ok(())
-    };
-    let mut rows = Rows::new(CHUNK_BYTES, &mut deliver);
-    let mut decoder = Decoder::new(table, DECODER_BYTES);
-    decoder.decode(file, 0..file.bytes(), &mut Reader::at(file, 0), &mut rows)?;
-    Ok(rows.flush()?)
 }
 
 /// A file from some offset on.

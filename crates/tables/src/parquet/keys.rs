@@ -310,7 +310,7 @@ impl KeyColumn {
 }
 
 /// Whether `key_type` orders `field` as Parquet does. Booleans are in that order as text too.
-fn has_own_order(field: &Type, key_type: KeyType) -> bool {
+pub(super) fn has_own_order(field: &Type, key_type: KeyType) -> bool {
     let is_boolean = physical(field) == Some(Physical::BOOLEAN);
     natural_type(Meaning::of(field)) == Some(key_type) || is_boolean && key_type == KeyType::Text
 }

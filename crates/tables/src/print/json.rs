@@ -1,84 +1,137 @@
 //! Parquet as JSON Lines.
 
-use std::io::{BufReader, Write};
+use std::io::Write;
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray};
-use arrow_json::writer::{LineDelimited, WriterBuilder};
-use arrow_schema::{ArrowError, DataType, Field, FieldRef, Schema};
-use bytes::Bytes;
+use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, StructArray};
+use arrow_json::writer::{EncoderOptions, make_encoder};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef, Schema, SchemaRef};
 use parquet::arrow::arrow_reader::{
-    ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
+    ParquetRecordBatchReaderBuilder, RowSelection, RowSelectionPolicy,
 };
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, LogicalType, Repetition, Type as Physical};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::ParquetMetaDataReader;
-use parquet::file::reader::{ChunkReader, Length};
-use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+use parquet::file::metadata::page_index::PageIndexBuilder;
+use parquet::file::metadata::{FileMetaData, ParquetMetaDataBuilder};
+use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 use serde_json::Value;
 
-use super::Reader;
 use super::values::{Encoders, INT96_ID, INTERVAL_ID, TEXT};
-use crate::{Calendar, Error, File};
+use crate::parquet::{Lookup, Stretch};
+use crate::{Calendar, Error};
 
-/// Few enough that the largest rows fit in memory.
-const BATCH_ROWS: usize = 256;
+/// A batch has about so many bytes. A dictionary hides the size of its rows, so it has few rows in any case.
+const BATCH_BYTES: i64 = 1 << 20;
+const MOST_BATCH_ROWS: i64 = 256;
+/// So much text stays in the cache until it is written.
+const TEXT_BYTES: usize = 64 << 10;
 
-/// Writes an object for each row of `file` that the `selection` has true for. It ends with those
-/// columns `of_folders` that the file lacks.
-pub(super) fn print(
-    file: &Arc<dyn File>,
-    selection: Vec<bool>,
-    of_folders: &[(String, Value)],
-    out: &mut impl Write,
-) -> Result<(), Error> {
-    write(file, selection, of_folders, out).map_err(|error| match error {
+/// Writes an object for each wanted row of one sorted file.
+pub(super) struct Json {
+    pub lookup: Lookup,
+    /// The columns that the library is told the file has, and the arrays that it must make of them.
+    columns: SchemaDescPtr,
+    arrays: SchemaRef,
+    calendars: [Calendar; 3],
+    /// Each object ends with those of these columns that the file lacks.
+    of_folders: Vec<(String, Value)>,
+}
+
+impl Json {
+    pub fn new(lookup: Lookup, of_folders: Vec<(String, Value)>) -> Result<Self, Error> {
+        let file = lookup.footer.file_metadata();
+        let schemas = || {
+            let schema = readable(&file.schema_descr().root_schema_ptr())?;
+            let checked = parquet_to_arrow_schema(&SchemaDescriptor::new(schema.clone()), None)?;
+            let fields = Vec::from_iter(checked.fields().iter().map(with_unchecked_text));
+            Ok((
+                SchemaDescriptor::new(without_text(&schema)?),
+                Schema::new(fields),
+            ))
+        };
+        let (columns, arrays) = schemas().map_err(|error| failure(&lookup, error))?;
+        Ok(Self {
+            columns: columns.into(),
+            arrays: arrays.into(),
+            calendars: Calendar::of_file(file.key_value_metadata().map_or(&[], |it| it)),
+            of_folders,
+            lookup,
+        })
+    }
+
+    /// Writes the wanted rows of the row group with this number.
+    pub fn print(&self, group: usize, out: &mut dyn Write) -> Result<(), Error> {
+        let Some(stretch) = self.lookup.stretch(group)? else {
+            return Ok(());
+        };
+        self.write(stretch, out)
+            .map_err(|error| failure(&self.lookup, error))
+    }
+
+    fn write(&self, stretch: Stretch<'_>, out: &mut dyn Write) -> Result<(), ArrowError> {
+        let encoders = Arc::new(Encoders {
+            calendars: self.calendars.clone(),
+            fault: Arc::default(),
+        });
+        let options = EncoderOptions::default()
+            .with_explicit_nulls(true)
+            .with_encoder_factory(encoders.clone());
+        let mut text = Vec::new();
+        for batch in self.batches(stretch)? {
+            let batch = self.of_folders.iter().try_fold(batch?, with_column)?;
+            let (count, rows) = (batch.num_rows(), StructArray::from(batch));
+            let field = Arc::new(Field::new_struct("", rows.fields().clone(), false));
+            let mut encoder = make_encoder(&field, &rows, &options)?;
+            for row in 0..count {
+                encoder.encode(row, &mut text);
+                text.push(b'\n');
+                if text.len() >= TEXT_BYTES || row + 1 == count {
+                    if let Some(why) = encoders.fault.get() {
+                        return Err(ArrowError::JsonError(why.clone()));
+                    }
+                    out.write_all(&text)?;
+                    text.clear();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the library read the rows of `stretch`, as if its row group were all of the file.
+    fn batches(&self, stretch: Stretch<'_>) -> Result<ParquetRecordBatchReader, ParquetError> {
+        let (leaves, all_rows) = (stretch.offsets.len(), stretch.group.num_rows());
+        let batch_rows = BATCH_BYTES / (stretch.group.total_byte_size() / all_rows).max(1);
+        let mut index = PageIndexBuilder::new(1, leaves);
+        index.try_allocate_offset_indexes(1, leaves)?;
+        for (leaf, offsets) in stretch.offsets.into_iter().enumerate() {
+            offsets.map_or(Ok(()), |it| index.try_put_offset_index(it, 0, leaf))?;
+        }
+        let file = FileMetaData::new(1, all_rows, None, None, self.columns.clone(), None);
+        let footer = ParquetMetaDataBuilder::new(file)
+            .add_row_group(stretch.group.clone())
+            .set_page_index(Some(Arc::new(index.build())));
+        let options = ArrowReaderOptions::new().with_schema(self.arrays.clone());
+        let footer = ArrowReaderMetadata::try_new(footer.build().into(), options)?;
+        let rows =
+            RowSelection::from_consecutive_ranges([stretch.rows].into_iter(), all_rows as usize);
+        ParquetRecordBatchReaderBuilder::new_with_metadata(stretch.pages, footer)
+            .with_row_selection(rows)
+            .with_row_selection_policy(RowSelectionPolicy::Selectors)
+            .with_batch_size(batch_rows.clamp(1, MOST_BATCH_ROWS) as usize)
+            .build()
+    }
+}
+
+fn failure(lookup: &Lookup, error: ArrowError) -> Error {
+    match error {
         ArrowError::IoError(_, error) => Error::Io(error),
         other => Error::Input(format!(
             "{} cannot be written as JSON: {other}",
-            file.name()
+            lookup.file.name()
         )),
-    })
-}
-
-fn write(
-    file: &Arc<dyn File>,
-    selection: Vec<bool>,
-    of_folders: &[(String, Value)],
-    out: &mut impl Write,
-) -> Result<(), ArrowError> {
-    let chunks = Chunks(Arc::clone(file));
-    let footer = ParquetMetaDataReader::new().parse_and_finish(&chunks)?;
-    let schema = readable(&footer.file_metadata().schema_descr().root_schema_ptr())?;
-    let checked = parquet_to_arrow_schema(&SchemaDescriptor::new(schema.clone()), None)?;
-    let fields = Vec::from_iter(checked.fields().iter().map(with_unchecked_text));
-    let options = ArrowReaderOptions::new()
-        .with_parquet_schema(Arc::new(SchemaDescriptor::new(without_text(&schema)?)))
-        .with_schema(Schema::new(fields).into());
-    let batches = ParquetRecordBatchReaderBuilder::try_new_with_options(chunks, options)?
-        .with_row_selection(RowSelection::from_filters(&[BooleanArray::from(selection)]))
-        .with_batch_size(BATCH_ROWS)
-        .build()?;
-    let notes = footer.file_metadata().key_value_metadata();
-    let calendars = Calendar::of_file(notes.map_or(&[], |it| it));
-    let encoders = Arc::new(Encoders {
-        calendars,
-        fault: Arc::default(),
-    });
-    let mut writer = WriterBuilder::new()
-        .with_explicit_nulls(true)
-        .with_encoder_factory(encoders.clone())
-        .build::<_, LineDelimited>(Vec::new());
-    for batch in batches {
-        writer.write(&of_folders.iter().try_fold(batch?, with_column)?)?;
-        if let Some(why) = encoders.fault.get() {
-            return Err(ArrowError::JsonError(why.clone()));
-        }
-        out.write_all(writer.get_ref())?;
-        writer.get_mut().clear();
     }
-    Ok(())
 }
 
 /// `batch` with the column `name`. If that is new, each row has `value` in it.
@@ -186,25 +239,4 @@ fn marked(name: &str, repetition: Repetition, id: i32) -> Result<Type, ParquetEr
         .with_length(12)
         .with_id(Some(id))
         .build()
-}
-
-/// A file as the Parquet reader takes it.
-struct Chunks(Arc<dyn File>);
-
-impl Length for Chunks {
-    fn len(&self) -> u64 {
-        self.0.bytes()
-    }
-}
-
-impl ChunkReader for Chunks {
-    type T = BufReader<Reader>;
-
-    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        Ok(Reader::at(&self.0, start))
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        Ok(self.0.read(start..start + length as u64)?)
-    }
 }

@@ -1,47 +1,73 @@
 //! The rows of a table's file as JSON, each with its key, so that several files can be merged.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use skysort_core::dataset::KeyBounds;
 use skysort_core::records::Row;
-use skysort_core::table::{FileProfile, Table};
+use skysort_core::table::{Compression, FileProfile, Table};
 
-use super::{CHUNK_BYTES, DECODER_BYTES, json};
-use crate::{Converter, Decoder, Encoder, Error, File, Rows, align, merge_files};
+use super::json::Json;
+use super::{CHUNK_BYTES, DECODER_BYTES, Reader};
+use crate::parquet::Lookup;
+use crate::{Converter, Decoder, Encoder, Error, File, Rows, Source, merge_files};
 
 /// A row's key, and its line of JSON with the end of that line.
-pub type KeyedLine = (Vec<u8>, Bytes);
+pub type KeyedLine = (Bytes, Bytes);
 
-/// The ranges of `file` that can be read by themselves. They cover it.
-pub fn stretches(table: &Table, file: &Arc<dyn File>) -> Result<Vec<Range<u64>>, Error> {
-    let (mut ranges, mut start) = (Vec::new(), 0);
-    while start < file.bytes() {
-        let end = align(table, file, start + 1)?;
-        ranges.push(start..end);
-        start = end;
-    }
-    Ok(ranges)
+/// A file of an Iceberg table, and the keys that are wanted of it. It need not be sorted.
+pub struct TableFile {
+    table: Arc<Table>,
+    bounds: KeyBounds,
+    lookup: Lookup,
 }
 
-/// The rows in a stretch of `file` whose keys are `wanted`, which is asked about each key in turn. The file may be
-/// older than its table's columns, so the rows take the way of a sort's, which gives them the present names and types.
-pub fn keyed_lines(
+impl TableFile {
+    /// Reads the footer of `file`.
+    pub fn open(
+        table: Arc<Table>,
+        file: Arc<dyn Source>,
+        bounds: KeyBounds,
+    ) -> Result<Self, Error> {
+        let lookup = Lookup::new(&table, file, &bounds)?;
+        Ok(Self {
+            table,
+            bounds,
+            lookup,
+        })
+    }
+
+    /// The numbers of the row groups that can have a wanted row.
+    pub fn groups(&self) -> Vec<usize> {
+        self.lookup.groups()
+    }
+
+    /// The wanted rows of the row group with this number.
+    pub fn lines(&self, group: usize) -> Result<Vec<KeyedLine>, Error> {
+        match self.lookup.stretch(group)? {
+            Some(rows) => keyed_lines(&self.table, &self.lookup.excerpt(&rows)?, &self.bounds),
+            None => Ok(Vec::new()),
+        }
+    }
+}
+
+/// The rows of `file` that are within `bounds`. The file may be older than its table's columns, so the rows take the way
+/// of a sort's, which gives them the present names and types.
+fn keyed_lines(
     table: &Table,
-    (file, stretch): (&Arc<dyn File>, Range<u64>),
-    mut wanted: impl FnMut(&[u8]) -> bool,
+    file: &Arc<dyn File>,
+    bounds: &KeyBounds,
 ) -> Result<Vec<KeyedLine>, Error> {
     let mut kept = Vec::new();
     let mut deliver = |chunk: &mut Vec<u8>| {
-        let rows = Row::all(chunk).filter(|it| wanted(it.key));
-        kept.extend(rows.map(|it| (it.key.to_vec(), it.payload.to_vec())));
+        let rows = Row::all(chunk).filter(|it| bounds.are_open() || bounds.contain(it.key));
+        rows.for_each(|it| it.write(&mut kept));
         chunk.clear();
         Ok(())
     };
     let mut rows = Rows::new(CHUNK_BYTES, &mut deliver);
     let mut decoder = Decoder::new(table, DECODER_BYTES);
-    let body = file.read(stretch.clone())?;
-    decoder.decode(file, stretch, &mut &body[..], &mut rows)?;
+    decoder.decode(file, 0..file.bytes(), &mut Reader::at(file, 0), &mut rows)?;
     rows.flush()?;
     let Some(profile) = decoder.take_profile().filter(|_| !kept.is_empty()) else {
         return Ok(Vec::new());
@@ -53,18 +79,27 @@ pub fn keyed_lines(
     };
     let (_, profile) = merge_files(table, vec![own])?;
     let mut converter = Converter::new(table, Some(&profile))?;
-    let mut encoder = Encoder::new(table, Some(&profile), DECODER_BYTES, Vec::new())?;
-    let mut keys = Vec::new();
-    for (key, payload) in kept {
-        encoder.push(converter.convert(&payload)?.unwrap_or(&payload))?;
-        keys.push(key);
+    let mut plain = table.clone();
+    plain.compression = Compression::None;
+    let mut encoder = Encoder::new(&plain, Some(&profile), DECODER_BYTES, Vec::new())?;
+    let kept = Bytes::from(kept);
+    for row in Row::all(&kept) {
+        encoder.push(converter.convert(row.payload)?.unwrap_or(row.payload))?;
     }
-    let converted: Arc<dyn File> = Arc::new((name, Bytes::from(encoder.finish()?)));
+    let converted = Arc::new((name, Bytes::from(encoder.finish()?)));
+    let json = Json::new(
+        Lookup::new(table, converted, &KeyBounds::default())?,
+        Vec::new(),
+    )?;
     let mut text = Vec::new();
-    json::print(&converted, vec![true; keys.len()], &[], &mut text)?;
-    let text = Bytes::from(text);
-    let lines = text.split_inclusive(|&it| it == b'\n');
-    Ok(Vec::from_iter(
-        keys.into_iter().zip(lines.map(|it| text.slice_ref(it))),
-    ))
+    for group in json.lookup.groups() {
+        json.print(group, &mut text)?;
+    }
+    let (text, mut start) = (Bytes::from(text), 0);
+    let lines = memchr::memchr_iter(b'\n', &text)
+        .map(|end| text.slice(std::mem::replace(&mut start, end + 1)..=end));
+    Ok(Row::all(&kept)
+        .map(|it| kept.slice_ref(it.key))
+        .zip(lines)
+        .collect())
 }

@@ -22,7 +22,9 @@ fn lines(by: &str, input: Bytes) -> String {
     let table = table_of(&request(by), &input).unwrap().of_result();
     let result = Arc::new(named(0, &JOB.sort(by, &input).unwrap()));
     let mut out = Vec::new();
-    skysort_tables::print(&table, &[], &(result as _), |_| true, &mut out).unwrap();
+    for print in skysort_tables::printers(&table, &[], result, Default::default()).unwrap() {
+        print(&mut out).unwrap();
+    }
     String::from_utf8(out).unwrap()
 }
 

@@ -15,13 +15,6 @@ use crate::error::Result;
 /// Up to so many files are looked up one by one, which is less traffic than a page of a listing.
 const MOST_LOOKED_UP: usize = 200;
 
-impl KeyBounds {
-    /// Leaves in `dataset` only the files that can hold such a key.
-    pub fn narrow(&self, dataset: &mut Dataset) {
-        dataset.retain(|it| self.overlap(&it.first_key, &it.last_key));
-    }
-}
-
 impl Output {
     /// The bounds that `choose` gives, and the page of the result that can hold keys within them. Its files exist, and
     /// have their sizes.

@@ -107,7 +107,7 @@ pub(super) async fn gather(
         }
         compare_bytes(&store.url(&file.pin.path), file, crc32)
     };
-    let [head, footer] = wanted.surroundings(store, table).await?;
+    let head = wanted.head(table)?;
     let begin = || {
         let mut held = Held::new(store.url(&file.pin.path));
         held.push(head.clone()).map(|()| held)
@@ -134,7 +134,6 @@ pub(super) async fn gather(
             Chunk::new(layout, bytes).append_to(&mut held, &mut evidence)?;
         }
     }
-    held.push(footer)?;
     Ok(held)
 }
 

@@ -1,13 +1,13 @@
 //! A file that is kept until it has been checked and written.
 
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 
-/// So much of a file is held in memory, and the rest on disk. Three files are held at most.
-const MEMORY_BYTES: u64 = 256 << 20;
+/// So much of a file is held in memory, and the rest on disk.
+pub(super) const MEMORY_BYTES: u64 = 256 << 20;
 
 /// The bytes of one file, in the chunks that it was read in.
 pub(super) struct Held {
@@ -79,16 +79,25 @@ impl skysort_tables::File for Held {
     }
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = Vec::new();
-        for (number, chunk) in self.ranges.iter().enumerate() {
-            let shared = chunk.start.max(range.start)..chunk.end.min(range.end);
-            if !shared.is_empty() {
-                bytes.write_all(&self.within(number, shared)?)?;
-            }
-        }
-        Ok(bytes.into())
+        let first = self.ranges.partition_point(|it| it.end <= range.start);
+        let chunks = self.ranges.iter().enumerate().skip(first);
+        let shared =
+            chunks
+                .take_while(|(_, chunk)| chunk.start < range.end)
+                .map(|(number, chunk)| {
+                    self.within(
+                        number,
+                        chunk.start.max(range.start)..chunk.end.min(range.end),
+                    )
+                });
+        Ok(match &shared.collect::<io::Result<Vec<_>>>()?[..] {
+            [whole] => whole.clone(),
+            parts => parts.concat().into(),
+        })
     }
 }
+
+impl skysort_tables::Source for Held {}
 
 #[cfg(test)]
 mod tests {

@@ -2,17 +2,12 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use skysort_core::dataset::DataFile;
-use skysort_core::formats::Damage;
+use skysort_core::dataset::{DataFile, KeyBounds};
 use skysort_core::formats::manifest::Hashed;
 use skysort_core::pieces::ListedPiece;
 use skysort_core::table::Table;
-use skysort_tables::Tail;
 
-use super::KeyBounds;
 use crate::error::{ErrorKind, Result};
-use crate::store::Store;
 
 /// A file, or some consecutive pieces of it.
 pub(super) struct Wanted {
@@ -23,7 +18,8 @@ pub(super) struct Wanted {
 }
 
 impl Wanted {
-    /// The pieces of `file` that can hold a key within `bounds`.
+    /// The pieces of `file` that can hold a key within `bounds`. Parquet has no rows without its footer, so it is wanted
+    /// whole.
     pub fn within(file: DataFile, bounds: &KeyBounds) -> Self {
         let pieces = &file.pieces;
         let is_wanted = |&at: &usize| {
@@ -34,7 +30,9 @@ impl Wanted {
         };
         let wanted = Vec::from_iter((0..pieces.len()).filter(is_wanted));
         let (range, crc32) = match (wanted.first(), wanted.last()) {
-            (Some(&first), Some(&last)) if last + 1 - first < pieces.len() => {
+            (Some(&first), Some(&last))
+                if last + 1 - first < pieces.len() && joined(pieces).bytes == file.pin.bytes =>
+            {
                 let (start, own) = (
                     joined(&pieces[..first]).bytes,
                     joined(&pieces[first..=last]),
@@ -46,30 +44,14 @@ impl Wanted {
         Self { file, range, crc32 }
     }
 
-    /// What must stand before and after its bytes, for them to be read as a file of `table`.
-    pub async fn surroundings(&self, store: &Store, table: Option<&Table>) -> Result<[Vec<u8>; 2]> {
-        let Some(table) = table.filter(|_| self.crc32.is_some()) else {
-            return Ok(Default::default());
-        };
-        let (file, pieces) = (&self.file, joined(&self.file.pieces));
-        let parse = |bytes: &[u8]| {
-            let is_sound = Some(pieces.then(Hashed::of(bytes)).crc32) == file.crc32;
-            Damage::unless(is_sound, "its footer fails its checksum")?;
-            Ok(Bytes::copy_from_slice(bytes))
-        };
-        let tail = Tail {
-            bytes: match pieces.bytes < file.pin.bytes {
-                true => {
-                    store
-                        .fetch(&file.pin.path, pieces.bytes..file.pin.bytes, parse)
-                        .await?
-                }
-                false => Bytes::new(),
-            },
-            file_bytes: file.pin.bytes,
-        };
-        skysort_tables::around_pieces(table, self.range.clone(), tail)
-            .map_err(|it| ErrorKind::Output.error(it))
+    /// What must stand before its bytes, for them to be read as a file of `table`.
+    pub fn head(&self, table: Option<&Table>) -> Result<Vec<u8>> {
+        match table.filter(|_| self.range.start > 0) {
+            Some(table) => {
+                skysort_tables::head_of_pieces(table).map_err(|it| ErrorKind::Output.error(it))
+            }
+            None => Ok(Vec::new()),
+        }
     }
 }
 

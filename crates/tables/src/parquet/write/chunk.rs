@@ -12,6 +12,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, OffsetIndexBuilder, PageEncod
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
+use skysort_core::formats::manifest::Hashed;
 
 use super::codec::{Codec, Search};
 use super::dictionary::Dictionary;
@@ -35,6 +36,7 @@ pub(super) struct Tools {
 struct Finished {
     /// With its header.
     bytes: Bytes,
+    hashed: Hashed,
     plain_bytes: usize,
     kind: (PageType, Encoding),
     rows: usize,
@@ -150,21 +152,23 @@ impl Chunk {
         let written = SerializedPageWriter::new(&mut sink)
             .write_page(CompressedPage::new(page, plain_bytes))?;
         self.bytes += written.compressed_size;
+        let bytes = sink.into_inner()?;
         Ok(Finished {
-            bytes: sink.into_inner()?.into(),
+            hashed: Hashed::of(&bytes),
+            bytes: bytes.into(),
             plain_bytes: written.uncompressed_size,
             kind,
             rows,
         })
     }
 
-    /// Writes the chunk, which has `rows`, as the next of `group`.
+    /// Writes the chunk, which has `rows`, as the next of `group`. Gives the checksum of each page.
     pub fn write<W: Write + Send>(
         mut self,
         rows: usize,
         tools: &mut Tools,
         group: &mut SerializedRowGroupWriter<'_, W>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Hashed>> {
         self.end_dictionary(tools)?;
         let (mut offsets, mut offset) = (OffsetIndexBuilder::new(), 0);
         for page in &self.pages {
@@ -182,10 +186,12 @@ impl Chunk {
             column_index: self.bounds.column_index()?,
             offset_index: Some(offsets.build()),
         };
+        let hashed = self.pages.iter().map(|page| page.hashed).collect();
         group.append_column(
             &Joined(self.pages.into_iter().map(|page| page.bytes).collect()),
             summary,
-        )
+        )?;
+        Ok(hashed)
     }
 
     /// Its offsets are from the start of the chunk.

@@ -4,7 +4,6 @@
 //! each column chunk, and so works out the new offsets itself.
 
 use std::io::{self, Write};
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,24 +17,27 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::writer::SerializedFileWriter;
 
 use super::sink::Sink;
-use super::{close, failure};
+use super::{BlockChecksums, MAGIC_BYTES, Sought, close, failure};
 use crate::parquet::schema::CREATED_BY;
 use crate::{Error, Tail};
 
-/// The indexes and the footer of a file that has some row groups of the `sources`, end to end. Each source
-/// is the tail of a file of one result, and the range in which its row groups must start. There is at least one.
-pub(crate) fn footer_of(sources: &[(Tail, Range<u64>)]) -> std::result::Result<Vec<u8>, Error> {
-    write(sources).map_err(failure)
+/// The indexes, the checksums and the footer of a file that has the row groups of several files of one result, end
+/// to end. They have these `tails`, and there is at least one.
+pub(crate) fn footer_of(tails: &[Tail]) -> std::result::Result<Vec<u8>, Error> {
+    write(tails).map_err(failure)
 }
 
-fn write(sources: &[(Tail, Range<u64>)]) -> Result<Vec<u8>> {
-    let mut file = begin(&parse(&sources[0].0)?)?;
-    for (tail, range) in sources {
+fn write(tails: &[Tail]) -> Result<Vec<u8>> {
+    let mut file = begin(&parse(&tails[0])?)?;
+    for tail in tails {
+        let Ok(Sought::Found(checksums)) = BlockChecksums::seek(&tail.bytes, tail.file_bytes, None)
+        else {
+            return Err(io::Error::other("a piece has no checksums of its pages").into());
+        };
+        let body = MAGIC_BYTES..tail.file_bytes - tail.bytes.len() as u64;
+        file.inner_mut().blocks.extend(checksums.within(body));
         let source = parse(tail)?;
         for (number, group) in source.row_groups().iter().enumerate() {
-            if !range.contains(&group.column(0).byte_range().0) {
-                continue;
-            }
             let (mut writer, indexes) = (
                 file.next_row_group()?,
                 source.page_index_for_row_group(number),

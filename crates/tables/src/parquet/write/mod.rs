@@ -4,6 +4,7 @@
 //! encoded and compressed at once, so a row group is held only in its stored size. The library
 //! writes the headers, the indexes and the footer.
 
+mod checksums;
 mod chunk;
 mod codec;
 mod dictionary;
@@ -22,6 +23,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use skysort_core::table::{Profile, Table};
 
+pub use self::checksums::{BlockChecksums, Sought};
 use self::chunk::{Chunk, Tools};
 use self::codec::Codec;
 pub(crate) use self::joined::footer_of;
@@ -53,7 +55,7 @@ const MIN_PAGE_BYTES: usize = 1 << 10;
 /// written, and for each page: in the indexes, and besides its bytes while it waits.
 const LEAF_BYTES: u64 = 3 << 10;
 const CHUNK_BYTES: u64 = 1 << 10;
-const INDEXED_PAGE_BYTES: u64 = 80;
+const INDEXED_PAGE_BYTES: u64 = 100;
 const WAITING_PAGE_BYTES: u64 = 160;
 
 /// A batch stays in the second-level cache while each column passes over it.
@@ -184,7 +186,7 @@ impl<W: Write + Send> Encoder<W> {
     }
 
     fn end_group(&mut self) -> Result<()> {
-        let mut group = self.file.next_row_group()?;
+        let (mut group, mut blocks) = (self.file.next_row_group()?, Vec::new());
         for ((page, chunk), leaf) in self
             .columns
             .iter_mut()
@@ -195,15 +197,18 @@ impl<W: Write + Send> Encoder<W> {
                 page.clear(self.page_bytes);
             }
             let chunk = std::mem::replace(chunk, Chunk::new(leaf.clone()));
-            chunk.write(self.group_rows, &mut self.tools, &mut group)?;
+            blocks.extend(chunk.write(self.group_rows, &mut self.tools, &mut group)?);
         }
         self.group_rows = 0;
-        group.close().map(drop)
+        group.close()?;
+        self.file.inner_mut().blocks.extend(blocks);
+        Ok(())
     }
 }
 
-/// Writes the indexes and the footer of `file`.
+/// Writes the indexes, the checksums and the footer of `file`.
 fn close<W: Write + Send>(mut file: SerializedFileWriter<Sink<W>>) -> Result<W> {
+    file.flush()?;
     file.inner_mut().hold();
     let leaves = file.schema_descr().num_columns();
     let unbounded = footer::partly_bounded(file.flushed_row_groups());

@@ -8,21 +8,33 @@ use std::io::{self, Write};
 
 use parquet::errors::Result;
 use parquet::file::FOOTER_SIZE;
+use skysort_core::formats::manifest::Hashed;
 
+use super::checksums::{self, footer_bytes};
 use super::footer::drop_bounds;
+use crate::parquet::schema::MAGIC;
+
+/// One checksum covers so much of the page indexes.
+const INDEX_BLOCK_BYTES: usize = 16 << 10;
 
 /// A column order in Thrift's compact form: a union whose first field, an empty struct, is set.
 const TYPE_DEFINED_ORDER: [u8; 3] = [0x1c, 0, 0];
 
 pub(super) struct Sink<W> {
     out: W,
+    /// The [blocks](checksums) up to the end of the last row group.
+    pub blocks: Vec<Hashed>,
     /// What has been written since the last row group, once that is known to be the last.
     end: Option<Vec<u8>>,
 }
 
 impl<W: Write> Sink<W> {
     pub fn new(out: W) -> Self {
-        Self { out, end: None }
+        Self {
+            out,
+            blocks: vec![Hashed::of(MAGIC)],
+            end: None,
+        }
     }
 
     pub fn out(&mut self) -> &mut W {
@@ -51,7 +63,13 @@ impl<W: Write> Sink<W> {
             assert!(matches!(order, [0x1c | 0x2c | 0x3c, 0, 0]), "{order:?}");
             *order = TYPE_DEFINED_ORDER;
         }
-        self.out.write_all(&end)?;
+        let footer_bytes = footer_bytes(&end).expect("the library has ended the file");
+        let (indexes, footer) = end.split_at(end.len() - footer_bytes);
+        self.blocks
+            .extend(indexes.chunks(INDEX_BLOCK_BYTES).map(Hashed::of));
+        for part in [indexes, &checksums::encode(&self.blocks), footer] {
+            self.out.write_all(part)?;
+        }
         Ok(self.out)
     }
 }
