@@ -18,11 +18,11 @@ use super::codec::{Codec, Search};
 use super::dictionary::Dictionary;
 use super::page::{Page, with_values};
 use super::statistics::Bounds;
-use crate::parquet::hybrid;
 
 /// What the columns of a file use in turn.
 pub(super) struct Tools {
     pub codec: Codec,
+    pub allows_deltas: bool,
     /// What each column's dictionary may take.
     pub dictionary_bytes: usize,
     /// What is left for those that need more.
@@ -96,28 +96,37 @@ impl Chunk {
     }
 
     /// Puts the levels and values of `page` in `tools`, and says how the values are encoded.
-    fn encode(&mut self, page: &Page, tools: &mut Tools) -> Result<Encoding> {
+    fn encode(&mut self, page: &mut Page, tools: &mut Tools) -> Result<Encoding> {
+        let (physical, is_first) = (self.column.physical_type(), self.pages.is_empty());
+        let is_trial = is_first && page.choice.begin_chunk(page.value_count);
+        if is_trial && tools.allows_deltas {
+            page.choice = page.choice.try_deltas(page, physical, &mut tools.codec)?;
+        }
+        self.dictionary.take_if(|_| page.choice.shuns_dictionary);
         tools.encoded.clear();
         page.write_levels(&mut tools.encoded);
         if let Some(dictionary) = self.dictionary.as_mut().filter(|_| page.value_count > 0) {
             let (own_bytes, indices) = (tools.dictionary_bytes, &mut tools.indices);
             let spare_bytes = tools.spare_dictionary_bytes + self.borrowed_bytes;
-            if with_values!(page, values => dictionary.encode(values, own_bytes + spare_bytes, indices))
+            let fits = with_values!(page, values => dictionary.encode(values, own_bytes + spare_bytes, indices));
+            if fits
+                && is_trial
+                && !page.choice.dictionary_pays(
+                    (page, physical),
+                    (dictionary, indices),
+                    &mut tools.codec,
+                )?
             {
+                (page.choice.shuns_dictionary, self.dictionary) = (true, None);
+            } else if fits {
                 self.borrowed_bytes = dictionary.bytes().saturating_sub(own_bytes);
                 tools.spare_dictionary_bytes = spare_bytes - self.borrowed_bytes;
-                let width = hybrid::bit_width(dictionary.len() as u32 - 1).max(1);
-                tools.encoded.push(width as u8);
-                hybrid::write(indices, width, &mut tools.encoded);
+                dictionary.write_indices(indices, &mut tools.encoded);
                 return Ok(Encoding::RLE_DICTIONARY);
             }
             self.end_dictionary(tools)?;
         }
-        match self.column.physical_type() {
-            Physical::BOOLEAN => hybrid::pack(&page.plain, 1, &mut tools.encoded),
-            _ => tools.encoded.extend_from_slice(&page.plain),
-        }
-        Ok(Encoding::PLAIN)
+        Ok(page.choice.write(page, physical, &mut tools.encoded))
     }
 
     /// Makes the dictionary the first page, if any page uses it.

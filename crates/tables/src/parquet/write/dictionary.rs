@@ -5,6 +5,8 @@ use std::hash::{BuildHasher, Hasher};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
+use crate::parquet::hybrid;
+
 /// Beyond this many entries the table leaves the cache, and indices save little.
 const MAX_ENTRIES: usize = 1 << 15;
 
@@ -97,6 +99,13 @@ impl Dictionary {
         self.table
             .insert_unique(hash_of_value, Entry { start, size, index }, rehash);
         index
+    }
+
+    /// Appends the `indices` of a page's values.
+    pub fn write_indices(&self, indices: &[u16], out: &mut Vec<u8>) {
+        let width = hybrid::bit_width(self.len() as u32 - 1).max(1);
+        out.push(width as u8);
+        hybrid::write(indices, width, out);
     }
 
     /// The plain values that have these `indices`, each once and in no order.

@@ -5,8 +5,10 @@
 //! writes the headers, the indexes and the footer.
 
 mod checksums;
+mod choice;
 mod chunk;
 mod codec;
+mod deltas;
 mod dictionary;
 mod footer;
 mod joined;
@@ -112,6 +114,8 @@ impl<W: Write + Send> Encoder<W> {
                 .collect(),
             tools: Tools {
                 codec: Codec::new(table.compression)?,
+                // Iceberg's own reader for Spark refused deltas until 2025.
+                allows_deltas: table.target.is_none(),
                 dictionary_bytes: column_bytes / 2,
                 spare_dictionary_bytes: eighth / 2,
                 encoded: Vec::new(),

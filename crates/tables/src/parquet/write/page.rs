@@ -3,6 +3,7 @@
 use parquet::basic::Type as Physical;
 use parquet::schema::types::ColumnDescriptor;
 
+use super::choice::Choice;
 use super::codec::Search;
 use crate::parquet::datum::{Entry, Leaf, append, leading_number, number_bytes};
 use crate::parquet::hybrid;
@@ -27,8 +28,9 @@ pub(super) struct Page {
     definitions: Vec<u8>,
     /// The values in their plain encoding.
     pub plain: Vec<u8>,
-    /// It lasts from one page of the column to the next.
+    /// The search and the choice last from one page of the column to the next.
     pub search: Search,
+    pub choice: Choice,
 }
 
 /// Evaluates `$body` with the plain values of `$page`. It is compiled once for each usual width, so
@@ -86,6 +88,7 @@ impl Page {
             definitions: Vec::new(),
             plain: Vec::new(),
             search: Search::default(),
+            choice: Choice::default(),
         }
     }
 
