@@ -228,7 +228,7 @@ fn the_same_rows_give_the_same_bytes() {
     assert_eq!(read(&result).num_rows(), 250_000);
     assert_eq!(
         (result.len(), crc32fast::hash(&result)),
-        (4_379_348, 4_288_609_359)
+        (2_663_209, 2_834_997_431)
     );
 }
 
