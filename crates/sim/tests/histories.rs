@@ -141,6 +141,12 @@ fn no_driver_works_beside_the_laptop_that_relieves_them() {
     assert_pass(Family::Slow, [77076]);
 }
 
+/// A driver stops a worker that it has adopted, while no session that lists that worker has been stored.
+#[test]
+fn an_adopted_worker_that_was_stopped_counts_against_the_next_drivers_limit() {
+    assert_pass(Family::Slow, [77474, 78440]);
+}
+
 #[test]
 fn drivers_in_functions_are_in_the_bill() {
     assert_all_pass(Family::RelayedBilled);

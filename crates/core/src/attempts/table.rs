@@ -286,9 +286,11 @@ impl AttemptTable {
         self.open[&ticket].is_unanswered()
     }
 
-    /// Whether the worker of `ticket` had no news when it was last checked, and writes over nothing.
-    pub fn is_dormant(&self, ticket: Ticket) -> bool {
-        (self.open.get(&ticket)).is_some_and(|it| it.missed > it.heard && !it.replace)
+    /// Whether the record of `ticket` must stay until this session has been saved again. Its worker had no news
+    /// when it was last checked, or is of a driver that may never have listed it. And it writes over nothing.
+    pub fn must_outlast_a_save(&self, ticket: Ticket) -> bool {
+        (self.open.get(&ticket))
+            .is_some_and(|it| (it.missed > it.heard || it.is_replayed) && !it.replace)
     }
 
     /// The attempts whose workers may be running.

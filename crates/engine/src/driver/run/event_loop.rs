@@ -281,7 +281,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let name = ticket.record(self.context.job);
         let made = self.invocations.get(&ticket).and_then(|it| it.made);
         let is_unsaved = made.is_some_and(|it| self.recorder.is_unsaved(it));
-        match is_unsaved || self.scheduler.table().is_dormant(ticket) {
+        match is_unsaved || self.scheduler.table().must_outlast_a_save(ticket) {
             true => self.revoked.push(name),
             false => self.delete(vec![name]),
         }

@@ -2,6 +2,9 @@
 //!
 //! A killed driver's own requests since its last save are in no record. So the writer watches
 //! them, and saves again as soon as they matter, whatever the driver is waiting for.
+//!
+//! A write that was held up can land at any time. So each save is conditional on the last, or an old one
+//! could hide from the next driver the workers that a later one lists.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +17,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::store::{Condition, Payload, Store, StoreError, Stores};
+use crate::store::{Condition, END, Payload, Store, StoreError, Stores, Written, optional};
 
 /// At about 400 bytes each, this many take 2% of a 20 Mbit/s link when they are saved every 2 s.
 pub(in crate::driver) const ATTEMPTS_PER_PAGE: usize = 256;
@@ -53,6 +56,8 @@ struct Saves {
     generation: Generation,
     id: u32,
     pages: u32,
+    /// The ETag of the session's record, as it was last seen.
+    etag: Option<String>,
     /// The entries of closed rows that are in no stored page.
     unpaged: Vec<AttemptEntry>,
     busy_since: watch::Sender<Option<Instant>>,
@@ -69,6 +74,7 @@ impl Writer {
             generation,
             id,
             pages: 0,
+            etag: None,
             unpaged: Vec::new(),
             busy_since: watch::Sender::default(),
             saved_until: watch::Sender::default(),
@@ -153,12 +159,9 @@ impl Saves {
     /// save makes up for one that fails.
     async fn save(&mut self, mut session: Session, requests: Requests) -> bool {
         let (store, durable) = (&self.store, session.ended);
-        let put = async |name: String, record: Vec<u8>| {
-            let payload = Payload {
-                durable,
-                ..record.into()
-            };
-            store.put(&name, &payload, &Condition::Any).await
+        let payload = |record: Vec<u8>| Payload {
+            durable,
+            ..record.into()
         };
         session.driver_usage.requests = requests;
         if self.unpaged.len() >= ATTEMPTS_PER_PAGE {
@@ -167,7 +170,8 @@ impl Saves {
                 page: self.unpaged.clone(),
             };
             let name = self.generation.page(self.id, self.pages);
-            if put(name, seal(&page)).await.is_err() {
+            let page = payload(seal(&page));
+            if store.put(&name, &page, &Condition::Any).await.is_err() {
                 return false;
             }
             self.unpaged.clear();
@@ -175,7 +179,25 @@ impl Saves {
         // This write is billed too.
         session.driver_usage.requests.put += 1;
         session.attempts.splice(..0, self.unpaged.iter().cloned());
-        let saved = put(self.generation.session(self.id), seal(&session)).await;
-        saved.is_ok()
+        let record = seal(&session);
+        self.replace(&record, payload(record.clone())).await.is_ok()
+    }
+
+    /// Stores the session's `record`, which `payload` holds.
+    async fn replace(&mut self, record: &[u8], payload: Payload) -> Result<(), StoreError> {
+        let name = self.generation.session(self.id);
+        loop {
+            let condition = (self.etag.clone()).map_or(Condition::Absent, Condition::Matches);
+            if let Written::Stored { etag } = self.store.write(&name, &payload, &condition).await? {
+                self.etag = Some(etag);
+                return Ok(());
+            }
+            // A try has landed unanswered, of this save or of one that was given up.
+            self.etag = self.store.head(&name).await?.map(|it| it.etag);
+            let is_this = |stored: &[u8]| Ok(stored == record);
+            if optional(self.store.fetch(&name, 0..END, is_this).await)? == Some(true) {
+                return Ok(());
+            }
+        }
     }
 }

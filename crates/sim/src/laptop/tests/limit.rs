@@ -1,8 +1,11 @@
 //! The limit on workers, where a driver takes over from one that was killed.
 
+use skysort_core::formats::sealed::unseal;
+use skysort_core::formats::session::Session;
 use skysort_core::names::PART;
 
 use super::*;
+use crate::store::Content;
 use crate::world::Faults;
 
 /// Each gives another moment, since at some the driver happens to save its session.
@@ -239,5 +242,37 @@ fn workers_that_are_frozen_as_their_run_ends_count_against_the_next_runs_limit()
             most
         });
         assert!(most <= WORKERS, "{most} workers ran at once, seed {seed}");
+    }
+}
+
+/// An older save would hide from the next driver the workers that only a newer one lists.
+#[test]
+fn a_save_that_was_held_up_never_replaces_a_later_one() {
+    for seed in 0..10 {
+        let saves = run(async {
+            let mut scenario = job(10e6).world.scenario.clone();
+            scenario.conditions.seed = seed;
+            let job = Tenant::new(&World::new(scenario), 0, true);
+            let mut faults = Faults::from(job.world.conditions());
+            (faults.store.stall, faults.store.stall_time) = (0.3, 15 * SECOND);
+            faults.store.fault_keys = ".session-".to_owned();
+            job.world.set_faults(faults);
+            Command::new(&job).sort(false).await.unwrap();
+            sleep(60 * SECOND).await;
+            let save = |event| match event {
+                Event::Stored { key, object } if key.contains(".session-") => {
+                    let Content::Bytes(bytes) = object.content else {
+                        return None;
+                    };
+                    unseal::<Session>(&bytes).ok().map(|it| it.seconds)
+                }
+                _ => None,
+            };
+            Vec::from_iter(job.log().into_iter().filter_map(save))
+        });
+        assert!(
+            saves.len() > 1 && saves.is_sorted(),
+            "{saves:?}, seed {seed}"
+        );
     }
 }
