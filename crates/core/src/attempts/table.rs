@@ -72,6 +72,8 @@ pub struct AttemptTable {
     woke_s: f32,
     /// Whether nothing would show it that its link is slow.
     is_link_unwatched: bool,
+    /// Since when it has been slow, if it is.
+    slow_since: Option<Duration>,
     uplink: Uplink,
     /// What `uplink` said at the last tick.
     link_wait: Duration,
@@ -107,6 +109,8 @@ pub struct AttemptTable {
     pub(super) missing_replies: u32,
     /// The largest allowance that a worker has used up.
     pub(super) exhausted_dollars: f64,
+    /// For how long the services have failed the present run, if they have.
+    pub outage: Option<Duration>,
     /// Which of this command's workers may have had too little memory.
     pub(crate) shortages: Shortages,
     pub(super) peers: Peers,
@@ -122,6 +126,7 @@ impl AttemptTable {
             now,
             woke_s: 0.0,
             is_link_unwatched: false,
+            slow_since: None,
             uplink: Uplink::default(),
             link_wait: Duration::ZERO,
             timeout,
@@ -142,6 +147,7 @@ impl AttemptTable {
             replies: 0,
             missing_replies: 0,
             exhausted_dollars: 0.0,
+            outage: None,
             shortages: Shortages::default(),
             peers: Peers::default(),
         }
@@ -213,7 +219,15 @@ impl AttemptTable {
         self.is_link_unwatched = is_prompt.is_none();
         if is_prompt == Some(false) {
             self.woke_s = self.seconds() as f32;
+            self.slow_since.get_or_insert(self.now);
+        } else {
+            self.slow_since = None;
         }
+    }
+
+    /// For how long the store has been slow or down for the driver itself, without a break.
+    pub(crate) fn slow_time(&self) -> Duration {
+        self.slow_since.map_or(Duration::ZERO, |it| self.now - it)
     }
 
     /// Has so much `time` not count towards any worker's silence or lateness.

@@ -43,6 +43,8 @@ pub struct Endurance {
     silent_dollars: f64,
     /// The time since.
     unbilled: Duration,
+    /// For how long the services have failed the job, if its driver has said that they do.
+    outage: Option<Duration>,
 }
 
 /// Why a relay may not go on.
@@ -81,6 +83,17 @@ impl Endurance {
         self.life = self.life.saturating_add(time);
         self.unbilled = self.unbilled.saturating_add(time);
         self.idle = self.idle.saturating_add(time);
+        self.outage = self.outage.map(|it| it.saturating_add(time));
+    }
+
+    /// Takes in for how long the services have failed the driver's present run, if they do.
+    pub fn note_outage(&mut self, outage: Option<Duration>) {
+        self.outage = outage;
+    }
+
+    /// How much of the job's patience has been spent.
+    pub fn outage(&self) -> Option<Duration> {
+        self.outage
     }
 
     /// Takes in the job's progress. To wait for its turn behind other jobs is not to be idle.

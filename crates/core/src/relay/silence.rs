@@ -93,6 +93,11 @@ impl Slowness {
         self.0 = (self.0.saturating_add(SILENT / 2).min(MOST_SUPPOSED)).max(self.0);
     }
 
+    /// How much longer than usual one request takes.
+    pub fn lag(self) -> Duration {
+        self.0
+    }
+
     /// The silence that says as much as the `usual` one does where writes are quick.
     pub fn stretch(self, usual: Duration) -> Duration {
         usual.saturating_add(self.0.saturating_mul(2))

@@ -346,6 +346,7 @@ impl<'t> Scheduler<'t> {
             self.book_storage(Duration::from_secs(seconds));
         }
         self.now = self.table.now();
+        self.table.outage = self.patience.spent();
     }
 
     /// Bills the intermediates that are stored now for so much `time`. They are kept until the job ends.

@@ -210,6 +210,7 @@ impl Scheduler<'_> {
 
     /// Learns what a new record or a reply has to tell.
     fn take_report(&mut self, ticket: Ticket, report: &Report) {
+        let slow_time = self.table.slow_time();
         let Some(attempt) = self.table.open.get_mut(&ticket) else {
             return;
         };
@@ -225,7 +226,9 @@ impl Scheduler<'_> {
         let opens = self.board.steps()[attempt.span.step].opens;
         self.admission.on_report(self.now, attempt, opens, report);
         if let (Some(error), _) | (_, Some(Stop::Wait(error))) = (&report.trouble, &report.stop) {
-            self.patience.on_trouble(error, report.held_up);
+            // In a slow store the news is late too, but the driver's own requests tell since when.
+            let held_up = report.held_up.max(slow_time);
+            self.patience.on_trouble(error, held_up);
         }
         let span = attempt.span.clone();
         let outage = report.vain_wait().filter(|_| !attempt.is_replayed);

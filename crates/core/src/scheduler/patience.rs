@@ -102,6 +102,12 @@ impl Patience {
         self.patience.saturating_sub(lasted.unwrap_or_default())
     }
 
+    /// How much of it an outage has taken, once that has cost an attempt.
+    pub fn spent(&self) -> Option<Duration> {
+        let outage = self.outage.as_ref().filter(|it| it.has_cost_an_attempt);
+        outage.map(|it| it.lasted)
+    }
+
     /// Whether a service has failed since a cell was last stored.
     pub fn knows_error(&self) -> bool {
         self.outage.as_ref().is_some_and(|it| it.error.is_some())

@@ -273,6 +273,11 @@ impl Invocation {
         };
         let is_cut_short = self.is_spent() && !self.is_complete();
         let stop = report.stop.or(is_cut_short.then_some(Stop::Yield));
+        // One that gives up for want of a record has been held up for all of its silence.
+        let silence = match stop {
+            Some(Stop::Wait(_)) => LEASE_TICK * self.silent_ticks.load(Relaxed),
+            _ => Duration::ZERO,
+        };
         Report {
             is_spent: is_cut_short && stop == Some(Stop::Yield),
             stop,
@@ -292,7 +297,7 @@ impl Invocation {
             is_jammed: traffic.jammed > 0,
             notices: self.meter.notices().clone(),
             refused_writes: traffic.refused_writes,
-            held_up: traffic.held_up,
+            held_up: traffic.held_up.max(silence),
             troubled: traffic.troubled,
             read_bytes: report.read_bytes + downloaded_bytes,
             written_bytes: traffic.written_bytes,

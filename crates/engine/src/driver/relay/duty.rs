@@ -141,6 +141,7 @@ impl<'a> Duty<'a> {
         let relay = &member.relay;
         let first = shift.state().bulletin.clone();
         if first.end.is_some() {
+            member.failure.get_or_init(|| first.clone());
             // It has no session to keep the lines of the drivers before it.
             let _ = timeout(STANDBY_BEAT, member.meter.sign_off(relay)).await;
             return self.end_with(first).await;
@@ -198,7 +199,10 @@ impl<'a> Duty<'a> {
         // Whatever has stopped the work has had its patience. A watcher that has invoked this driver
         // gets the end from its reply, even if the store never does.
         let time = match last.end {
-            Some(Err(_)) => last.slowness.stretch(last.slowness.stretch(SILENT)),
+            Some(Err(_)) => {
+                member.failure.get_or_init(|| last.clone());
+                last.slowness.stretch(last.slowness.stretch(SILENT))
+            }
             _ => Duration::MAX,
         };
         match timeout(time, self.publisher.publish()).await {

@@ -221,10 +221,12 @@ impl Shift {
         self.state().bulletin.has_compared = true;
     }
 
-    /// Takes in that the job of `table` has cost so many `dollars`.
+    /// Takes in that the job of `table` has cost so many `dollars`, and how it fares.
     pub fn note_bill(&self, dollars: f64, table: &AttemptTable) {
         let feared = table.feared_drivers_dollars();
-        self.state().bulletin.endurance.note_bill(dollars, feared);
+        let endurance = &mut self.state().bulletin.endurance;
+        endurance.note_bill(dollars, feared);
+        endurance.note_outage(table.outage);
     }
 
     /// What a cost limit must keep back because the store is slow.

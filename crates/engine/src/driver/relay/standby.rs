@@ -3,7 +3,7 @@
 //! A driver finds its role in the store. So a summons that comes twice or late does no harm.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -33,6 +33,8 @@ pub(super) struct Member<'a> {
     pub meter: Arc<Meter>,
     pub timetable: Timetable,
     pub log: &'a Arc<Log>,
+    /// Its last bulletin, once its work has failed. Its reply has that, even if it is cut off before it can store it.
+    pub failure: OnceLock<Bulletin>,
 }
 
 /// A duty that is free.
@@ -79,20 +81,21 @@ impl Client {
                 meter: Arc::new(Meter::new(tenure, Clock::new(self))),
                 timetable,
                 log,
+                failure: OnceLock::new(),
             };
             member.meter.set_outage_wait(summons.outage_wait);
             let serve = async {
                 tokio::select! {
                     biased;
-                    () = member.meter.await_cut_off() => Ok(None),
-                    answer = Box::pin(member.serve(summons.silent)) => answer,
+                    () = member.meter.await_cut_off() => None,
+                    answer = Box::pin(member.serve(summons.silent)) => Some(answer),
                 }
             };
             let answer = timeout_at(started + timetable.leaves, serve).await;
             let time = (time_left.saturating_sub(started.elapsed()) / 2).min(STANDBY_BEAT);
             // Without it the bill stays an estimate, and says so.
             let _ = timeout(time, Box::pin(member.meter.sign_off(&member.relay))).await;
-            answer.unwrap_or(Ok(None))
+            (answer.ok().flatten()).unwrap_or_else(|| Ok(member.failure.get().cloned()))
         };
         let answer: Answer = Box::pin(serve).await;
         serde_json::to_vec(&answer).expect("an answer serializes")

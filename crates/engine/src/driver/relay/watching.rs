@@ -178,7 +178,8 @@ impl<'a> Watcher<'a> {
         // Ticks leave out the time for which the laptop sleeps.
         let mut ticks = interval_at(Instant::now() + BEAT, BEAT);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut waited = Duration::ZERO;
+        // The time since the last bulletin was seen, and that bulletin's age then.
+        let (mut waited, mut age) = (Duration::ZERO, Duration::ZERO);
         if let Some(found) = self.bulletin.clone() {
             self.show(found).await?;
         }
@@ -190,8 +191,9 @@ impl<'a> Watcher<'a> {
                 None => {}
             }
             // Each request has a patience of its own, so only this bounds a series of slow ones.
-            let (patience, seen) = (
-                self.patience(),
+            let (patience, began, seen) = (
+                self.patience(age),
+                waited,
                 self.bulletin.as_ref().map(Bulletin::version),
             );
             let overdue = async {
@@ -203,11 +205,11 @@ impl<'a> Watcher<'a> {
             let end = tokio::select! {
                 biased;
                 end = Box::pin(self.step(until)) => end,
-                () = overdue => self.overdue(waited).map(Some),
+                () = overdue => self.overdue(age + waited).map(Some),
             };
             match end {
                 Ok(None) if self.bulletin.as_ref().map(Bulletin::version) == seen => {}
-                Ok(None) => waited = Duration::ZERO,
+                Ok(None) => (waited, age) = (Duration::ZERO, waited - began),
                 Ok(Some(error)) => break Some(Err(error)),
                 Err(error) if self.bulletin.is_none() => return Err(error),
                 Err(error) => return Err(error.with_remedy(Remedy::Wait(self.relay.store.url("")))),
@@ -245,20 +247,28 @@ impl<'a> Watcher<'a> {
         }
     }
 
-    /// How long to go without a new bulletin. However short the patience, a driver gets the time to take over.
-    fn patience(&self) -> Duration {
+    /// How long to go without a new bulletin, after one that took so long as `age` to read. However short the patience,
+    /// a driver gets the time to take over, unless the job's outage has used it all up.
+    fn patience(&self, age: Duration) -> Duration {
         let is_refused = matches!(self.setback, Some(Setback::Refusal));
-        let least = match (&self.bulletin, &self.setback) {
-            (Some(bulletin), _) => bulletin.slowness.stretch(LOST + SILENT),
-            (None, None) => LOST,
-            (None, Some(_)) => 2 * BEAT,
+        let patience = self.client.settings.patience_at(is_refused);
+        let Some(bulletin) = &self.bulletin else {
+            return patience.max(self.setback.as_ref().map_or(LOST, |_| 2 * BEAT));
         };
-        self.client.settings.patience_at(is_refused).max(least)
+        let left = patience.saturating_sub(age + bulletin.slowness.lag());
+        match bulletin.endurance.outage() {
+            // A driver that lives has its own error to give, and needs a moment for that.
+            Some(outage) => (left.saturating_sub(outage)).max(SILENT + bulletin.slowness.lag()),
+            None => left.max(bulletin.slowness.stretch(LOST + SILENT)),
+        }
     }
 
     /// The error of a command that has `waited` for all its patience. This fails if the store is to blame.
     fn overdue(&self, waited: Duration) -> Result<Error> {
-        let (seconds, url) = (waited.as_secs(), self.relay.store.url(""));
+        let before = (self.bulletin.as_ref()).map_or(Duration::ZERO, |it| {
+            it.slowness.lag() + it.endurance.outage().unwrap_or_default()
+        });
+        let (seconds, url) = ((before + waited).as_secs(), self.relay.store.url(""));
         if self.calling_since.is_none() {
             let facts = format!("the store was unavailable or too slow for {seconds} s, at {url}");
             return Err(ErrorKind::Outage.error(facts));

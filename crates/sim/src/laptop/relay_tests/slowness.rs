@@ -136,11 +136,9 @@ fn the_cost_limit_holds_at_any_lag() {
     assert_no_lagged_sort(|it| it.share > 1.0, "these passed their limits");
 }
 
-/// The scheduler counts an outage only from when it has heard of one.
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_patience_holds_at_any_lag() {
-    assert_no_lagged_sort(|it| !it.overtime.is_zero(), "known issue");
+    assert_no_lagged_sort(|it| !it.overtime.is_zero(), "these passed their patience");
 }
 
 /// When each driver of `job` first stored a bulletin.
