@@ -519,13 +519,17 @@ impl AttemptTable {
         // With no reply to come, a worker that was killed is as silent as one that has vanished.
         let is_unanswered = attempt.is_unanswered();
         let died = if is_unanswered { silences.died } else { 0 };
-        let dead = (self.open.values())
-            .filter(|it| silences.is_outlasted_by(it) && (is_unanswered || !it.is_unanswered()));
-        let others = f64::from(gone) + f64::from(died) + dead.count() as f64;
+        let silent = (self.open.values())
+            .filter(|it| it.is_silent() && (is_unanswered || !it.is_unanswered()));
+        let dead = silent.clone().filter(|it| silences.is_outlasted_by(it));
+        let (frozen, closed) = (f64::from(frozen), f64::from(gone) + f64::from(died));
+        let by_ends = frozen / (frozen + closed + dead.count() as f64);
         // Those take a minute to show, but the replies of the killed go missing as often as others do.
         let untold = f64::from(silences.died) * f64::from(self.missing_replies)
             / f64::from(self.replies.max(1));
-        f64::from(frozen) / (f64::from(frozen) + others.max(untold))
+        // That counts the deaths up to now, so the freezes that have yet to end count against it too.
+        let all_frozen = frozen.max(frozen + closed + silent.count() as f64 - untold);
+        by_ends.min(all_frozen / (all_frozen + untold))
     }
 
     pub(super) fn age_s(&self, attempt: &Attempt) -> f64 {
