@@ -26,7 +26,7 @@ const SILENCE: (Duration, u32) = (Duration::from_secs(20), 5);
 /// The most that an invocation may cost, from its fee to its last record.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Allowance {
-    /// The limit. Only the time for which a worker is frozen can pass it.
+    /// The limit. Only a worker whose whole machine is frozen can pass it.
     pub dollars: f64,
     /// The prices that it is reckoned in.
     pub prices: Prices,
@@ -53,6 +53,13 @@ impl Allowance {
             false => InputReads::default(),
         };
         self.prices.bill(usage, input).dollars()
+    }
+
+    /// For how long so many `dollars` pay for a worker that makes no request.
+    pub fn idle_time(&self, dollars: f64) -> Duration {
+        let idle_dollars = |time| self.cost(time, Requests::default(), 0);
+        let per_s = idle_dollars(Duration::from_secs(1)) - idle_dollars(Duration::ZERO);
+        Duration::try_from_secs_f64(dollars.max(0.0) / per_s).unwrap_or(Duration::MAX)
     }
 
     /// How soon after its last stored record the worker of `launch` has ended, if the next was due after `pause`.

@@ -147,5 +147,5 @@ fn workers_that_hang_at_their_memory_limit_hold_the_quota_only_briefly() {
     let hung = simulate(&week(&format!("--hang-below {below_mib}MiB"))).unwrap();
     let late_s = hung.seconds - calm.seconds;
     // Each of the two merges finds out for itself.
-    assert!((100.0..330.0).contains(&late_s), "{late_s}");
+    assert!((45.0..200.0).contains(&late_s), "{late_s}");
 }

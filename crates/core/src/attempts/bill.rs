@@ -158,6 +158,12 @@ impl Silences {
         self.longest_s = self.longest_s.max(silent_s);
     }
 
+    pub(super) fn on_hang(&mut self, silent_s: f64) {
+        self.on_thawed(silent_s);
+        self.hung += 1;
+        self.hung_s += silent_s;
+    }
+
     pub(super) fn on_gone(&mut self, attempt: &Attempt) {
         // One that could not have replied says nothing of those that can.
         let count = match attempt.is_unanswered() {
@@ -174,6 +180,8 @@ impl Silences {
             frozen: self.frozen.saturating_add(other.frozen),
             frozen_s: self.frozen_s + other.frozen_s,
             longest_s: self.longest_s.max(other.longest_s),
+            hung: self.hung.saturating_add(other.hung),
+            hung_s: self.hung_s + other.hung_s,
         }
     }
 
@@ -507,6 +515,14 @@ impl AttemptTable {
     fn silences(&self) -> Silences {
         let all = self.accounts.values().map(|it| it.silences);
         all.fold(Silences::default(), Silences::plus)
+    }
+
+    /// For how long a worker that never spoke again has likely hung, where no reply could tell of that.
+    pub(super) fn unheard_hang_s(&self, attempt: &Attempt) -> f32 {
+        let all = self.silences();
+        let deaths = (all.hung.saturating_add(all.died).saturating_add(all.gone)).max(1);
+        let may_have_hung = attempt.is_unanswered() && !attempt.is_traceless();
+        (all.hung_s / f64::from(deaths)) as f32 * f32::from(may_have_hung)
     }
 
     /// How likely a silent worker is to speak again.

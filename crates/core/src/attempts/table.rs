@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 use std::time::Duration;
 
-use super::attempt::{Attempt, State, Ticket, is_timeout, reported, shorten};
+use super::attempt::{Attempt, State, Ticket, duration, is_timeout, reported, shorten};
 use super::bill::Account;
 use super::peers::Peers;
 use super::roster::Roster;
@@ -367,9 +367,16 @@ impl AttemptTable {
                 self.close_replied(ticket, &attempt.entry, report, is_late);
             }
             Event::Replied(Reply::Died(error)) => {
-                account.silences.died += 1;
                 let attempt = self.remove(ticket);
-                self.close(ticket, self.died(ticket, &attempt, error));
+                let entry = self.died(ticket, &attempt, error);
+                if self.has_hung(&attempt, &entry, error) {
+                    let silent_s = entry.billed_s - attempt.entry.billed_s;
+                    (self.account(self.session).silences).on_hang(silent_s.into());
+                    self.shortages.on_hang(attempt.launch);
+                } else {
+                    self.account(self.session).silences.died += 1;
+                }
+                self.close(ticket, entry);
             }
             Event::Overdue => self.overdue += usize::from(replace(&mut attempt.holds_slot, false)),
             Event::Gone => match self.remove(ticket) {
@@ -383,10 +390,11 @@ impl AttemptTable {
                 attempt if attempt.state == State::Doubtful => {}
                 attempt => {
                     self.account(self.session).silences.on_gone(&attempt);
-                    let entry = AttemptEntry {
+                    let mut entry = AttemptEntry {
                         dollars: self.most_dollars(ticket, &attempt),
                         ..self.vanished(&attempt)
                     };
+                    entry.billed_s += self.unheard_hang_s(&attempt);
                     self.close(ticket, entry);
                 }
             },
@@ -401,8 +409,10 @@ impl AttemptTable {
             (Some(known), Reply::Reported(report)) => {
                 self.close_replied(ticket, &known, report, false)
             }
-            (Some(known), Reply::Died(error)) if !known.estimated || is_timeout(error) => {
-                self.close(ticket, self.ended_by(known, error))
+            (Some(known), Reply::Died(error))
+                if !known.estimated || is_timeout(error) || self.has_timed(ticket, &known) =>
+            {
+                self.revise(ticket, self.ended_by(ticket, known, error))
             }
             _ => {}
         }
@@ -572,6 +582,10 @@ impl AttemptTable {
         let course = self.peers.course(&attempt.launch);
         let mut entry = match self.has_timed(ticket, &attempt.entry) {
             _ if attempt.has_ended() => attempt.entry.clone(),
+            // It stood still from about its last record on, and was billed all the same.
+            true if attempt.is_silent() => {
+                lasting(self.vanished(attempt), self.age_s(attempt) as f32)
+            }
             true => course.likely(&attempt.entry, self.age_s(attempt)),
             false => self.vanished(attempt),
         };
@@ -580,14 +594,37 @@ impl AttemptTable {
         if entry.estimated && entry.kind == Kind::Merge && entry.opened_s == 0.0 {
             entry.requests.get = entry.requests.get.max((course.gets / 2.0) as u64);
         }
-        self.ended_by(entry, error)
+        self.ended_by(ticket, entry, error)
+    }
+
+    /// Whether a worker that has died of `error` with this `entry` had hung. It then fell silent, and lived on
+    /// until its time limit, or for most of the silence or the allowance that its watchdog lets it have.
+    fn has_hung(&self, attempt: &Attempt, entry: &AttemptEntry, error: &str) -> bool {
+        let (launch, silent_s) = (&attempt.launch, entry.billed_s - attempt.entry.billed_s);
+        let is_watchdogs = match launch.dollars.map(|it| self.allowance(launch, it)) {
+            Some(allowance) => {
+                let longest = allowance.longest_silence(launch, attempt.renewal_pause());
+                let cost = allowance.cost(duration(entry.billed_s), entry.requests, 0);
+                2.0 * silent_s >= longest.as_secs_f32() || 2.0 * cost >= allowance.dollars
+            }
+            None => 2.0 * silent_s >= VANISHED.as_secs_f32(),
+        };
+        attempt.is_silent() && (is_watchdogs || is_timeout(error))
     }
 
     /// `entry`, once Lambda has said with `error` that its worker is dead. A time limit needs no timing.
-    fn ended_by(&self, mut entry: AttemptEntry, error: &str) -> AttemptEntry {
+    fn ended_by(&self, ticket: Ticket, mut entry: AttemptEntry, error: &str) -> AttemptEntry {
+        let observed_s = self.seconds() as f32 - entry.start_s;
+        let timeout_s = self.timeout.as_secs_f32();
+        // Long after the time limit, it is only that the invoker has given up.
+        let is_timed = self.has_timed(ticket, &entry)
+            && !self.is_link_unwatched
+            && observed_s <= timeout_s + LONGEST_TRANSIT_S;
         if is_timeout(error) && self.timeout < Duration::MAX {
-            entry.billed_s = self.timeout.as_secs_f32();
-            entry.end_s = entry.end_s.max(entry.start_s + entry.billed_s);
+            entry = lasting(entry, timeout_s);
+        } else if is_timed && observed_s > entry.billed_s + LONGEST_TRANSIT_S {
+            // It stood still after the last that was known of it.
+            entry = lasting(entry, observed_s.min(timeout_s));
         }
         lost(entry, error)
     }
@@ -607,6 +644,15 @@ impl AttemptTable {
                 && attempt.started <= self.now
         };
         overdue.count() == self.overdue && self.open.iter().all(is_sound)
+    }
+}
+
+/// `entry`, of a worker that is billed for `billed_s`.
+fn lasting(entry: AttemptEntry, billed_s: f32) -> AttemptEntry {
+    AttemptEntry {
+        billed_s,
+        end_s: entry.end_s.max(entry.start_s + billed_s),
+        ..entry
     }
 }
 

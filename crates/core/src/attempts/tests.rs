@@ -648,3 +648,32 @@ fn where_workers_die_and_replies_go_missing_a_silent_worker_may_be_dead() {
     let billed_s = table.entries_of(0)[9].billed_s;
     assert!((billed_s - (4.0 + 60.0 / 5.0)).abs() < 0.01, "{billed_s}");
 }
+
+#[test]
+fn a_worker_that_stands_still_until_it_is_killed_is_billed_for_time_but_no_requests() {
+    let mut table = at_work(2);
+    let last = Reply::Reported(report(Phase::Ended, 4, 4, 100).into());
+    table.apply(0.into(), Event::Replied(&last));
+    stay_awake_until(&mut table, 50);
+    table.apply(1.into(), Event::Missed(table.now()));
+    let silent = table.entries_of(0)[1].clone();
+    die(&mut table, 1);
+    let dead = &table.entries_of(0)[1];
+    assert_eq!((dead.billed_s, dead.requests), (50.0, silent.requests));
+}
+
+#[test]
+fn a_death_after_its_row_was_closed_is_timed_unless_the_invoker_has_only_given_up() {
+    let billed_s = |told_s| {
+        let mut table = at_work(1);
+        table.timeout = 120 * SECOND;
+        stay_awake_until(&mut table, 70);
+        table.apply(0.into(), Event::Missed(table.now()));
+        table.apply(0.into(), Event::Gone);
+        stay_awake_until(&mut table, told_s);
+        table.correct_for_reply(0.into(), &Reply::Died("killed".to_owned()));
+        table.entries_of(0)[0].billed_s
+    };
+    assert_eq!(billed_s(100), 100.0);
+    assert!(billed_s(150) < 10.0, "{}", billed_s(150));
+}

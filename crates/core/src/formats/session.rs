@@ -119,6 +119,10 @@ pub struct Silences {
     pub frozen_s: f64,
     /// The longest of those silences.
     pub longest_s: f64,
+    /// How many of those had hung, and spoke only by their deaths.
+    pub hung: u32,
+    /// How long those had been silent, in all.
+    pub hung_s: f64,
 }
 
 /// The lease of a job, which names the driver that may invoke workers.

@@ -8,11 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Reason, Ticket, Tuning};
-use crate::attempts::is_timeout;
 use crate::formats::session::Launch;
 use crate::platform::Platform;
 use crate::step::Kind;
-use crate::tuning::VANISHED;
 
 #[derive(Debug, Default)]
 pub(super) struct Headroom {
@@ -46,8 +44,8 @@ impl Headroom {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shortages {
     killed: Vec<Launch>,
-    /// The workers that were replaced for their silence, and when.
-    silent: BTreeMap<Ticket, (Launch, Duration)>,
+    /// The workers that were replaced for their silence.
+    silent: BTreeMap<Ticket, Launch>,
     /// How many workers of each size have hung.
     hangs: BTreeMap<u64, u32>,
 }
@@ -58,20 +56,15 @@ impl Shortages {
         self.killed.push(launch);
     }
 
-    /// Takes in that the worker of `ticket` is replaced `now` for its silence.
-    pub fn on_silence(&mut self, now: Duration, ticket: Ticket, launch: Launch) {
-        self.silent.insert(ticket, (launch, now));
+    /// Takes in that the worker of `ticket` is replaced for its silence.
+    pub fn on_silence(&mut self, ticket: Ticket, launch: Launch) {
+        self.silent.insert(ticket, launch);
     }
 
-    /// Takes in that the worker of `ticket` has died of `error`. If it had fallen silent, and then lived
-    /// until its timeout or for longer than one that cannot store its record, it hung.
-    pub fn on_death(&mut self, now: Duration, ticket: Ticket, error: &str) {
-        if let Some(&(launch, since)) = self.silent.get(&ticket)
-            && (is_timeout(error) || now >= since + VANISHED)
-        {
-            self.killed.push(launch);
-            *self.hangs.entry(launch.memory_bytes).or_default() += 1;
-        }
+    /// Takes in that the worker of `launch` has hung until it was killed.
+    pub fn on_hang(&mut self, launch: Launch) {
+        self.killed.push(launch);
+        *self.hangs.entry(launch.memory_bytes).or_default() += 1;
     }
 
     /// The smallest size of worker for `launch` that has not proved too small, or else the largest.
@@ -83,7 +76,7 @@ impl Shortages {
         };
         let is_too_small = |size: u64| {
             let has_size = |other: &&Launch| other.memory_bytes >= size;
-            let silent = self.silent.values().map(|(launch, _)| launch);
+            let silent = self.silent.values();
             let hangs = self.hangs.get(&size);
             hangs.is_some_and(|&count| count >= tuning.most_hangs)
                 || self.killed.iter().filter(has_size).any(|it| overlaps(&it))

@@ -28,9 +28,6 @@ impl Scheduler<'_> {
             Reply::Refused => self.patience.on_answer(),
             Reply::NotStarted(_) | Reply::Lost(_) => {}
         }
-        if let Reply::Died(error) = &reply {
-            self.table.shortages.on_death(self.now, ticket, error);
-        }
         if !self.table.is_open(ticket) {
             return self.table.correct_for_reply(ticket, &reply);
         }
@@ -355,7 +352,7 @@ impl Scheduler<'_> {
                 self.breaker.on_verdict(false);
             } else if attempt.launch.keeps_record {
                 self.lost += 1;
-                (self.table.shortages).on_silence(self.now, ticket, attempt.launch);
+                (self.table.shortages).on_silence(ticket, attempt.launch);
             }
             self.has_faults = true;
             self.revoke(ticket, Reason::Retry);

@@ -6,6 +6,7 @@ mod late;
 mod outlasting;
 mod purse;
 mod rehearsal;
+mod standstill;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -26,7 +27,7 @@ use skysort_core::records::Layout;
 use skysort_core::report::{Phase, Report};
 use skysort_core::task::{Stop, Task, Work};
 use skysort_core::tuning::{TAKEOVER, TIME_USED, VANISHED, renewal_pause};
-use tokio::sync::{OnceCell, mpsc};
+use tokio::sync::{OnceCell, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -80,6 +81,8 @@ pub struct Invocation {
     silent_ticks: AtomicU32,
     /// Its allowance, once it runs, if it has one.
     purse: Option<Arc<Purse>>,
+    /// Tells its watchdog for how long it may stand still.
+    standstill: watch::Sender<Duration>,
 }
 
 impl Invocation {
@@ -111,6 +114,7 @@ impl Invocation {
             revoked: CancellationToken::new(),
             silent_ticks: AtomicU32::new(0),
             purse: None,
+            standstill: watch::Sender::default(),
         }
     }
 
@@ -371,6 +375,7 @@ impl Invocation {
         };
         let mut was_spent = false;
         loop {
+            self.wind_watchdog();
             let requests = self.stores.committed();
             let read_bytes = self.report().read_bytes + self.stores.traffic().read_bytes;
             if !purse.affords(requests, read_bytes) && purse.is_empty(requests, read_bytes) {
@@ -388,6 +393,7 @@ impl Invocation {
     /// so that it then still closes in good order.
     async fn watch_heartbeat(&self) {
         loop {
+            self.wind_watchdog();
             sleep(LEASE_TICK).await;
             let silence = LEASE_TICK * (self.silent_ticks.fetch_add(1, Relaxed) + 1);
             let longest = self.longest_silence(silence);

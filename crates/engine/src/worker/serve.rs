@@ -13,9 +13,9 @@ use skysort_core::records::Layout;
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
 #[cfg(target_os = "linux")]
-use skysort_core::tuning::LONGEST_STANDSTILL;
+use skysort_core::tuning::VANISHED;
 use skysort_units as units;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use super::invocation::Invocation;
@@ -87,7 +87,7 @@ pub fn serve_stdio() -> Result<()> {
     };
     let runtime = runtime()?;
     for task in lines {
-        let report = runtime.block_on(worker.handle(&task, Limits::NONE));
+        let report = runtime.block_on(worker.handle(&task, Limits::NONE, Default::default()));
         say(&serde_json::to_string(&report).map_err(io::Error::from)?)?;
     }
     Ok(())
@@ -154,9 +154,10 @@ impl Worker {
                 limits.memory_bytes,
             )?),
             None => {
-                let work = self.handle(payload, limits);
+                let standstill = watch::Sender::new(VANISHED);
+                let work = self.handle(payload, limits, standstill.clone());
                 #[cfg(target_os = "linux")]
-                let report = super::watchdog::watched(LONGEST_STANDSTILL, work).await?;
+                let report = super::watchdog::watched(&standstill, work).await?;
                 #[cfg(not(target_os = "linux"))]
                 let report = work.await;
                 Answer::Report(report.into())
@@ -171,7 +172,12 @@ impl Worker {
         config.map_err(|error| describe(&error))
     }
 
-    async fn handle(&self, payload: &str, limits: Limits) -> Report {
+    async fn handle(
+        &self,
+        payload: &str,
+        limits: Limits,
+        standstill: watch::Sender<Duration>,
+    ) -> Report {
         let time_left = limits.time_left;
         let received = Instant::now();
         let cpu_before = cpu_time();
@@ -185,7 +191,10 @@ impl Worker {
                 let started = waited.and_then(|waited| received.checked_sub(waited));
                 let invocation = invocation.started_at(started.unwrap_or(received));
                 memory::keep_at_most(pool_bytes(&invocation));
-                invocation.run(time_left, produce).await
+                invocation
+                    .watched_by(standstill)
+                    .run(time_left, produce)
+                    .await
             }
             Err(error) => Report {
                 stop: Some(Stop::Retry(error)),

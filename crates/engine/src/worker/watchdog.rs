@@ -6,13 +6,21 @@
 use std::io;
 use std::time::Duration;
 
-/// Runs `work`. The process is killed if its runtime stands still for `limit` meanwhile.
-pub(super) async fn watched<T>(limit: Duration, work: impl Future<Output = T>) -> io::Result<T> {
+use tokio::sync::watch;
+
+/// How often the timer is set again.
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// Runs `work`. The process is killed if its runtime stands still meanwhile for the latest `limit`.
+pub(super) async fn watched<T>(
+    limit: &watch::Sender<Duration>,
+    work: impl Future<Output = T>,
+) -> io::Result<T> {
     let timer = KillTimer::new()?;
     let mut work = std::pin::pin!(work);
     loop {
-        timer.set(limit)?;
-        if let Ok(value) = tokio::time::timeout(limit / 20, &mut work).await {
+        timer.set(*limit.borrow())?;
+        if let Ok(value) = tokio::time::timeout(PERIOD, &mut work).await {
             return Ok(value);
         }
     }
@@ -70,24 +78,44 @@ mod tests {
     #[tokio::test]
     async fn only_a_process_that_stands_still_at_its_work_is_killed() {
         let stand_still = || std::thread::sleep(2 * LIMIT);
+        let limit = &watch::Sender::new(LIMIT);
         match std::env::var(CHILD).as_deref() {
-            Ok("working") => return watched(LIMIT, tokio::time::sleep(2 * LIMIT)).await.unwrap(),
-            Ok("hanging") => return watched(LIMIT, async { stand_still() }).await.unwrap(),
+            Ok("working") => return watched(limit, tokio::time::sleep(2 * LIMIT)).await.unwrap(),
+            Ok("hanging") => return watched(limit, async { stand_still() }).await.unwrap(),
+            Ok("hanging after its limit has shrunk") => {
+                limit.send_replace(100 * LIMIT);
+                let work = async {
+                    limit.send_replace(LIMIT);
+                    tokio::time::sleep(2 * PERIOD).await;
+                    tokio::time::sleep(2 * PERIOD).await;
+                    stand_still();
+                };
+                return watched(limit, work).await.unwrap();
+            }
             // Lambda freezes a process between its invocations.
             Ok(_) => {
-                return watched(LIMIT, async {})
+                return watched(limit, async {})
                     .await
                     .map(|()| stand_still())
                     .unwrap();
             }
             Err(_) => {}
         }
-        let children = ["working", "hanging", "idle"].map(|state| {
+        let states = [
+            "working",
+            "hanging",
+            "hanging after its limit has shrunk",
+            "idle",
+        ];
+        let children = states.map(|state| {
             let mut command = Command::new(std::env::current_exe().unwrap());
             command.arg("stands_still_at_its_work").env(CHILD, state);
             command.stdout(std::process::Stdio::null()).spawn().unwrap()
         });
         let signals = children.map(|mut it| it.wait().unwrap().signal());
-        assert_eq!(signals, [None, Some(libc::SIGKILL), None]);
+        assert_eq!(
+            signals,
+            [None, Some(libc::SIGKILL), Some(libc::SIGKILL), None]
+        );
     }
 }

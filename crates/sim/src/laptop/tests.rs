@@ -1,6 +1,7 @@
 //! One job, with drivers that are killed, interrupted, put to sleep and run side by side.
 
 mod bill;
+mod hanging;
 mod limit;
 mod many_parts;
 mod outage;

@@ -55,6 +55,11 @@ impl Purse {
         self.left(requests, read_bytes) < 0.0
     }
 
+    /// For how long what is left pays for a worker that stands still.
+    pub fn time_left(&self, requests: Requests, read_bytes: u64) -> Duration {
+        self.allowance.idle_time(self.left(requests, read_bytes))
+    }
+
     /// Whether the invocation has wanted more than it could afford.
     pub fn is_spent(&self) -> bool {
         self.is_spent.load(Relaxed)
