@@ -68,7 +68,7 @@ The new `slow` histories found an older bug in two of 200 seeds. A driver delete
 Its successor knew nothing of that worker, and passed `--workers`. Such a record now stays until a saved session lists its worker.
 
 Of 600 new seeds of those histories, two more passed `--workers`. In 77076 the laptop had relieved dying drivers, and its own next call took it for dead. That is mended.
-In 77474 a held-up save of the old driver's session landed during a handover, and the successor missed three stopped workers for 2 s. Saves are unconditional, which is the likely cause. That is open.
+In 77474 a held-up save of the old driver's session landed during a handover, and the successor missed three stopped workers for 2 s. Saves are unconditional, which is the likely cause. That is [mended](limits-that-still-broke.md).
 
 ## What is open
 
@@ -81,4 +81,4 @@ In 77474 a held-up save of the old driver's session landed during a handover, an
 - That the source would be a third shorter. Without tests, and with the lease and the limits, it went from 4,947 lines to about 5,000.
   The rivals' code went, but about as much came for the control record, for the joiner and for slow stores. Most of the rest is the bill of silent drivers, the queue, relief by the laptop and the handover, which do not concern rivals.
 - That the relay was why `--patience` was passed. A laptop's driver passes it too, since the scheduler counts an outage only from when it has heard of one.
-  At lags of 8 to 30 s a job that gets nowhere still stops up to 290 s late (simulated).
+  At lags of 8 to 30 s a job that gets nowhere still stops up to 290 s late (simulated). [Most of that was the relay after all](limits-that-still-broke.md#the-patience).

@@ -37,4 +37,4 @@ At first three hangs moved up only their own pass. Each pass and kind of step th
 The timer is off between a worker's answer and its next task, since Lambda freezes the process then. Drivers in functions have none. `doctor` does not fill each size to its budget.
 
 An independent checker (a model) had every size hang. Two jobs then truly cost 141% and 197% of `--max-cost`, and one said $0.018 for $0.042 (measured).
-A silent worker counts for 60 s and this one lives for 100, and `correct_for_reply` bills a late death only if it is a timeout. No fix has been tried. A timer under 60 s would end the first cause.
+A silent worker counts for 60 s and this one lives for 100, and `correct_for_reply` bills a late death only if it is a timeout. [A shorter timer](limits-that-still-broke.md) has since mended both.
