@@ -132,11 +132,22 @@ pub fn data(records: u64, bytes: u64) -> String {
 pub fn plan_headline(plan: &Plan) -> String {
     format!(
         "{} on {} of {}{}",
-        human::count(plan.passes() + usize::from(plan.joins()), "pass"),
+        human::count(
+            plan.passes() - plan.idle_passes() + usize::from(plan.joins()),
+            "pass"
+        ),
         human::count(plan.workers, "worker"),
         if has_one_size(plan) { "" } else { "up to " },
         human::memory(plan.most_memory_bytes())
     )
+}
+
+/// What `plan` does with each result among its INPUTs.
+pub fn earlier_results(plan: &Plan) -> impl Iterator<Item = String> {
+    let merged = (plan.ready.runs.iter())
+        .map(|run| format!("{} is in order, and is merged as it is", run.folder));
+    let others = plan.ready.others.iter();
+    merged.chain(others.map(|(folder, why)| format!("{folder} is sorted again: {why}")))
 }
 
 /// What each pass of `plan` does to `input_bytes` of records in `form`.
@@ -161,7 +172,7 @@ pub fn input_passes(plan: &Plan, input_bytes: u64, form: &Form) -> Vec<String> {
 /// What each pass of `plan` does to `bytes` of records.
 pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
     let made = |count: u32, noun| {
-        let each = human::bytes(bytes / u64::from(count.max(1)));
+        let each = human::bytes((bytes - plan.ready.bytes()) / u64::from(count.max(1)));
         format!("{} of {each}", human::count(count, noun))
     };
     let mut runs = plan.runs;
@@ -170,9 +181,22 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
     } else {
         "run"
     };
-    let mut passes = vec![format!("sort into {}", made(runs, noun))];
+    let mut passes = vec![match runs {
+        0 => "sort nothing".to_owned(),
+        _ => format!("sort into {}", made(runs, noun)),
+    }];
     for merge in &plan.merges {
-        let sources = human::count(merge.fan_in.min(runs), "run");
+        let mut sources = human::count(merge.fan_in.min(runs), "run");
+        if let ready @ 1.. = plan.ready.runs.len()
+            && passes.len() == plan.merges.len()
+        {
+            let ready = human::count(ready, "earlier result");
+            sources = if runs == 0 {
+                ready
+            } else {
+                format!("{sources} and {ready}")
+            };
+        }
         runs = runs.div_ceil(merge.fan_in.max(1));
         passes.push(match passes.len() == plan.merges.len() {
             true => format!(
@@ -191,7 +215,7 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
             Some(Codec::Packed) => ", as packed records",
             Some(Codec::None) | None => "",
         };
-        if !has_one_size(plan) {
+        if !has_one_size(plan) && number >= plan.idle_passes() {
             *words += &format!(", on workers of {}", human::memory(plan.memory_of(number)));
         }
     }

@@ -10,7 +10,7 @@ use skysort_engine::plan::{Plan, Prefer, Tuning};
 use skysort_engine::spec::{Compression, Format, Keys};
 use skysort_engine::{Driver, Error, ErrorKind};
 use skysort_local_cloud::Conditions;
-use skysort_sim::{Arrival, Clicks, PassFigures, Scenario};
+use skysort_sim::{Arrival, Clicks, PassFigures, Scenario, SortedInput};
 
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{self, FormatName, LayoutFlags, Passes, parse_finite_rate, parse_positive_size};
@@ -20,6 +20,7 @@ const EXAMPLES: &str = "\
 Examples:
   skysort simulate --size 10TB --kill 1% --slow 1%
   skysort simulate --size 1TB --concurrency 1000 --keys hot --json
+  skysort simulate --size 10TB --sorted 9TB --keys clickstream
   skysort simulate --size 1TB --also 100GB@10s
   skysort simulate --size 10TB --format jsonl --compress gzip --to parquet";
 
@@ -40,6 +41,12 @@ pub struct Simulate {
     /// Lay them out as Firehose does: with random names, in a folder for each hour of a week
     #[arg(long)]
     hourly_folders: bool,
+    /// So much of the input is an earlier result, such as 9TB, or 10x1TB for ten. May be repeated
+    #[arg(long, value_name = "[Nx]SIZE", value_parser = parse_sorted)]
+    sorted: Vec<(u16, u64)>,
+    /// Size of the records in each file of those results
+    #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
+    sorted_file_size: u64,
     /// Distribution of the keys
     #[arg(long, default_value = "uniform", value_parser = flags::keys())]
     keys: Keys,
@@ -120,6 +127,7 @@ impl Simulate {
     pub fn run(self) -> anyhow::Result<()> {
         let layout = self.layout.layout()?;
         let table = self.table()?;
+        let sorted = self.sorted_inputs(layout.unit(), table.is_some())?;
         let mut tuning = Tuning::DEFAULT;
         for (name, value) in &self.tune {
             tuning
@@ -130,6 +138,7 @@ impl Simulate {
         let run = skysort_sim::simulate(&Scenario {
             input_file_bytes: self.input_file_size,
             hourly_folders: self.hourly_folders,
+            sorted,
             layout,
             table,
             compression: self
@@ -166,7 +175,7 @@ impl Simulate {
                 figures: Figures {
                     records: run.records,
                     bytes: run.input_bytes,
-                    passes: plan.passes().max(run.passes.len()),
+                    passes: plan.passes().max(run.passes.len()) - plan.idle_passes(),
                     seconds,
                     bill,
                 },
@@ -188,6 +197,7 @@ impl Simulate {
         for (work, pass) in figures::plan_passes(plan, run.record_bytes)
             .iter()
             .zip(&run.passes)
+            .skip(plan.idle_passes())
         {
             println!("  {work}\n    {}", timeline(pass));
         }
@@ -200,6 +210,22 @@ impl Simulate {
         }
         println!("{bill}");
         Ok(())
+    }
+
+    /// The earlier results that the flags describe, whose records have `record_bytes`.
+    fn sorted_inputs(&self, record_bytes: u64, is_table: bool) -> Result<Vec<SortedInput>, Error> {
+        let sizes = (self.sorted.iter()).flat_map(|&(count, bytes)| vec![bytes; count.into()]);
+        let rest = sizes.clone().try_fold(self.size, u64::checked_sub);
+        if rest.is_none() || sizes.clone().any(|bytes| is_table || bytes < record_bytes) {
+            return Err(ErrorKind::Usage.error(
+                "--sorted takes results of one or more fixed-width records, which are part of --size",
+            ));
+        }
+        Ok(Vec::from_iter(sizes.map(|bytes| SortedInput {
+            bytes,
+            file_bytes: self.sorted_file_size,
+            after_files: 0,
+        })))
     }
 
     /// The table that the flags describe, unless the records have a fixed width.
@@ -235,6 +261,13 @@ fn parse_arrival(text: &str) -> Result<Arrival, String> {
         bytes: parse_positive_size(size)?,
         at: skysort_engine::units::parse_time(time)?,
     })
+}
+
+fn parse_sorted(text: &str) -> Result<(u16, u64), String> {
+    let (count, size) = text.split_once('x').unwrap_or(("1", text));
+    let count =
+        (count.parse()).map_err(|_| "expected a size, or a count and a size such as 10x1TB")?;
+    Ok((count, parse_positive_size(size)?))
 }
 
 fn parse_setting(text: &str) -> Result<(String, f64), &'static str> {

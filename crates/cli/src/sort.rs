@@ -382,7 +382,7 @@ pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, jso
             figures: Figures {
                 records,
                 bytes: preview.bytes,
-                passes: plan.passes() + usize::from(plan.joins()),
+                passes: plan.passes() - plan.idle_passes() + usize::from(plan.joins()),
                 seconds: preview.forecast.seconds,
                 bill,
             },
@@ -415,6 +415,9 @@ pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, jso
     let passes = figures::input_passes(plan, preview.bytes, &preview.form);
     for (pass, number) in passes.iter().zip(1..) {
         println!("          {number}. {pass}");
+    }
+    for line in figures::earlier_results(plan) {
+        println!("          {line}");
     }
     let parts = human::count(preview.parts, "file");
     let more = preview

@@ -163,6 +163,7 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
             format!("  {}. {work}{}", index + 1, done.unwrap_or_default()),
         );
     }
+    figures::earlier_results(&job.plan).for_each(|line| row("", format!("  {line}")));
     if let Some(manifest) = &status.manifest {
         result_row(manifest);
     }

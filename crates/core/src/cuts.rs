@@ -5,10 +5,15 @@
 //! to reach its share of the whole. A rank is off by less than a block for each source, so whatever
 //! the keys are, no cell is larger than its share plus one block more than the merge has sources.
 
+mod ranked;
+
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+pub use self::ranked::{
+    Known, Lead, PROBED_SHARE, Seek, Stretch, place as place_ranked, stretches,
+};
 use crate::formats::digest::Digest;
 use crate::formats::frame::Fingerprint;
 use crate::formats::index::Index;
@@ -24,6 +29,9 @@ pub struct Cut {
     pub straddles: Vec<Range<Place>>,
     /// For each source, that of the blocks that it was placed among.
     pub fingerprints: Vec<Fingerprint>,
+    /// If the merge has ready runs, the cut is [a rank](place_ranked) and has no point. Its straddles may then have
+    /// several blocks.
+    pub lead: Option<Lead>,
 }
 
 /// The indexes of consecutive objects of one source.
@@ -49,16 +57,22 @@ pub fn rank(bytes: u64, cells: u32, cell: u32) -> u64 {
 ///
 /// This lets several workers each place some of the cuts, from some of the indexes, and agree.
 pub fn objects_needed(sources: &[Digest], first: u64, last: u64) -> Vec<Range<u32>> {
-    let objects = sources.iter().enumerate().flat_map(|(source, digest)| {
-        digest
-            .cells
-            .iter()
-            .enumerate()
-            .map(move |(object, cell)| (&cell.first_key, source, object))
+    objects_among(
+        &Vec::from_iter(sources.iter().map(Digest::outline)),
+        first,
+        last,
+    )
+}
+
+/// The same, from the first key and the size of each object of each source.
+pub fn objects_among(sources: &[Vec<(&[u8], u64)>], first: u64, last: u64) -> Vec<Range<u32>> {
+    let objects = sources.iter().enumerate().flat_map(|(source, objects)| {
+        let objects = objects.iter().enumerate();
+        objects.map(move |(object, &(key, _))| (key, source, object))
     });
     let mut objects: Vec<_> = objects.collect();
     objects.sort_unstable();
-    let size = |source: usize, object: usize| u64::from(sources[source].cells[object].record_bytes);
+    let size = |source: usize, object: usize| sources[source][object].1;
     let mut needed = vec![0..0; sources.len()];
     // The rank of an object's start is at least the size of the objects that have ended before it,
     // and at most the size of those that have begun.
@@ -134,6 +148,7 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
             point,
             straddles,
             fingerprints,
+            lead: None,
         });
     }
     cuts

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::{GroupId, JobId, Series};
 use crate::plan::Blocks;
-use crate::records::{Reach, Ties, Totals};
+use crate::records::{Layout, Reach, Ties, Totals};
 use crate::table::Profile;
 use crate::task::Pieces;
 
@@ -17,6 +17,9 @@ pub struct Group {
     pub id: GroupId,
     /// What it merges.
     pub sources: Sources,
+    /// Where the job's ready runs lie among them.
+    #[serde(default, skip_serializing_if = "ReadyPlaces::is_none")]
+    pub ready: ReadyPlaces,
     /// The size that the sources' blocks can have.
     pub block_bytes: u64,
     /// Whether those hold [packed](crate::records::Packed) records.
@@ -78,6 +81,32 @@ pub enum Sources {
     Groups(Vec<u32>),
 }
 
+/// How a merge stands to the job's [ready runs](crate::input::ReadyRun).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReadyPlaces {
+    /// How many of them the input has before the records of a merge that is not the last.
+    pub before: u32,
+    /// The last merge has them as further sources, which are numbered after its own. For each, this is how many of its
+    /// own precede it in the input.
+    pub after: Vec<u32>,
+    /// The size of the blocks that a merger reads them in.
+    pub block_bytes: u64,
+    /// See [`Ready::reserved_bytes`](crate::input::Ready::reserved_bytes).
+    pub reserved_bytes: u64,
+    /// See [`Ready::probes`](crate::input::Ready::probes).
+    pub probes: u8,
+    /// Whether an earlier try may have misread them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_doubted: bool,
+}
+
+impl ReadyPlaces {
+    fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// Where and how cells of records are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Target {
@@ -119,7 +148,41 @@ impl Sources {
 impl Group {
     /// How many sources it has.
     pub fn fan_in(&self) -> u32 {
-        self.sources.count()
+        self.sources.count() + self.ready.after.len() as u32
+    }
+
+    /// Whether it merges ready runs, and so is [cut at ranks](crate::cuts::place_ranked).
+    pub fn has_ready_runs(&self) -> bool {
+        !self.ready.after.is_empty()
+    }
+
+    /// The `items`, one for each source by its number, in the order that the input has the sources in.
+    pub fn in_input_order<T>(&self, items: Vec<T>) -> Vec<T> {
+        let mut items = Vec::from_iter(items.into_iter().map(Some));
+        let order = self.source_order().into_iter();
+        order.flat_map(|source| items[source].take()).collect()
+    }
+
+    /// Undoes [`in_input_order`](Self::in_input_order).
+    pub fn by_number<T>(&self, items: Vec<T>) -> Vec<T> {
+        let mut numbered = Vec::from_iter(self.source_order().into_iter().zip(items));
+        numbered.sort_by_key(|it| it.0);
+        numbered.into_iter().map(|it| it.1).collect()
+    }
+
+    fn source_order(&self) -> Vec<usize> {
+        let own = self.sources.count() as usize;
+        let mut order = Vec::from_iter(0..self.fan_in() as usize);
+        order.sort_by_key(|&source| match source.checked_sub(own) {
+            Some(run) => (self.ready.after[run] as usize, false),
+            None => (source, true),
+        });
+        order
+    }
+
+    /// The size of the whole records of `layout` before `cell`, if it has ready runs.
+    pub fn exact_rank(&self, layout: &Layout, cell: u32) -> u64 {
+        layout.floor(crate::cuts::rank(self.bytes, self.cells, cell))
     }
 
     /// The earlier group that is source number `source`, unless the sources are runs.
@@ -135,7 +198,7 @@ impl Group {
 
     /// The earlier groups that are its sources, if any are.
     pub fn source_groups(&self) -> impl Iterator<Item = GroupId> {
-        (0..self.fan_in()).filter_map(|source| self.source_group(source))
+        (0..self.sources.count()).filter_map(|source| self.source_group(source))
     }
 
     /// The series and the cell that made an `object` of source number `source`. A run is one
@@ -213,6 +276,7 @@ mod tests {
                 spills: vec![(3, 2), (5, 1)],
                 only: None,
             },
+            ready: ReadyPlaces::default(),
             block_bytes: 1,
             is_packed: false,
             longest_bytes: 0,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::formats::frame::Codec;
-use crate::input::{Contour, Lanes};
+use crate::input::{Contour, Lanes, Ready};
 use crate::records::Ties;
 use crate::step::Edges;
 
@@ -30,6 +30,10 @@ pub struct Plan {
     pub run_bytes: Option<u64>,
     /// The passes after the first.
     pub merges: Vec<MergePass>,
+    /// The earlier results that the last of them takes in besides. Its `fan_in` does not count them, and if they are
+    /// all the input, there are no `runs`.
+    #[serde(default, skip_serializing_if = "Ready::is_empty")]
+    pub ready: Ready,
     /// What the last of them does about equal keys.
     #[serde(default, skip_serializing_if = "Ties::are_ignored")]
     pub ties: Ties,
@@ -100,6 +104,11 @@ impl Plan {
     /// How many times every record is read and written.
     pub fn passes(&self) -> usize {
         1 + self.merges.len()
+    }
+
+    /// How many of its passes have nothing to do: the first, if all the input is in order.
+    pub fn idle_passes(&self) -> usize {
+        usize::from(self.runs == 0)
     }
 
     /// Whether records are [packed](crate::records::Packed) from the first pass to the last.

@@ -20,9 +20,10 @@ use crate::formats::digest::{Digest, Spans};
 use crate::formats::index::Index;
 use crate::formats::manifest::KEY_BYTES;
 use crate::group::{Group, Sources, Target};
-use crate::input::{Input, Splits};
+use crate::input::{Contour, Input, Ready, Splits};
 use crate::names::{GroupId, JobId, Series, StageId};
 use crate::plan::Plan;
+use crate::planner::pin_bytes;
 use crate::records::{Layout, Totals};
 use crate::stage::{Stage, StagePlanner};
 use crate::step::{Kind, PassOutlook, Span, Step, StepId};
@@ -41,9 +42,11 @@ pub struct Shape {
     layout: Layout,
     plan: Plan,
     input: Input,
-    splits: Splits,
-    /// The splits of each batch. A batch's number is also that of the step that sorts it.
+    /// The numbers of the splits of each batch. A batch's number is also that of the step that sorts it.
     batches: Vec<Range<u32>>,
+    /// The splits of each batch, and how many ready runs the input has before them.
+    splits: Vec<Splits>,
+    ready_before: Vec<u32>,
     stages: BTreeMap<StageId, Stage>,
     steps: Vec<Step>,
     /// What each step after the batches' is.
@@ -65,21 +68,13 @@ struct MergedGroup {
 impl Shape {
     /// The first pass of the sort of `input` by `plan`. An empty input has no steps.
     pub fn new(layout: Layout, input: Input, plan: &Plan) -> Self {
-        let splits = input.splits_with(&layout, plan.runs, plan.contour);
-        let count = splits.count();
-        let mut batch_size = plan.merges.first().map_or(1, |merge| merge.fan_in);
-        if matches!(layout, Layout::Rows { rows } if rows.whole_files) {
-            // A split can be many runs, and a batch should have as many as one merge takes.
-            let splits = (u64::from(batch_size) * u64::from(count)).div_ceil(plan.runs.into());
-            batch_size = splits.max(1) as u32;
-        }
-        let batch = |start: u32| start..count.min(start.saturating_add(batch_size));
         let mut shape = Self {
             layout,
             plan: plan.clone(),
             input,
-            splits,
-            batches: (0..count).step_by(batch_size as usize).map(batch).collect(),
+            batches: Vec::new(),
+            splits: Vec::new(),
+            ready_before: Vec::new(),
             stages: BTreeMap::new(),
             steps: Vec::new(),
             merge_work: Vec::new(),
@@ -87,11 +82,52 @@ impl Shape {
             spans: BTreeMap::new(),
             complete: BTreeSet::new(),
         };
+        for (ready_before, weights) in plan.ready.gaps(shape.input.weight()) {
+            shape.add_batches(ready_before, weights);
+        }
         shape.steps = (0..shape.batches.len())
             .map(|batch| shape.sort_step(batch))
             .collect();
-
+        // With nothing to sort, the one stage follows from the plan alone, and needs no record.
+        if shape.batches.is_empty() && !plan.ready.runs.is_empty() {
+            let stage = shape.planner(0).after_pass(&[]);
+            shape.add_group(&stage, &stage.groups[0]);
+            shape.stages.insert(stage.id, stage);
+        }
         shape
+    }
+
+    /// Divides the files at these `weights`, which follow so many ready runs.
+    fn add_batches(&mut self, ready_before: u32, weights: Range<u64>) {
+        let Self { layout, plan, .. } = &*self;
+        let (weight, all) = (weights.end - weights.start, self.unsorted_weight());
+        let runs = (u128::from(plan.runs) * u128::from(weight)).div_ceil(all.into()) as u32;
+        let contour = if weight == all {
+            plan.contour
+        } else {
+            Contour::EVEN
+        };
+        let splits = self.input.splits_within(weights, layout, runs, contour);
+        let count = splits.count();
+        let mut batch_size = plan.merges.first().map_or(1, |merge| merge.fan_in);
+        if matches!(layout, Layout::Rows { rows } if rows.whole_files) {
+            // A split can be many runs, and a batch should have as many as one merge takes.
+            let splits = (u64::from(batch_size) * u64::from(count)).div_ceil(runs.into());
+            batch_size = splits.max(1) as u32;
+        }
+        let first = self.split_count();
+        for start in (0..count).step_by(batch_size as usize) {
+            let end = count.min(start.saturating_add(batch_size));
+            self.batches.push(first + start..first + end);
+            self.splits.push(splits.only(start..end));
+            self.ready_before.push(ready_before);
+        }
+    }
+
+    /// The weight of the input that the first pass reads.
+    fn unsorted_weight(&self) -> u64 {
+        let gaps = self.plan.ready.gaps(self.input.weight());
+        gaps.map(|(_, it)| it.end - it.start).sum()
     }
 
     /// The steps, each after those that it needs.
@@ -107,7 +143,7 @@ impl Shape {
 
     /// How many splits the input has.
     pub fn split_count(&self) -> u32 {
-        self.splits.count()
+        self.batches.last().map_or(0, |it| it.end)
     }
 
     /// The step that sorts `split`, and which of its cells that is.
@@ -187,14 +223,21 @@ impl Shape {
     pub fn outlook(&self) -> Vec<PassOutlook> {
         let bytes = self.layout.decoded_bytes(self.input.bytes());
         let sort = PassOutlook {
-            bytes: self.input.weight(),
-            cells: self.splits.count().into(),
+            bytes: self.unsorted_weight(),
+            cells: self.split_count().into(),
             opens: 1,
         };
-        let merges = self.plan.merges.iter().map(|merge| PassOutlook {
-            bytes,
-            cells: bytes.div_ceil(merge.cell_bytes),
-            opens: merge.fan_in,
+        let ready = &self.plan.ready;
+        let merges = self.plan.merges.iter().zip(1..).map(|(merge, pass)| {
+            let (bytes, opens) = match pass == self.plan.merges.len() {
+                true => (bytes, merge.fan_in + ready.runs.len() as u32),
+                false => (bytes - ready.bytes(), merge.fan_in),
+            };
+            PassOutlook {
+                bytes,
+                cells: bytes.div_ceil(merge.cell_bytes),
+                opens,
+            }
         });
         [sort].into_iter().chain(merges).collect()
     }
@@ -205,8 +248,8 @@ impl Shape {
             return self.with_stored(self.merge_work[span.step - self.batches.len()].clone());
         };
         let splits = batch.start + span.cells.start..batch.start + span.cells.end;
-        let settled = splits.clone().filter_map(|split| self.settled_facts(split));
-        let mut splits = self.splits.select(folder, splits);
+        let settled = splits.filter_map(|split| self.settled_facts(split));
+        let mut splits = self.splits[span.step].select(folder, span.cells.clone());
         splits.lanes = self.plan.lanes;
         Work::Sort {
             expected: settled.cloned().collect(),
@@ -269,7 +312,7 @@ impl Shape {
         StagePlanner {
             layout: self.layout,
             plan: &self.plan,
-            batches: self.batches.len() as u32,
+            batches: &self.ready_before,
             streams,
         }
     }
@@ -361,6 +404,8 @@ impl Shape {
         };
         let is_sized = |group: &Group| {
             group.fan_in() > 0
+                && group.ready.after.len()
+                    == usize::from(group.is_last()) * self.plan.ready.runs.len()
                 && group.cells > 0
                 && group.cuts_per_shard > 0
                 && (group.pieces).is_none_or(|it| group.cells.is_multiple_of(it.per_file))
@@ -384,12 +429,13 @@ impl Shape {
     }
 
     fn sort_step(&self, batch: StepId) -> Step {
-        let (splits, cells) = (self.splits.count(), self.batches[batch].len() as u32);
-        let split_weight = self.splits.weight(&self.batches[batch]) / u64::from(cells);
+        let (splits, cells) = (self.split_count(), self.batches[batch].len() as u32);
+        let split_weight = self.splits[batch].weight(&(0..cells)) / u64::from(cells);
+        let files = self.input.files().saturating_sub(self.plan.ready.files());
         let step = Step {
             series: Some(self.sort_target(batch).series),
             // A split reads each file that starts in it, and the one that it starts in.
-            cell_reads: self.input.files() as f64 / f64::from(splits) + 1.0,
+            cell_reads: files as f64 / f64::from(splits) + 1.0,
             memory_bytes: Some(self.plan.memory_bytes),
             lanes: self.plan.lanes,
             speedup: self.plan.speedup(0),
@@ -417,13 +463,20 @@ impl Shape {
             ..Step::new(kind, cells, (bytes / u64::from(cells)).max(1))
         };
         let is_first = matches!(group.sources, Sources::Runs { .. });
-        let index_bytes = Index::size_hint(&self.layout, group.bytes, group.block_bytes);
+        let ready = match group.has_ready_runs() {
+            true => self.plan.ready.clone(),
+            false => Ready::default(),
+        };
+        let runs = ready.runs.len() as u32;
+        let index_bytes =
+            Index::size_hint(&self.layout, group.bytes - ready.bytes(), group.block_bytes);
         // Every shard reads the indexes of runs whole, or the digests of merged groups.
-        let common_bytes = u64::from(group.shards() * fan_in) * group.source_index_bytes;
+        let common_bytes = u64::from(group.shards())
+            * (u64::from(group.sources.count()) * group.source_index_bytes + pin_bytes(&ready));
         let divided_bytes = u64::from(group.cells) * CutTable::new(fan_in).row_bytes()
             + if is_first { 0 } else { index_bytes };
         let cut = Step {
-            opens: group.sources.reads_per_shard(),
+            opens: group.sources.reads_per_shard() + runs,
             // The whole merge waits for this, and a larger worker has more of a processor.
             memory_bytes: Some(self.plan.most_memory_bytes()),
             // A digest only says which merged cells to read the indexes of.
@@ -448,14 +501,11 @@ impl Shape {
         let merge = Step {
             speedup: self.plan.speedup(group.id.pass.into()),
             edges: self.plan.edges_of(group.id.pass.into()),
-            opens: fan_in,
+            opens: fan_in + runs * u32::from(ready.probes),
             // A merged source is many objects, and each is opened as a stream runs into it.
-            cell_reads: if is_first {
-                0.0
-            } else {
-                f64::from(source_objects) / f64::from(group.cells)
-            },
-            overread_bytes: u64::from(fan_in) * group.block_bytes,
+            cell_reads: (f64::from(u32::from(!is_first) * source_objects) + ready.files() as f64)
+                / f64::from(group.cells),
+            overread_bytes: u64::from(fan_in) * group.block_bytes + ready.lead_bytes(group.bytes),
             pieces: group.pieces.filter(|it| it.are_joined_at_once),
             needs: sorted.iter().copied().chain([cut]).collect(),
             ..step(Kind::Merge, group.target.series, group.cells, group.bytes)

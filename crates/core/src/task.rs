@@ -277,6 +277,8 @@ impl Work {
     pub fn doubted(mut self) -> Self {
         if let Self::Sort { splits, .. } | Self::Scan(ScanTask { splits, .. }) = &mut self {
             splits.is_doubted = true;
+        } else if let Self::Merge(group) = &mut self {
+            group.ready.is_doubted = group.has_ready_runs();
         }
         self
     }

@@ -145,6 +145,19 @@ impl Tenant {
             let key = self.input() + &data.path(file);
             objects.insert(&key, object);
         }
+        for result in &data.results {
+            let manifest = Bytes::from(result.manifest().encode());
+            let object = Object {
+                bytes: manifest.len() as u64,
+                version: 0,
+                label: None,
+                crc32: None,
+                content: Content::Bytes(manifest),
+                is_corrupt: false,
+                written_at: self.world.elapsed(),
+            };
+            objects.insert(&(self.input() + &result.folder + MANIFEST), object);
+        }
     }
 
     /// The objects among which `key` is.

@@ -31,6 +31,11 @@ fn the_promises_hold_for_files_that_are_joined() {
     assert_all_pass(Family::Joined);
 }
 
+#[test]
+fn the_promises_hold_for_merges_of_earlier_results() {
+    assert_all_pass(Family::Merged);
+}
+
 /// A cut finds a merged cell lost, and the only slot is needed to make that again.
 #[test]
 fn a_cut_waits_for_the_repair_of_a_merged_cell() {

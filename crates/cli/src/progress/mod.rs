@@ -102,7 +102,10 @@ impl Display {
             } => {
                 let price = figures::Bill::new(&bill, screen.on_s3).price_clause();
                 let time = human::seconds(forecast.seconds);
-                let plan = figures::plan_headline(&plan);
+                let (results, plan) = (
+                    figures::earlier_results(&plan),
+                    figures::plan_headline(&plan),
+                );
                 TERMINAL.suspend(|| {
                     for share in human::shares(&shares) {
                         eprintln!("Input: {share}");
@@ -110,6 +113,7 @@ impl Display {
                     for (label, text) in figures::reading(&form, &keys) {
                         eprintln!("{label}: {text}");
                     }
+                    results.for_each(|line| eprintln!("Input: {line}"));
                     eprintln!("Plan: {plan}, in about {time}{price}.");
                 });
                 screen.pace.forecast_s = Some(forecast.seconds);

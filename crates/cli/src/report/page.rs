@@ -144,6 +144,7 @@ fn plan(Status { job, manifest, .. }: &Status) -> Markup {
         h2 { "Plan" }
         p { (figures::plan_headline(&job.plan)) ", for " (records) "." }
         ol { @for pass in figures::input_passes(&job.plan, job.bytes(), &job.form,) { li { (pass) } } }
+        @for line in figures::earlier_results(&job.plan) { p { (line) } }
         p.note { "A run is a stretch of sorted records, which is stored until the next pass has merged it." }
         @if let Some(manifest) = manifest {
             p { "The result's checksum is " code { (manifest.checksum) } "." }

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use super::Damage;
 use super::frame::{Fingerprint, Framer, HEADER_BYTES};
-use crate::cuts::Cut;
+use crate::cuts::{Cut, Lead};
+use crate::group::Group;
 use crate::input::Intake;
 use crate::records::{Place, Point};
 
@@ -15,6 +16,8 @@ use crate::records::{Place, Point};
 #[derive(Clone, Copy, Debug)]
 pub struct CutTable {
     sources: usize,
+    /// Whether each row ends with a [`Lead`].
+    has_leads: bool,
 }
 
 /// What a row has of each source: two places and a fingerprint.
@@ -27,12 +30,22 @@ impl CutTable {
     pub fn new(sources: u32) -> Self {
         Self {
             sources: sources as usize,
+            has_leads: false,
+        }
+    }
+
+    /// The codec for the merge of `group`.
+    pub fn of(group: &Group) -> Self {
+        Self {
+            has_leads: group.has_ready_runs(),
+            ..Self::new(group.fan_in())
         }
     }
 
     /// Bytes in each row.
     pub fn row_bytes(self) -> u64 {
-        (HEADER_BYTES + 4 + 4 * SOURCE_WORDS * self.sources) as u64
+        (HEADER_BYTES + 4 + 4 * SOURCE_WORDS * self.sources + 16 * usize::from(self.has_leads))
+            as u64
     }
 
     /// A whole shard.
@@ -51,6 +64,8 @@ impl CutTable {
                 ];
                 row.extend(words.into_iter().flat_map(u32::to_le_bytes));
             }
+            let lead = cut.lead.iter().flat_map(|it| [it.bytes, it.own_bytes]);
+            row.extend(lead.flat_map(u64::to_le_bytes));
             framer.put_bytes(&row, &mut shard);
         }
         framer.put(&intake, &mut shard);
@@ -71,12 +86,15 @@ impl CutTable {
             .map(|word| u32::from_le_bytes(*word))
             .collect();
         let place = |object, offset| Place { object, offset };
-        let (straddles, fingerprints): (Vec<_>, _) = (words[1..]
-            .as_chunks::<SOURCE_WORDS>()
-            .0
-            .iter())
-        .map(|&[a, b, c, d, fingerprint]| (place(a, b)..place(c, d), Fingerprint(fingerprint)))
-        .unzip();
+        let (of_sources, rest) = words[1..].as_chunks::<SOURCE_WORDS>();
+        let long = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
+        let lead = rest.first_chunk().map(|&[a, b, c, d]| Lead {
+            bytes: long(a, b),
+            own_bytes: long(c, d),
+        });
+        let (straddles, fingerprints): (Vec<_>, _) = (of_sources.iter())
+            .map(|&[a, b, c, d, fingerprint]| (place(a, b)..place(c, d), Fingerprint(fingerprint)))
+            .unzip();
         let point = match words[0] {
             NO_POINT => None,
             source => {
@@ -93,6 +111,7 @@ impl CutTable {
             point,
             straddles,
             fingerprints,
+            lead,
         })
     }
 }

@@ -74,6 +74,12 @@ impl Digest {
         u64::from(cells) * (layout.key_size() as u64 + 14) + 96
     }
 
+    /// The first key and the size of each cell.
+    pub fn outline(&self) -> Vec<(&[u8], u64)> {
+        let cells = self.cells.iter();
+        Vec::from_iter(cells.map(|it| (&it.first_key[..], it.record_bytes.into())))
+    }
+
     /// The size of the records in the cells before `cell`.
     pub fn bytes_before(&self, cell: u32) -> u64 {
         let before = self.entries(0..cell).iter();

@@ -199,17 +199,21 @@ impl Job {
                     .checked_div(merge.cell_bytes)
                     .is_some_and(|cells| cells < 1 << 31)
         };
+        let weight = Input::from(files).weight();
+        let has_runs = plan.ready.runs.is_empty() || plan.ready.gaps(weight).next().is_some();
         let sound = plan.workers > 0
             && plan.packs() == self.model.is_some()
             && plan.memory_bytes >= Budget::MIN_MEMORY_BYTES
             && plan.passes() <= MAX_PASSES.into()
-            && u64::from(plan.runs) <= Input::from(files).weight().max(1)
+            && u64::from(plan.runs) <= weight.max(1)
+            && plan.ready.fits(files.count(), self.bytes(), weight)
+            && (plan.ready.runs.is_empty() || !plan.merges.is_empty())
             && plan.merges.iter().all(sized)
             && plan
                 .merges
                 .iter()
                 .fold(plan.runs, |sources, merge| sources.div_ceil(merge.fan_in))
-                == 1;
+                == u32::from(has_runs);
         Damage::unless(sound, "its plan cannot sort its input")
     }
 }

@@ -11,6 +11,7 @@ pub mod job;
 pub mod legacy;
 pub mod manifest;
 pub mod packed_block;
+pub mod pins;
 pub mod sealed;
 pub mod session;
 mod sheet;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Proof, Refusal, is_bookkeeping};
+use super::{Mark, Proof, Refusal, is_bookkeeping};
 use crate::form::Form;
 use crate::formats::manifest::{File, Manifest};
 use crate::names::{JobId, Series};
@@ -34,6 +34,9 @@ pub struct InputFile {
     /// What it must hold, if it is a part of an earlier result, or lies on a tmpfs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Box<Proof>>,
+    /// Some of its keys, if it is a part of a result that is in the job's order.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub marks: Box<[Mark]>,
 }
 
 impl InputFile {
@@ -47,6 +50,7 @@ impl InputFile {
             class: StorageClass::Standard,
             crc: None,
             proof: None,
+            marks: Box::default(),
         }
     }
 
@@ -69,13 +73,16 @@ impl InputFile {
 
     /// Makes it input of `layout`, as the `listed` file of a `manifest`.
     pub(super) fn take_as_part(&mut self, manifest: &Manifest, listed: &File, layout: &Layout) {
-        let is_renamed = !manifest.form.layout().is_fixed()
-            && split_name(&self.path).1 != split_name(&listed.path).1;
-        let job = JobId::of_part(&listed.path).filter(|_| is_renamed);
+        let own = manifest.form.layout();
+        let is_renamed = split_name(&self.path).1 != split_name(&listed.path).1;
+        let job = JobId::of_part(&listed.path).filter(|_| is_renamed && !own.is_fixed());
         let linked = (listed.crc32.zip(job)).map(|(crc32, (job, _))| Proof::Linked(crc32, job));
         self.proof = linked.or(Proof::of(manifest, listed)).map(Box::new);
-        if manifest.form.layout().is_fixed() && layout.is_fixed() {
+        if own.is_fixed() && layout.is_fixed() {
             self.expand(manifest, listed);
+        }
+        if own.is_fixed() && own == *layout && !is_renamed {
+            self.marks = Mark::all(manifest, listed);
         }
     }
 

@@ -80,7 +80,7 @@ impl StoredList {
     fn encode_by(files: &[InputFile], frame_files: Option<usize>) -> (Self, Vec<u8>) {
         let frames = || files.chunks(per_frame(files.len(), frame_files));
         let mut hash = Digest::new(CrcAlgorithm::Crc64Nvme);
-        frames().for_each(|files| hash.update(&payload(files)));
+        frames().for_each(|files| hash.update(&encode_files(files)));
         let name = format!("{RECORDS}input-{:016x}.list", hash.finalize());
 
         let mut bytes = Vec::new();
@@ -89,7 +89,7 @@ impl StoredList {
         let mut total_weight = 0;
         let mut padding = 0;
         for files in frames() {
-            Framer::new(&name).put_bytes(&payload(files), &mut bytes);
+            Framer::new(&name).put_bytes(&encode_files(files), &mut bytes);
             for file in files {
                 let weight = weight(file);
                 total_weight += weight;
@@ -176,12 +176,12 @@ impl Lists {
         }
     }
 
-    /// The most splits of even weight that are sure to hold a record each.
-    pub fn most_splits(&self, layout: &Layout) -> u64 {
+    /// The most even splits of so much `weight` that are sure to hold a record each.
+    pub fn most_splits(&self, layout: &Layout, weight: u64) -> u64 {
         let padding = self.0.iter().map(|it| it.padding).max().unwrap_or(0);
         match layout {
             Layout::Rows { rows } if rows.whole_files => self.extent().files,
-            _ => self.extent().weight / padding.saturating_add(layout.unit()),
+            _ => weight / padding.saturating_add(layout.unit()),
         }
     }
 
@@ -215,27 +215,30 @@ impl Excerpt {
         let mut files = Vec::new();
         let framer = Framer::new(&self.name).reading(self.bytes.start, bytes);
         while !bytes.is_empty() {
-            let payload = framer.take_bytes(&mut bytes)?;
-            let (entries, rest): (Vec<Entry>, _) =
-                postcard::take_from_bytes(payload).map_err(Damage::new)?;
-            let (zstd_bytes, rest) = take_column(rest, entries.len())?;
-            let (proofs, _) = take_column(rest, entries.len())?;
-            let columns = zstd_bytes.into_iter().zip(proofs);
-            files.extend(
-                entries
-                    .into_iter()
-                    .zip(columns)
-                    .map(|(entry, (zstd_bytes, proof))| InputFile {
-                        zstd_bytes,
-                        proof,
-                        class: entry.class,
-                        crc: entry.crc,
-                        ..InputFile::new(entry.path, entry.bytes, entry.etag)
-                    }),
-            );
+            files.extend(decode_files(framer.take_bytes(&mut bytes)?)?);
         }
         Ok(files)
     }
+}
+
+/// The files that were [encoded](encode_files) as `payload`.
+pub fn decode_files(payload: &[u8]) -> Result<Vec<InputFile>, Damage> {
+    let (entries, rest): (Vec<Entry>, _) =
+        postcard::take_from_bytes(payload).map_err(Damage::new)?;
+    let (zstd_bytes, rest) = take_column(rest, entries.len())?;
+    let (proofs, rest) = take_column(rest, entries.len())?;
+    let (marks, _) = take_column(rest, entries.len())?;
+    let columns = zstd_bytes.into_iter().zip(proofs).zip(marks);
+    Ok(Vec::from_iter(entries.into_iter().zip(columns).map(
+        |(entry, ((zstd_bytes, proof), marks))| InputFile {
+            marks,
+            zstd_bytes,
+            proof,
+            class: entry.class,
+            crc: entry.crc,
+            ..InputFile::new(entry.path, entry.bytes, entry.etag)
+        },
+    )))
 }
 
 /// Whether `name`, under an OUTPUT, is that of a [`StoredList`]. It is stored before the record of
@@ -245,9 +248,9 @@ pub fn is_list(name: &str) -> bool {
         .is_some_and(|name| name.starts_with("input-") && name.ends_with(".list"))
 }
 
-/// An [`Entry`] for each of `files`, and then their `zstd_bytes` and their proofs, as far as any has
-/// them.
-fn payload(files: &[InputFile]) -> Vec<u8> {
+/// An [`Entry`] for each of `files`, and then their `zstd_bytes`, their proofs and their marks, as far
+/// as any has them.
+pub fn encode_files(files: &[InputFile]) -> Vec<u8> {
     let entries: Vec<_> = files
         .iter()
         .map(|file| Entry {
@@ -260,7 +263,10 @@ fn payload(files: &[InputFile]) -> Vec<u8> {
         .collect();
     let zstd_bytes: Vec<_> = files.iter().map(|file| file.zstd_bytes).collect();
     let proofs: Vec<_> = files.iter().map(|file| &file.proof).collect();
-    if proofs.iter().any(|proof| proof.is_some()) {
+    let marks: Vec<_> = files.iter().map(|file| &file.marks).collect();
+    if marks.iter().any(|marks| !marks.is_empty()) {
+        postcard::to_stdvec(&(entries, zstd_bytes, proofs, marks))
+    } else if proofs.iter().any(|proof| proof.is_some()) {
         postcard::to_stdvec(&(entries, zstd_bytes, proofs))
     } else if zstd_bytes.iter().any(Option::is_some) {
         postcard::to_stdvec(&(entries, zstd_bytes))
@@ -272,12 +278,12 @@ fn payload(files: &[InputFile]) -> Vec<u8> {
 
 /// A value for each of `count` files from the start of `bytes`, unless those have ended, and the
 /// rest of them.
-fn take_column<T: DeserializeOwned + Clone>(
+fn take_column<T: DeserializeOwned + Clone + Default>(
     bytes: &[u8],
     count: usize,
-) -> Result<(Vec<Option<T>>, &[u8]), Damage> {
+) -> Result<(Vec<T>, &[u8]), Damage> {
     if bytes.is_empty() {
-        return Ok((vec![None; count], bytes));
+        return Ok((vec![T::default(); count], bytes));
     }
     let (column, rest): (Vec<_>, _) = postcard::take_from_bytes(bytes).map_err(Damage::new)?;
     Damage::unless(column.len() == count, "its values are not its files'")?;

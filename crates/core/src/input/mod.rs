@@ -8,6 +8,7 @@
 //!   [`StoredList`], or one for each stretch.
 //! - [`Input`] is what the planner sees. It divides into [`Splits`], and a task names some by a
 //!   [`Selection`].
+//! - An earlier result in the job's order is a [`ReadyRun`], which is merged and not sorted.
 //! - A worker reads [`Piece`]s of files, and checks them by [`crc`]. What it cannot check alone is
 //!   its [`Evidence`].
 
@@ -26,6 +27,7 @@ mod listing_audit;
 mod markers;
 mod pinned;
 mod proof;
+mod ready;
 mod refusal;
 mod results;
 mod roster;
@@ -54,11 +56,12 @@ pub use foreign::{Foreign, HEAD_BYTES};
 pub use glob::Glob;
 pub use inventory::{Inventory, Skipped, Traces, check_readable, listed_parts};
 pub use key_range::KeyRange;
-pub use list::{Excerpt, StoredList, is_list};
+pub use list::{Excerpt, StoredList, decode_files, encode_files, is_list};
 pub use listing_audit::ListingAudit;
 pub use markers::{is_named_as_file, marker_witnesses, possible_marker};
 pub use pinned::{Files, Window, difference};
 pub use proof::{Proof, Prover};
+pub use ready::{FoundResult, FoundResults, Mark, Ready, ReadyRun, Unready};
 pub use refusal::Refusal;
 pub use results::{Results, is_part, job_of_part};
 pub use roster::{Roster, Share, StoredRoster};

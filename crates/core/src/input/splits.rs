@@ -52,15 +52,31 @@ impl Input {
 
     /// The same, with the shares of the weight that `contour` gives.
     pub fn splits_with(&self, layout: &Layout, count: u32, contour: Contour) -> Splits {
+        self.splits_within(0..self.weight(), layout, count, contour)
+    }
+
+    /// The same, of only the whole files that lie at these `weights`.
+    pub fn splits_within(
+        &self,
+        weights: Range<u64>,
+        layout: &Layout,
+        count: u32,
+        contour: Contour,
+    ) -> Splits {
+        let weight = weights.end - weights.start;
+        let bounds_of = |count: u32| {
+            let bounds = contour.bounds(weight, count.max(1)).into_iter();
+            Vec::from_iter(bounds.map(|bound| weights.start + bound))
+        };
         let bounds = match &self.0 {
             FileList::Inline(sequence) => {
-                let mut bounds = contour.bounds(self.weight(), count.max(1));
+                let mut bounds = bounds_of(count);
                 bounds.dedup_by_key(|weight| sequence.offset(layout, *weight));
                 bounds
             }
-            FileList::Stored(list) => match list.most_splits(layout).min(count.into()) {
+            FileList::Stored(list) => match list.most_splits(layout, weight).min(count.into()) {
                 _ if self.bytes() == 0 => vec![0],
-                count => contour.bounds(self.weight(), count.max(1) as u32),
+                count => bounds_of(count as u32),
             },
         };
         Splits {
@@ -100,6 +116,16 @@ impl Splits {
     /// How many there are.
     pub fn count(&self) -> u32 {
         self.bounds.len() as u32 - 1
+    }
+
+    /// Only these `splits`, numbered from 0.
+    #[must_use]
+    pub fn only(&self, splits: Range<u32>) -> Self {
+        Self {
+            input: self.input.clone(),
+            layout: self.layout,
+            bounds: self.bounds[splits.start as usize..=splits.end as usize].to_vec(),
+        }
     }
 
     /// The [weight](Input::weight) of `splits`.

@@ -4,7 +4,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::taken::Sieve;
-use super::{Files, Filter, InputFile, Refusal, Share, Skipped, Stretch, StretchTask, Testimony};
+use super::{
+    Files, Filter, FoundResults, InputFile, Refusal, Share, Skipped, Stretch, StretchTask,
+    Testimony,
+};
 use crate::cost::InputReads;
 use crate::form::Form;
 use crate::formats::compression::Compressor;
@@ -73,6 +76,8 @@ pub struct Survey {
     pub difference: Option<String>,
     /// How much of it comes from each INPUT, in their order.
     pub shares: Vec<Share>,
+    /// The earlier results among its files.
+    pub results: FoundResults,
     /// The files beside them.
     pub skipped: Skipped,
     /// What a little of it looks like.

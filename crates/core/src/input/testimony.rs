@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::inventory::check_partitions;
 use super::{
-    InputFile, Matcher, PatternUse, Refusal, Results, Roster, Share, StoredList, TableLogs,
-    possible_marker,
+    FoundResults, InputFile, Matcher, PatternUse, Refusal, Results, Roster, Share, StoredList,
+    TableLogs, possible_marker,
 };
 
 /// A stretch in which nothing is wrong by itself.
@@ -19,6 +19,8 @@ pub struct Testimony {
     pub uses: Vec<PatternUse>,
     /// The results of the parts that are INPUTs themselves.
     pub results: Results,
+    /// Where results lie among its files.
+    pub found: FoundResults,
     /// Its [`reread_share`](super::Sample::reread_share).
     pub reread_share: f64,
     /// How it differs from the files that it was compared with.

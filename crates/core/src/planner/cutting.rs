@@ -28,6 +28,9 @@ pub(super) struct Cutting<'a> {
     /// How many groups the pass has, and the size of each.
     groups: u32,
     group_bytes: u64,
+    /// The size of the ready runs that it has besides, and of their pins.
+    ready_bytes: u64,
+    pin_bytes: u64,
     /// The size of the sources' cells, unless the sources are runs.
     source_cell_bytes: Option<u64>,
     /// The share of a processor that a shard's worker has.
@@ -37,13 +40,16 @@ pub(super) struct Cutting<'a> {
 impl<'a> Cutting<'a> {
     /// The cuts of `pass`, which counts from 0 and so is at least 1.
     pub fn new(problem: &Problem, platform: &'a Platform, plan: &Plan, pass: usize) -> Self {
-        let groups = plan.sources_made(pass);
+        let groups = plan.sources_made(pass).max(1);
+        let is_last = u64::from(pass == plan.merges.len());
         Self {
             platform,
             layout: problem.layout,
             merge: plan.merges[pass - 1],
             groups,
-            group_bytes: problem.bytes / u64::from(groups),
+            group_bytes: (problem.bytes - plan.ready.bytes()) / u64::from(groups),
+            ready_bytes: is_last * plan.ready.bytes(),
+            pin_bytes: is_last * super::pin_bytes(&plan.ready),
             source_cell_bytes: plan.merges[..pass - 1].last().map(|it| it.cell_bytes),
             processors: platform.processors(plan.most_memory_bytes()) * platform.processor_speed,
         }
@@ -60,7 +66,7 @@ impl<'a> Cutting<'a> {
     pub fn seconds(&self) -> f64 {
         let shards = f64::from(self.merge.shards);
         invocation_s(self.platform, self.shard_reads(), 0.0)
-            + self.placing_s(self.common_bytes())
+            + self.placing_s(self.common_bytes() + self.pin_bytes as f64)
             + self.divisible_s() / shards
             + self.shard_s() * (shards - 1.0) / COPIES
     }
@@ -94,7 +100,7 @@ impl<'a> Cutting<'a> {
 
     /// The time for the work that the shards divide among them.
     fn divisible_s(&self) -> f64 {
-        let cuts = self.group_bytes / self.merge.cell_bytes + 1;
+        let cuts = (self.group_bytes + self.ready_bytes) / self.merge.cell_bytes + 1;
         let table_bytes = cuts * CutTable::new(self.merge.fan_in).row_bytes();
         let index_bytes =
             (self.source_cell_bytes).map_or(0.0, |_| self.index_bytes(self.group_bytes));

@@ -5,11 +5,11 @@
 
 use super::forecast::Forecast;
 use super::sizing::{self, COPIED_PIECE_BYTES, ladder};
-use super::{MAX_PASSES, Prefer, Problem};
+use super::{MAX_PASSES, Prefer, Problem, ready};
 use crate::budget::Budget;
 use crate::cost::Prices;
 use crate::formats::frame::Codec;
-use crate::input::Lanes;
+use crate::input::{Lanes, ReadyRun};
 use crate::plan::Plan;
 use crate::platform::Platform;
 
@@ -32,6 +32,7 @@ const ONE_LANE_FACTOR: f64 = 1.04;
 const AMPLE_READS_PER_S: f64 = 2.5;
 const RUN_RUNGS: usize = 14;
 const MOST_SHARD_THRIFT: u32 = 4;
+const MOST_PROBES: u8 = 8;
 const MOST_NARROWING: u8 = 10;
 /// Files are enlarged for the commit's sake up to this many times the smallest useful cell. More
 /// gains little, and costs much on a slow link.
@@ -48,6 +49,10 @@ pub(super) struct Choice {
     pub passes: u8,
     pub codec: Codec,
     pub workers: u32,
+    /// The most of them that sort, if the last merge has ready runs besides.
+    pub sorters: u32,
+    /// How many times each merger probes each ready run.
+    pub probes: u8,
     /// From 0 for the largest runs, up.
     pub run_rung: usize,
     /// Fewer let the input's bucket serve smaller runs, and so smaller sorters.
@@ -76,33 +81,52 @@ pub(super) struct Choice {
 
 /// The best plan, if any fits.
 pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
-    let whole = best_that(problem, platform, false);
+    best_with(problem, platform, &[])
+}
+
+/// The best plan that merges these `ready` runs.
+pub(super) fn best_with(
+    problem: &Problem,
+    platform: &Platform,
+    ready: &[ReadyRun],
+) -> Option<Plan> {
+    let whole = best_that(problem, platform, ready, false);
     // A join takes another pass, unless the store does it.
     let is_worth_trying = |&bytes: &u64| {
         whole.is_none() || platform.copy_bytes_per_s.is_some() && bytes >= 2 * COPIED_PIECE_BYTES
     };
     let joined = (problem.joinable_bytes().filter(is_worth_trying))
-        .and_then(|_| best_that(problem, platform, true));
+        .and_then(|_| best_that(problem, platform, ready, true));
     let ranked = (whole.into_iter().chain(joined)).map(|it| (rank(problem, platform, &it), it));
     ranked.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
 }
 
 /// The best plan that `joins` files from pieces, or the best that does not.
-fn best_that(problem: &Problem, platform: &Platform, joins: bool) -> Option<Plan> {
+fn best_that(
+    problem: &Problem,
+    platform: &Platform,
+    ready: &[ReadyRun],
+    joins: bool,
+) -> Option<Plan> {
     if platform.memory_bytes < Budget::MIN_MEMORY_BYTES {
         return None;
     }
     let search = Search {
         problem,
         platform,
+        ready,
         joins,
         worker_counts: worker_counts(problem, platform),
     };
-    let allows = |passes: &u8| problem.passes.is_none_or(|forced| forced == *passes);
+    let sorts = problem.bytes > ready.iter().map(|it| it.bytes).sum();
+    let idle_passes = u8::from(!sorts && !ready.is_empty());
+    let allows =
+        |passes: &u8| (problem.passes).is_none_or(|forced| forced == *passes - idle_passes);
     let mut plans = Vec::new();
     if problem.bytes > 0 {
-        let pays =
-            |&codec: &Codec| codec == Codec::None || problem.ratios.encoding(codec).ratio > 1.0;
+        let pays = |&codec: &Codec| {
+            codec == Codec::None || sorts && problem.ratios.encoding(codec).ratio > 1.0
+        };
         for codec in [Codec::None, Codec::Lz4, Codec::Zstd, Codec::Packed]
             .into_iter()
             .filter(pays)
@@ -122,7 +146,7 @@ fn best_that(problem: &Problem, platform: &Platform, joins: bool) -> Option<Plan
     let must_share = problem.workers.is_some()
         && problem.weight >= 8 * sizing::smallest_cell_bytes(platform)
         && plans.iter().any(|plan| plan.workers > 1);
-    if problem.bytes == 0 || allows(&1) && !must_share {
+    if problem.bytes == 0 || ready.is_empty() && allows(&1) && !must_share {
         let sizes = platform.memory_choices();
         plans.extend(sizes.filter_map(|bytes| sizing::one_pass(problem, platform, bytes)));
     }
@@ -147,6 +171,7 @@ fn worker_counts(problem: &Problem, platform: &Platform) -> Vec<u32> {
 struct Search<'a> {
     problem: &'a Problem,
     platform: &'a Platform,
+    ready: &'a [ReadyRun],
     joins: bool,
     worker_counts: Vec<u32>,
 }
@@ -158,6 +183,8 @@ impl Search<'_> {
             passes,
             codec,
             workers: *self.worker_counts.last()?,
+            sorters: u32::MAX,
+            probes: 0,
             run_rung: 1,
             lanes: Lanes::ALL,
             narrowing: 0,
@@ -178,6 +205,8 @@ impl Search<'_> {
             let before = best_rank;
             for moves in [
                 Self::vary_workers,
+                Self::vary_sorters,
+                Self::vary_probes,
                 Self::vary_fan_ins,
                 Self::vary_cells,
                 Self::vary_merge_memory,
@@ -196,7 +225,7 @@ impl Search<'_> {
                 }
             }
             if best_rank == before {
-                return sizing::plan(self.problem, self.platform, &best);
+                return self.plan(&best);
             }
         }
     }
@@ -214,6 +243,23 @@ impl Search<'_> {
             .flat_map(with_and_without_backups)
             .flat_map(with_each_run_size)
             .collect()
+    }
+
+    fn vary_sorters(&self, choice: Choice) -> Vec<Choice> {
+        let counts = ladder(1, choice.workers.into()).filter(|_| !self.ready.is_empty());
+        let with_count = |count| Choice {
+            sorters: count as u32,
+            ..choice
+        };
+        counts
+            .map(with_count)
+            .flat_map(with_each_run_size)
+            .collect()
+    }
+
+    fn vary_probes(&self, choice: Choice) -> Vec<Choice> {
+        let counts = (0..=MOST_PROBES).filter(|_| self.ready.len() > 1);
+        counts.map(|probes| Choice { probes, ..choice }).collect()
     }
 
     fn vary_fan_ins(&self, choice: Choice) -> Vec<Choice> {
@@ -312,7 +358,7 @@ impl Search<'_> {
         choice: &Choice,
         factors: &'static [f64],
     ) -> impl Iterator<Item = (f64, f64)> {
-        let is_thrifty = sizing::plan(self.problem, self.platform, choice).is_some_and(|plan| {
+        let is_thrifty = self.plan(choice).is_some_and(|plan| {
             let usage = Forecast::new(self.problem, self.platform, &plan).usage;
             Prices::lambda(self.platform.architecture).dollars(&usage) >= LEAST_THRIFTY_DOLLARS
         });
@@ -339,8 +385,12 @@ impl Search<'_> {
         (1..=MOST_SHARD_THRIFT).map(with_thrift).collect()
     }
 
+    fn plan(&self, choice: &Choice) -> Option<Plan> {
+        ready::plan(self.problem, self.platform, choice, self.ready)
+    }
+
     fn rank_choice(&self, choice: &Choice) -> f64 {
-        let plan = sizing::plan(self.problem, self.platform, choice);
+        let plan = self.plan(choice);
         plan.map_or(f64::INFINITY, |plan| self.rank(&plan))
     }
 
@@ -350,7 +400,7 @@ impl Search<'_> {
 }
 
 /// Lower is better.
-fn rank(problem: &Problem, platform: &Platform, plan: &Plan) -> f64 {
+pub(super) fn rank(problem: &Problem, platform: &Platform, plan: &Plan) -> f64 {
     let Forecast { seconds, usage } = Forecast::new(problem, platform, plan);
     let slow_platform = Platform {
         link_bytes_per_s: platform.link_bytes_per_s / SLOW_LINK_FACTOR,

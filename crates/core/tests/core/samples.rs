@@ -84,6 +84,7 @@ pub fn job() -> Job {
         model: None,
         sampled: None,
         plan: Plan {
+            ready: Default::default(),
             ties: Default::default(),
             speeds: Vec::new(),
             edges: Vec::new(),

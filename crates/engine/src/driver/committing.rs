@@ -14,6 +14,7 @@
 
 mod dividing;
 mod inspecting;
+mod rereading;
 mod setting_aside;
 mod tallying;
 
@@ -94,6 +95,8 @@ pub(super) struct Committer<'a> {
     lacks_earlier_receipts: bool,
     /// Whether it may hold findings of damage that an earlier driver had no time to act on.
     inherits_findings: bool,
+    /// How many times it has had the job's ready runs read again.
+    rereadings: u32,
     job: &'a Job,
     waivers: Waivers,
     /// The input, until a worker has compared it, if this command has not.
@@ -179,6 +182,7 @@ impl<'a> Committer<'a> {
             is_new: open.is_new,
             lacks_earlier_receipts: !open.is_new,
             inherits_findings: !open.is_new,
+            rereadings: 0,
             part_bytes: 0,
             inspected: BTreeSet::new(),
             bad_rows: Counted::default(),
@@ -326,6 +330,9 @@ impl<'a> Committer<'a> {
             Finding::Unread(_) => return self.stop_unread().await,
             Finding::Unfit(objection) => return self.fail(Cause::Input, objection).await,
             Finding::Disproved(damage) => {
+                if let Some(lost) = self.unproved_parts() {
+                    return Ok(Phase::Work(Start::Stored(self.repair(lost, &damage)?)));
+                }
                 return self
                     .fail(Cause::Damage, format!("the proof failed: {damage}"))
                     .await;
@@ -521,8 +528,9 @@ impl<'a> Committer<'a> {
         for (cell, destination) in lost.iter().cloned().chain(chosen) {
             destinations.entry(cell).or_default().push(destination);
         }
-        let damaged = BTreeSet::from_iter(lost.iter().map(|(cell, _)| (Series::Parts, *cell)));
+        let mut damaged = BTreeSet::from_iter(lost.iter().map(|(cell, _)| (Series::Parts, *cell)));
         let steps = stages.shape().steps().to_vec();
+        damaged.extend(self.unproved_pieces(&steps, &lost));
         let mut workflow = Inspecting::new(&mut stages);
         let run = Run {
             is_committed,

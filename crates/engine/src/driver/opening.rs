@@ -175,7 +175,8 @@ impl Client {
                         .probe_processor(&input.problem, &output.store, &mut fleet, &mut ledger)
                         .await
                 {
-                    job.plan = planner::plan(&input.problem, &fleet.platform)?;
+                    job.plan =
+                        planner::plan_with(&input.problem, &fleet.platform, &input.survey.results)?;
                     job.model = input.model_for(&job.plan);
                 }
                 (StoredJob::new(Generation(number), job), true, previous)
@@ -282,10 +283,9 @@ impl Client {
             Some(previous) if !is_free => previous.clone(),
             _ => {
                 // What one pass reads is deleted only once the next has written it all.
-                check_disk(
-                    &request.output,
-                    job.form.layout().decoded_bytes(job.bytes()) * job.plan.passes().min(2) as u64,
-                )?;
+                let bytes = job.form.layout().decoded_bytes(job.bytes());
+                let held_bytes = bytes * job.plan.passes().min(2) as u64 - job.plan.ready.bytes();
+                check_disk(&request.output, held_bytes)?;
                 // This write is billed too, and so are the listings that check the claim.
                 let requests = &mut job.first_usage.insert(ledger.recorder.usage()).requests;
                 (requests.put, requests.list) = (requests.put + 1, requests.list + 2);
@@ -355,7 +355,7 @@ impl Client {
         prices: Prices,
     ) -> Result<Job> {
         let platform = &fleet.platform;
-        let plan = planner::plan(&input.problem, platform)?;
+        let plan = planner::plan_with(&input.problem, platform, &input.survey.results)?;
         input.check_largest_file(platform)?;
         let quota = platform.concurrency;
         if plan.workers == quota && self.has_small_quota(platform) {
@@ -538,6 +538,7 @@ fn recalled_survey(job: &Job) -> Survey {
         largest: None,
         difference: None,
         shares: Vec::new(),
+        results: Default::default(),
         skipped: Skipped::default(),
         sample: Sample {
             layout: job.form.layout(),

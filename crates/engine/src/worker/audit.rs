@@ -26,7 +26,7 @@ pub(super) async fn run(
     let cells =
         |series, count| (0..count).map(move |cell| Intermediate::of_cell(invocation, series, cell));
     let objects = series.iter().flat_map(|&series| match series {
-        Series::Runs(_) => (0..group.fan_in())
+        Series::Runs(_) => (0..group.sources.count())
             .map(|source| Intermediate::of_source(job, group, source, 0))
             .collect(),
         Series::Cuts(_) => cells(series, group.shards()).collect(),

@@ -5,20 +5,24 @@ use std::convert::identity;
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use skysort_core::cuts::{self, Window};
+use skysort_core::cuts::{self, Cut, Known, Window};
 use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::digest::{Digest, Spans};
 use skysort_core::formats::frame::{Fingerprint, Framer};
 use skysort_core::formats::index::Index;
+use skysort_core::formats::pins::Pins;
 use skysort_core::formats::sealed::unseal;
+use skysort_core::group::Sources;
 use skysort_core::input::Intake;
 use skysort_core::names::{Series, StageId};
+use skysort_core::records::Totals;
 use skysort_core::stage::Stage;
 use skysort_core::task::{Group, Stop};
 
 use super::fetch::{self, Intermediate};
 use super::indexes::MergedGroup;
 use super::invocation::Invocation;
+use super::merge::pins_of_job;
 use super::outbox::{Cell, Outbox};
 use super::store_stop;
 use crate::store::END;
@@ -32,26 +36,64 @@ pub(super) async fn run(
     outbox: Outbox,
 ) -> Result<(), Stop> {
     invocation.stores.start_reads_together(group.fan_in());
-    let rank = |number| cuts::rank(group.bytes, group.cells, number);
+    let rank = |number| match group.has_ready_runs() {
+        true => group.exact_rank(&invocation.layout, number),
+        false => cuts::rank(group.bytes, group.cells, number),
+    };
+    let (ready, ready_totals) = pins_of_job(invocation, group).await?;
     for shard in invocation.task.cells.clone() {
-        let numbers = group.cuts_in(shard);
-        let (windows, intake) = if group.source_group(0).is_none() {
-            runs(invocation, group).await?
+        let own = group.cuts_in(shard);
+        // The pins that follow a shard reach to the next one's first cut.
+        let numbers = own.start..(own.end + u32::from(group.has_ready_runs())).min(group.cells + 1);
+        let (windows, mut intake) = if let Sources::Runs { .. } = group.sources {
+            runs(invocation, group, group.totals.without(ready_totals)).await?
         } else {
-            let first = rank(numbers.start);
-            groups(invocation, group, spans, first, rank(numbers.end - 1)).await?
+            // The straddles of a rank hold its record too.
+            let last = rank(numbers.end - 1) + u64::from(group.has_ready_runs());
+            groups(
+                invocation,
+                group,
+                (spans, &ready),
+                rank(numbers.start),
+                last,
+            )
+            .await?
         };
+        intake.totals += ready_totals;
         prove(group, intake)?;
-        let cuts = cuts::place(&windows, numbers.map(rank));
+        let cuts = match group.has_ready_runs() {
+            true => place_ranked(group, &windows, &ready, numbers.map(rank)),
+            false => cuts::place(&windows, numbers.map(rank)),
+        };
         let framer = Framer::new(&invocation.name(Series::Cuts(group.id), shard));
-        let rows = CutTable::new(group.fan_in());
+        let mut object = CutTable::of(group).encode(framer, &cuts[..own.len()], intake);
+        if group.has_ready_runs() {
+            (ready.between(&cuts[0], &cuts[cuts.len() - 1])).put(framer, &mut object);
+        }
         outbox.send(Cell {
             number: shard,
-            object: Some(rows.encode(framer, &cuts, intake).into()),
+            object: Some(object.into()),
             summary: None,
         })?;
     }
     Ok(())
+}
+
+/// The cuts of `group` at these `ranks`, from the `windows` on its own sources and the files of its `ready` runs.
+fn place_ranked(
+    group: &Group,
+    windows: &[Window],
+    ready: &Pins,
+    ranks: impl Iterator<Item = u64>,
+) -> Vec<Cut> {
+    let ready = ready.runs.iter().map(|(_, files)| Known::Ready(files));
+    let known = Vec::from_iter(windows.iter().map(Known::Own).chain(ready));
+    let mut cuts = cuts::place_ranked(&group.in_input_order(known), ranks);
+    for cut in &mut cuts {
+        cut.straddles = group.by_number(std::mem::take(&mut cut.straddles));
+        cut.fingerprints = group.by_number(std::mem::take(&mut cut.fingerprints));
+    }
+    cuts
 }
 
 fn prove(group: &Group, intake: Intake) -> Result<(), Stop> {
@@ -70,16 +112,20 @@ fn prove(group: &Group, intake: Intake) -> Result<(), Stop> {
     Ok(())
 }
 
-/// The indexes of `group`'s runs, and what they add up to.
-async fn runs(invocation: &Invocation, group: &Group) -> Result<(Vec<Window>, Intake), Stop> {
+/// The indexes of `group`'s own runs, and what they add up to. Their stage was made from these `totals`.
+async fn runs(
+    invocation: &Invocation,
+    group: &Group,
+    totals: Totals,
+) -> Result<(Vec<Window>, Intake), Stop> {
     let job = invocation.task.context.job;
-    let runs: Vec<_> = (0..group.fan_in())
+    let runs: Vec<_> = (0..group.sources.count())
         .map(|source| Intermediate::of_source(job, group, source, 0))
         .collect();
     let indexes =
         fetch::indexes(invocation, runs.clone(), group.source_index_bytes, identity).await?;
     let intake: Intake = indexes.iter().map(|index| index.intake).sum();
-    if (intake.totals, intake.residue) != (group.totals, group.residue) {
+    if (intake.totals, intake.residue) != (totals, group.residue) {
         check_splits(invocation, &runs, &indexes).await?;
     }
     let window = |index: Index| Window {
@@ -122,16 +168,20 @@ async fn check_splits(
     Ok(())
 }
 
-/// The indexes that it takes to place cuts from rank `first` to rank `last` among merged groups,
-/// and what those groups add up to.
+/// The indexes that it takes to place cuts from rank `first` to rank `last` among merged groups and
+/// the `ready` runs, and what those groups add up to.
 async fn groups(
     invocation: &Invocation,
     group: &Group,
-    spans: &[Spans],
+    (spans, ready): (&[Spans], &Pins),
     first: u64,
     last: u64,
 ) -> Result<(Vec<Window>, Intake), Stop> {
-    assert_eq!(spans.len(), group.fan_in() as usize, "a list a source");
+    assert_eq!(
+        spans.len(),
+        group.sources.count() as usize,
+        "a list a source"
+    );
     let sources: Vec<_> = (group.source_groups().zip(spans))
         .map(|(id, spans)| MergedGroup {
             invocation,
@@ -154,7 +204,15 @@ async fn groups(
             fingerprint: Fingerprint::default(),
         })
     };
-    let needed = cuts::objects_needed(&digests, first, last);
+    let outlines = ready.runs.iter().map(|(_, files)| {
+        Vec::from_iter(cuts::stretches(files, 0).map(|it| (&it.mark.key[..], it.bytes)))
+    });
+    let outlines = Vec::from_iter(digests.iter().map(Digest::outline).chain(outlines));
+    let needed = group.by_number(cuts::objects_among(
+        &group.in_input_order(outlines),
+        first,
+        last,
+    ));
     let entries = (digests.iter().zip(&needed)).flat_map(|(it, cells)| it.entries(cells.clone()));
     let index_bytes: u64 = entries.map(|entry| u64::from(entry.index_bytes)).sum();
     // A cut has no other use for its memory, so it can hold half as much again as is planned.

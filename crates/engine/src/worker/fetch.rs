@@ -165,7 +165,7 @@ pub(crate) async fn cuts(
     group: &Group,
     numbers: Range<u32>,
 ) -> Result<Vec<Cut>, Stop> {
-    let rows = CutTable::new(group.fan_in());
+    let rows = CutTable::of(group);
     let read = async |shard| {
         let held = group.cuts_in(shard);
         let start = u64::from(numbers.start.max(held.start) - held.start);

@@ -38,6 +38,7 @@ pub(crate) use fetch::cuts;
 pub use fetch::{Intermediate, packer};
 pub use indexes::unless_lost;
 pub use invocation::Invocation;
+pub use merge::{OldFile, is_checked, pins_of_job};
 pub use outbox::{Cell, Outbox};
 pub use pieces::resolve;
 pub use serve::{produce, serve_lambda, serve_stdio};

@@ -3,23 +3,29 @@
 mod clicks;
 mod footer;
 mod keys;
+mod results;
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use skysort_core::cuts::rank;
-use skysort_core::input::Piece;
+use skysort_core::input::{Piece, Sample};
 use skysort_core::records::{Generator, Layout};
+use skysort_core::table::Compression;
+use skysort_tables::Compressor;
 
 pub use self::clicks::{ClickFile, Clicks};
 pub use self::keys::Position;
+pub use self::results::OldResult;
 use crate::scenario::Scenario;
 
 /// The input of a job. Its bytes are made only when someone asks for them.
 pub struct Data {
     generator: Generator,
     layout: Layout,
+    /// How many files it has beside those of the earlier `results`, which are numbered after them.
     files: u32,
+    pub results: Vec<OldResult>,
     hourly_folders: bool,
     /// What each file is, if the input is a table.
     pub table: Option<ClickFile>,
@@ -28,6 +34,10 @@ pub struct Data {
 impl Data {
     /// The input of a job of `bytes` in `scenario`, which must have a record.
     pub fn new(scenario: &Scenario, bytes: u64) -> Self {
+        // Only the jobs of the scenario's own size have its earlier results.
+        let sorted =
+            &scenario.sorted[..scenario.sorted.len() * usize::from(bytes == scenario.bytes)];
+        let bytes = bytes - sorted.iter().map(|it| it.bytes).sum::<u64>();
         let records = scenario.records(bytes);
         let files = bytes.div_ceil(scenario.input_file_bytes.max(1));
         let files = u32::try_from(files.min(records)).unwrap_or(u32::MAX);
@@ -37,22 +47,34 @@ impl Data {
             records,
         };
         let table = |clicks| ClickFile::new(clicks, generator, records / u64::from(files));
-        Self {
+        let mut data = Self {
             generator,
+            results: Vec::new(),
             layout: scenario.layout,
             files,
             hourly_folders: scenario.hourly_folders,
             table: scenario.table.map(table),
+        };
+        for (number, sorted) in sorted.iter().enumerate() {
+            let next = (sorted.after_files < files).then(|| data.path(sorted.after_files));
+            (data.results).push(OldResult::new(scenario, number, data.files(), next));
         }
+        data
     }
 
     pub fn files(&self) -> u32 {
-        self.files
+        self.results.last().map_or(self.files, |it| it.files.end)
+    }
+
+    fn result_of(&self, file: u32) -> Option<&OldResult> {
+        self.results.iter().find(|it| it.files.contains(&file))
     }
 
     /// The name of `file` in the input's folder.
     pub fn path(&self, file: u32) -> String {
-        if !self.hourly_folders {
+        if let Some(result) = self.result_of(file) {
+            return result.path(file);
+        } else if !self.hourly_folders {
             return format!("data-0123456789ab-{file:08}.dat");
         }
         let at = rank(7 * 86_400, self.files, file);
@@ -65,7 +87,7 @@ impl Data {
     pub fn records(&self) -> u64 {
         match &self.table {
             Some(file) => file.rows * u64::from(self.files),
-            None => self.generator.records,
+            None => self.generator.records + self.results.iter().map(|it| it.records).sum::<u64>(),
         }
     }
 
@@ -84,10 +106,13 @@ impl Data {
 
     /// The size of all its files.
     pub fn bytes(&self) -> u64 {
-        (0..self.files).map(|file| self.file_bytes(file)).sum()
+        (0..self.files()).map(|file| self.file_bytes(file)).sum()
     }
 
     pub fn file_bytes(&self, file: u32) -> u64 {
+        if let Some(result) = self.result_of(file) {
+            return result.file_bytes(file);
+        }
         match &self.table {
             Some(file) => file.bytes(),
             None => (self.first_record(file + 1) - self.first_record(file)) * self.layout.unit(),
@@ -99,12 +124,30 @@ impl Data {
         if let Some(file) = &self.table {
             return file.read(range);
         }
+        if !self.result_of(file).is_some_and(OldResult::is_compressed) {
+            return self.records_in(file, range);
+        }
+        // Only the start of such a file is ever read, for a sample.
+        let mut head = Compressor::new(Compression::Zstd, Vec::new()).expect("zstd starts");
+        let records = self.records_in(file, 0..self.layout.fit(Sample::BLOCK_BYTES));
+        let mut head =
+            (head.write(&records).and_then(|()| head.finish())).expect("it is in memory");
+        head.resize(range.end as usize, 0);
+        Bytes::from(head).slice(range.start as usize..)
+    }
+
+    fn records_in(&self, file: u32, range: Range<u64>) -> Bytes {
         let layout = &self.layout;
         let start = layout.floor(range.start);
         let end = range.end.next_multiple_of(layout.unit());
         let mut records = vec![0; (end - start) as usize];
-        let first_record = self.first_record(file) + layout.count(start);
-        self.generator.fill(layout, first_record, &mut records);
+        let before = (file < self.files).then(|| self.first_record(file));
+        let first_record = before.unwrap_or(0) + layout.count(start);
+        let generator = Generator {
+            records: before.map_or(self.records(), |_| self.generator.records),
+            ..self.generator
+        };
+        generator.fill(layout, first_record, &mut records);
         Bytes::from(records).slice((range.start - start) as usize..(range.end - start) as usize)
     }
 

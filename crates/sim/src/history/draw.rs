@@ -14,7 +14,7 @@ use skysort_engine::Driver;
 use skysort_local_cloud::Conditions;
 
 use crate::data::Clicks;
-use crate::scenario::{Arrival, Scenario};
+use crate::scenario::{Arrival, Scenario, SortedInput};
 use crate::world::Faults;
 
 /// All that is done in one history. Each job of the scenario meets the same commands.
@@ -190,6 +190,32 @@ impl Script {
         let mut script = dice.pick(draws)(seed);
         script.scenario.bytes = script.scenario.bytes.max(200_000_000);
         script.scenario.file_bytes = Some(dice.pick([70_000_000, 150_000_000]));
+        script
+    }
+
+    /// One of the other scripts, in whose input some or all of the records are in earlier results.
+    pub fn draw_merged(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(24)));
+        let relayed = |seed| Self::draw(seed).relayed(seed);
+        let draws = [
+            Self::draw,
+            Self::draw,
+            Self::draw_misread,
+            Self::draw_dead,
+            relayed,
+        ];
+        let mut script = dice.pick(draws)(seed);
+        let scenario = &mut script.scenario;
+        scenario.bytes = scenario.bytes.max(60_000_000);
+        scenario.file_bytes = dice.pick([None, None, Some(70_000_000)]);
+        scenario.passes = dice.pick([None, None, Some(3)]);
+        let (count, percent) = dice.pick([(1, 90), (1, 100), (2, 40), (4, 25)]);
+        let result = |_| SortedInput {
+            bytes: scenario.bytes / 100 * percent,
+            file_bytes: dice.pick([1_000_000, 5_000_000]),
+            after_files: dice.pick([0, 1, u32::MAX]),
+        };
+        scenario.sorted = (0..count).map(result).collect();
         script
     }
 

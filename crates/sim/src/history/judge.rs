@@ -6,7 +6,7 @@ use std::ops::Bound;
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{MANIFEST, PART, WORK, without_home};
+use skysort_core::names::{MANIFEST, PART, WORK, cell_of_piece, without_home};
 use skysort_core::report::{Phase, Report};
 
 use crate::records::Flaws;
@@ -23,6 +23,8 @@ pub struct Judge<'a> {
     is_damaged: bool,
     /// Whether a misread run has been stored, which gives cause to make runs again.
     is_misread: bool,
+    /// Whether a merge of earlier results has stored wrong records, which gives cause to make the last pass again.
+    has_wrong_merge: bool,
     /// The names of the cells that could not be read or listed, since their homes were dead.
     unreachable: BTreeSet<String>,
     objects: Objects,
@@ -58,6 +60,7 @@ impl<'a> Judge<'a> {
             tenant,
             is_damaged: false,
             is_misread: false,
+            has_wrong_merge: false,
             unreachable: BTreeSet::new(),
             objects: Objects::default(),
             commit: None,
@@ -129,7 +132,9 @@ impl<'a> Judge<'a> {
         let limit = self.tenant.world.scenario.workers;
         let is_within_limit = limit.is_none_or(|limit| counted.count() <= limit as usize);
         let has_cause = |name: &String| {
-            self.unreachable.contains(name) || self.is_misread && name.contains(RUNS)
+            self.unreachable.contains(name)
+                || self.is_misread && name.contains(RUNS)
+                || self.has_wrong_merge && is_of_last_pass(name)
         };
         let repeats = (state.inherited.iter().chain(&state.before_duty))
             .any(|finished| (names.iter()).any(|name| finished.contains(name) && !has_cause(name)));
@@ -168,6 +173,9 @@ impl<'a> Judge<'a> {
             Content::Made(marker) => {
                 let is_misread = key.contains(RUNS) && marker.flaws.has(Flaws::MISREAD);
                 self.is_misread |= is_misread;
+                self.has_wrong_merge |= !self.tenant.data.results.is_empty()
+                    && is_of_last_pass(name_of(&key))
+                    && marker.flaws.has(Flaws::MISREAD | Flaws::GARBLED);
                 self.require(
                     !(replaces && is_misread),
                     "a run was written over with a misread one",
@@ -226,6 +234,11 @@ impl<'a> Judge<'a> {
 /// The name of the intermediate or the part that lies at `key`.
 fn name_of(key: &str) -> &str {
     without_home(&key[key.find(WORK).or(key.find(PART)).unwrap_or(0)..])
+}
+
+/// Whether `name` is that of a part, or of a piece of one.
+fn is_of_last_pass(name: &str) -> bool {
+    name.starts_with(PART) || cell_of_piece(name).is_some()
 }
 
 /// The name of the cell that made the object at `key`. A spill's has a number more.

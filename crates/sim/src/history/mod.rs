@@ -69,11 +69,13 @@ pub enum Family {
     Joined,
     /// A relayed history in which the store is slow for a while, and up to four more sorts share the job.
     Slow,
+    /// A plain, misread, dead or relayed history whose input has earlier results, first, last or in the middle.
+    Merged,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 13] = [
+    pub const ALL: [(&str, Self); 14] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -87,6 +89,7 @@ impl Family {
         ("relayed-billed", Self::RelayedBilled),
         ("joined", Self::Joined),
         ("slow", Self::Slow),
+        ("merged", Self::Merged),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -95,6 +98,7 @@ impl Family {
             Self::Plain => 2000,
             Self::Table | Self::Queued => 100,
             Self::Misread | Self::Scattered | Self::Garbled | Self::Dead | Self::Split => 400,
+            Self::Merged => 400,
             Self::Billed => 40,
             Self::Relayed | Self::Joined | Self::Slow => 200,
             Self::RelayedBilled => 20,
@@ -117,6 +121,7 @@ impl Family {
             Self::RelayedBilled => Script::draw_billed(seed).relayed(seed),
             Self::Joined => Script::draw_joined(seed),
             Self::Slow => Script::draw_slow(seed).relayed(seed),
+            Self::Merged => Script::draw_merged(seed),
         };
         play(seed, script)
     }

@@ -102,7 +102,8 @@ impl<'a> Play<'a> {
             return self.fail("there is no result".to_owned());
         };
         let is_listed = |key: &str| manifest.files.iter().any(|file| key.ends_with(&file.path));
-        let is_litter = |key: &&str| key.contains(WORK) || key.contains(PART) && !is_listed(key);
+        let is_own_part = |key: &str| key.contains(PART) && !key.starts_with(&self.tenant.input());
+        let is_litter = |key: &&str| key.contains(WORK) || is_own_part(key) && !is_listed(key);
         let objects = self.tenant.objects.lock();
         let mut keys = objects.starting_at(Bound::Unbounded).map(|(key, _)| key);
         if let Some(key) = keys.find(is_litter) {

@@ -114,6 +114,10 @@ impl LastMerge<'_> {
     async fn keeps_a_record(&self, parts: Range<u32>) -> Result<bool> {
         let cells = self.group.cells_of(parts);
         let (start, end) = tokio::try_join!(self.cut(cells.start), self.cut(cells.end))?;
+        // A cut at a rank shows no key. But the clean-up, which alone deletes blanks, deletes the cuts too.
+        if self.group.has_ready_runs() {
+            return Ok(start.is_some());
+        }
         let Some((start, end)) = start.zip(end).filter(|(a, b)| a.point != b.point) else {
             return Ok(false);
         };

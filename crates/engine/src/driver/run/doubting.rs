@@ -32,7 +32,7 @@ impl<'a> Doubting<'a> {
 impl Workflow for Doubting<'_> {
     fn work(&self, span: &Span) -> Work {
         let work = self.inner.work(span);
-        if !matches!(work, Work::Sort { .. } | Work::Scan(_)) {
+        if !matches!(work, Work::Sort { .. } | Work::Scan(_) | Work::Merge(_)) {
             return work;
         }
         let mut tried = self.tried.lock().unwrap_or_else(PoisonError::into_inner);

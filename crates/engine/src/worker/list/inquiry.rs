@@ -5,8 +5,8 @@
 //! If a job has pinned other lists than the stretches give, a last round compares their files.
 
 use skysort_core::input::{
-    Files, Finding, Refusal, Roster, Sample, Stretch, StretchTask, Survey, SurveyTask, Testimony,
-    Waivers,
+    Files, Finding, FoundResults, Refusal, Roster, Sample, Stretch, StretchTask, Survey,
+    SurveyTask, Testimony, Waivers,
 };
 
 use super::{Capacity, Inputs, SurveyError, Surveyor, sample};
@@ -197,6 +197,9 @@ impl Inquiry {
         let reread = |it: &Testimony| it.reread_share * it.list.bytes() as f64;
         let reread_bytes: f64 = self.testimonies().map(reread).sum();
         let reread_share = reread_bytes / files.bytes().max(1) as f64;
+        let mut results = FoundResults::default();
+        self.testimonies()
+            .for_each(|it| results.append(it.found.clone()));
         let all = self.stretches.into_iter().filter_map(|it| it.1).collect();
         let (roster, shares) = Testimony::judge(all, self.task.filter.matcher()?)?;
         let origin = Origin::new(stores, &roster.folder)?;
@@ -209,6 +212,7 @@ impl Inquiry {
             files: (self.task.pinned.filter(|_| difference.is_none())).unwrap_or(files),
             difference,
             shares,
+            results,
             skipped: roster.skipped,
             sample: Sample {
                 reread_share,

@@ -27,9 +27,9 @@ pub(crate) use names::Capacity;
 pub use roster::Inputs;
 pub(crate) use roster::fetch_url;
 use skysort_core::input::{
-    Files, Finding, InputFile, Piece, Refusal, Roster, Sample, Share, StoredList, Survey,
-    SurveyTask, UNLOAD_HEAD_BYTES, Waivers, Window, check_readable, difference, is_unload_manifest,
-    may_be_unload_manifest,
+    Files, Finding, FoundResults, InputFile, Piece, Refusal, Roster, Sample, Share, StoredList,
+    Survey, SurveyTask, UNLOAD_HEAD_BYTES, Waivers, Window, check_readable, difference,
+    is_unload_manifest, may_be_unload_manifest,
 };
 use skysort_core::records::Layout;
 use skysort_core::task::Stop;
@@ -190,6 +190,7 @@ impl Examined {
         keep: bool,
     ) -> Result<Survey, StoreError> {
         let largest = self.roster.largest().cloned();
+        let results = FoundResults::among(&self.roster, &self.sample.layout);
         let Roster {
             folder,
             files: found,
@@ -218,6 +219,7 @@ impl Examined {
             largest,
             difference: differs,
             shares: self.shares,
+            results,
             skipped,
             sample: self.sample,
         })

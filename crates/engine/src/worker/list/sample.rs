@@ -82,7 +82,10 @@ async fn take(
     let formats = chosen
         .into_iter()
         .map(|at| check_format(origin, files[at], layout, waivers));
-    let blocks = blocks(&files, layout);
+    // A result in the job's order is seldom sorted, so the sample is of the other files if they have enough.
+    let others = Vec::from_iter(files.iter().copied().filter(|it| it.marks.is_empty()));
+    let are_enough = others.iter().map(|it| it.bytes).sum::<u64>() >= BLOCKS * Sample::BLOCK_BYTES;
+    let blocks = blocks(if are_enough { &others } else { &files }, layout);
     let blocks = blocks.iter().map(|block| read_block(origin, block));
     let (formats, guarded, blocks) = futures::join!(
         join_all(formats),

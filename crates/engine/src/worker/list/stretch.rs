@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use skysort_core::input::taken::List;
 use skysort_core::input::{
-    COMMITTED, Finding, InputFile, KeyRange, Matcher, Portion, Refusal, Roster, STARTED,
-    StoredList, Stretch, StretchTask, Testimony, check_readable, difference, is_hidden, is_part,
-    witnesses,
+    COMMITTED, Finding, FoundResults, InputFile, KeyRange, Matcher, Portion, Refusal, Roster,
+    STARTED, StoredList, Stretch, StretchTask, Testimony, check_readable, difference, is_hidden,
+    is_part, witnesses,
 };
 use skysort_core::names::{MANIFEST, PART, RECORDS, split_partition};
 use skysort_tables::{Listing, Pruner};
@@ -169,6 +169,7 @@ impl Surveyor<'_> {
                 portions,
                 uses: chosen.matcher.uses(),
                 results: chosen.results,
+                found: FoundResults::default(),
                 reread_share: 0.0,
                 difference: None,
                 new_files: Some(roster.files),
@@ -203,11 +204,13 @@ impl Surveyor<'_> {
         let origin = Origin::new(self.stores, &roster.folder)?;
         check_unloads(&origin, &roster).await?;
         let (list, bytes) = StoredList::encode_stretch(&roster.files);
+        roster.results.append(&mut chosen.results.clone());
         let testimony = Testimony {
             list,
             portions,
             uses: chosen.matcher.uses(),
             results: chosen.results,
+            found: FoundResults::among(&roster, layout),
             reread_share: sample::reread_share(&origin, &roster.files).await,
             difference: self.compare(task, &roster.files).await?,
             new_files: None,

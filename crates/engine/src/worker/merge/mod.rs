@@ -4,12 +4,20 @@
 //! however long it is. On a very slow link it can cost [two](legs).
 
 mod legs;
+mod old_files;
+mod pins;
+mod ready;
 mod source;
 mod spare;
 mod stream;
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
+pub use old_files::OldFile;
+pub use pins::pins_of_job;
+pub use ready::is_checked;
+use ready::{Counted, Reading};
 use skysort_core::budget::Budget;
 use skysort_core::formats::compression::{Expander, Unpacking};
 use skysort_core::records::{Merger, Packed};
@@ -63,7 +71,8 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let cells = invocation.task.cells.clone();
     let last_cut = (cells.end.saturating_add(group.reach.cuts)).min(group.cells);
     // Packed records stay so until they go into the result.
-    let stays_packed = group.target.blocks.is_some() || Unpacker::serves(invocation, group);
+    let stays_packed = group.target.blocks.is_some()
+        || Unpacker::serves(invocation, group) && !group.has_ready_runs();
     let packed = Packed::new(&layout).filter(|_| group.is_packed && stays_packed);
     let packer = async {
         match group.is_packed && group.is_last() {
@@ -73,10 +82,13 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     };
     let job = invocation.task.context.job;
     let cuts = fetch::cuts(&invocation.output, job, group, cells.start..last_cut + 1);
-    let (cuts, mut packer) = futures::try_join!(cuts, packer)?;
+    let pins = pins::pins_of_cuts(invocation, group, cells.start..=last_cut);
+    let (cuts, mut packer, pins) = futures::try_join!(cuts, packer, pins)?;
     let unpacking =
         (packed.map(Unpacking::Later)).or_else(|| Some(Unpacking::Now(packer.take()?.into())));
     let expander = unpacking.map(Expander::of_packed).unwrap_or_default();
+    let reading = pins.map(|pins| Reading::plan(invocation, pins, group, &cuts));
+    let reading = Box::pin(OptionFuture::from(reading)).await.transpose()?;
 
     let pool_bytes = invocation.budget.merge(group).pool_bytes;
     let page_bytes = invocation.budget.page_bytes();
@@ -93,7 +105,7 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let pause = first_leg_cells(invocation).map(|cells| &cuts[cells as usize]);
     let mut downloads = JoinSet::new();
     let mut streams = Vec::new();
-    for source in 0..group.fan_in() {
+    for source in 0..group.sources.count() {
         let start = cuts[0].straddles[source as usize].start;
         let end = cuts[cuts.len() - 1].straddles[source as usize].end;
         let fingerprint = cuts[0].fingerprints[source as usize];
@@ -105,11 +117,20 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
         streams.push(blocks);
     }
 
-    let points = Vec::from_iter(cuts.iter().map(|cut| cut.point));
+    let lead_bytes = reading.as_ref().map(|it| it.lead_bytes);
+    if let Some(reading) = reading {
+        streams.extend(reading.start(invocation, &sources, &mut downloads));
+    }
+    let streams = group.in_input_order(streams);
+    let ranks =
+        Vec::from_iter((cells.start..=last_cut).map(|cell| group.exact_rank(&layout, cell)));
+
+    let mut points = Vec::from_iter(cuts.iter().map(|cut| cut.point));
     let Group {
         target,
         pieces,
         longest_bytes,
+        bytes,
         ..
     } = *group;
     let mut writer = (target.blocks).map(|blocks| BlockWriter::new(layout, blocks, pool.clone()));
@@ -118,6 +139,14 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
     let mut unpacker = packer.map(|packer| Unpacker::new(packer, &pool, &outbox));
     compute(move || {
+        let streams: Vec<Box<dyn Iterator<Item = _>>> = match lead_bytes {
+            Some(lead_bytes) => {
+                let counted = Counted::new(layout, streams, lead_bytes, ranks, bytes)?;
+                points = counted.points();
+                vec![Box::new(counted)]
+            }
+            None => streams.into_iter().map(|it| Box::new(it) as _).collect(),
+        };
         let mut merger = match packed {
             Some(packed) => Merger::packed(packed, streams)?,
             None => Merger::new(layout, streams)?,

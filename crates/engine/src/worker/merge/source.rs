@@ -24,10 +24,10 @@ use crate::worker::outbox::Outbox;
 use crate::worker::pool::{Page, Pool};
 
 /// A block, or nothing at the end of the range.
-type Message = Result<Option<Block<Page>>, Stop>;
+pub(super) type Message = Result<Option<Block<Page>>, Stop>;
 
 /// The computing thread's end of a download.
-pub(super) struct Blocks(mpsc::Receiver<Message>);
+pub(super) struct Blocks(pub mpsc::Receiver<Message>);
 
 impl Iterator for Blocks {
     type Item = Result<Block<Page>, Stop>;
@@ -45,15 +45,15 @@ impl Iterator for Blocks {
 pub(super) struct Sources {
     store: Store,
     job: JobId,
-    group: Group,
-    layout: Layout,
+    pub group: Group,
+    pub layout: Layout,
     blocks: Pool,
-    spare: Arc<Spare>,
+    pub spare: Arc<Spare>,
     expander: Mutex<Expander>,
     striping: Mutex<Striping>,
     started: Instant,
     /// A permit for each object that may be opened before its stream reaches it.
-    ahead: Arc<Semaphore>,
+    pub ahead: Arc<Semaphore>,
     /// How many sources have yet to answer.
     unopened: Arc<AtomicU32>,
     outbox: Outbox,
@@ -97,7 +97,10 @@ impl Sources {
             group: group.clone(),
             layout: invocation.layout,
             // For each source, a block that is being merged and one that is arriving.
-            blocks: Pool::new(group.block_bytes, 2 * u64::from(group.fan_in())),
+            blocks: Pool::new(
+                group.block_bytes,
+                2 * u64::from(group.sources.count().max(1)),
+            ),
             spare: Arc::new(Spare::new(
                 pool,
                 invocation.budget.page_bytes(),
@@ -140,13 +143,15 @@ impl Sources {
         (download.run(pause), Blocks(receiver))
     }
 
-    fn count_opened(&self) {
+    /// Takes in that one more source has answered, or needs no request.
+    pub fn count_opened(&self) {
         if self.unopened.fetch_sub(1, Relaxed) == 1 {
             self.outbox.advance(0);
         }
     }
 
-    fn on_block(&self, source: u32, stored_bytes: u64) -> Option<u64> {
+    /// See [`Striping::on_block`].
+    pub fn on_block(&self, source: u32, stored_bytes: u64) -> Option<u64> {
         let mut striping = self.striping.lock().unwrap_or_else(PoisonError::into_inner);
         striping.on_block(source, stored_bytes, self.started.elapsed())
     }

@@ -20,6 +20,8 @@ use crate::store::{Reader, Store, StoreError};
 pub(super) struct Stream {
     store: Store,
     name: String,
+    /// The version to read, if the object is not the job's own.
+    etag: Option<String>,
     spare: Arc<Spare>,
     /// What is left to give.
     range: Range<u64>,
@@ -53,10 +55,22 @@ impl Stream {
         range: Range<u64>,
         spare: Arc<Spare>,
     ) -> Result<Self, StoreError> {
-        let reader = store.open(&name, range.clone(), None).await?;
+        Self::open_version(store, name, None, range, spare).await
+    }
+
+    /// The same, of the version that has `etag`.
+    pub async fn open_version(
+        store: Store,
+        name: String,
+        etag: Option<String>,
+        range: Range<u64>,
+        spare: Arc<Spare>,
+    ) -> Result<Self, StoreError> {
+        let reader = store.open(&name, range.clone(), etag.as_deref()).await?;
         Ok(Self {
             store,
             name,
+            etag,
             spare,
             range: range.start..range.start + reader.remaining(),
             backlog: VecDeque::new(),
@@ -133,7 +147,13 @@ impl Stream {
             };
             let room = pages.len() as u64 * self.spare.page_bytes();
             let range = start..self.range.end.min(start + room);
-            let fetch = fetch(self.store.clone(), self.name.clone(), range.clone(), pages);
+            let fetch = fetch(
+                self.store.clone(),
+                self.name.clone(),
+                self.etag.clone(),
+                range.clone(),
+                pages,
+            );
             let pages = AbortOnDropHandle::new(tokio::spawn(fetch));
             self.stripes.push_back(Stripe { range, pages });
         }
@@ -163,7 +183,10 @@ impl Stream {
             Some(reader) => reader,
             None => {
                 let rest = self.fetched..self.range.end;
-                let reader = self.store.open(&self.name, rest, None).await?;
+                let reader = self
+                    .store
+                    .open(&self.name, rest, self.etag.as_deref())
+                    .await?;
                 self.reader.insert(reader)
             }
         };
@@ -216,10 +239,11 @@ impl Stream {
 async fn fetch(
     store: Store,
     name: String,
+    etag: Option<String>,
     mut range: Range<u64>,
     pages: Vec<SparePage>,
 ) -> Result<Vec<SparePage>, StoreError> {
-    let mut reader = store.open(&name, range.clone(), None).await?;
+    let mut reader = store.open(&name, range.clone(), etag.as_deref()).await?;
     let mut filled = Vec::new();
     for mut page in pages {
         if range.is_empty() {

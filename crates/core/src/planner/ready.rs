@@ -1,0 +1,160 @@
+//! Plans with [ready runs](ReadyRun): the earlier passes are sized for the rest of the input, and the last for all of it.
+
+use super::cutting::Cutting;
+use super::search::{self, Choice};
+use super::{Encoding, Problem, sizing};
+use crate::budget::Budget;
+use crate::formats::frame::Codec;
+use crate::input::{FoundResults, Ready, ReadyRun, Unready};
+use crate::plan::Plan;
+use crate::platform::Platform;
+use crate::processor::blocks_s;
+use crate::records::Ties;
+
+/// The processor seconds that a merge with ready runs takes more for a GB, to check their order and to count.
+pub const COUNT_S: f64 = 0.15;
+/// How many results a plan names that it sorts again.
+const MOST_OTHERS: usize = 20;
+
+impl Problem {
+    /// What is left to sort beside the `ready` runs.
+    pub(super) fn without(&self, ready: &Ready) -> Self {
+        let weight = |run: &ReadyRun| run.weights.end - run.weights.start;
+        Self {
+            bytes: self.bytes - ready.bytes(),
+            weight: self.weight - ready.runs.iter().map(weight).sum::<u64>(),
+            files: self.files - ready.files(),
+            ..*self
+        }
+    }
+
+    /// How the sources of the last merge cross a link on average, if those beside the `ready` runs are stored as `own`.
+    pub(super) fn blend(&self, own: Encoding, ready: &Ready) -> Encoding {
+        let own_bytes = (self.bytes - ready.bytes()) as f64;
+        let mut stored_bytes = own_bytes / own.ratio;
+        let mut work = own_bytes * (own.decode_s + own.packing_s(Encoding::PLAIN));
+        for run in &ready.runs {
+            stored_bytes += run.zstd_bytes.unwrap_or(run.bytes) as f64;
+            work += run
+                .zstd_bytes
+                .map_or(0.0, |_| run.bytes as f64 * blocks_s(Codec::Zstd).1);
+        }
+        Encoding {
+            ratio: self.bytes as f64 / stored_bytes,
+            decode_s: work / self.bytes as f64 + COUNT_S,
+            ..Encoding::PLAIN
+        }
+    }
+}
+
+/// The best plan, which merges as many of the `found` results as pays.
+pub(super) fn best(problem: &Problem, platform: &Platform, found: &FoundResults) -> Option<Plan> {
+    let sound = found.results.iter().filter(|it| it.obstacle().is_none());
+    let mut largest = Vec::from_iter(sound.map(|it| &it.run));
+    largest.sort_by_key(|run| std::cmp::Reverse(run.bytes));
+    // Each run costs every merger a stream, so the smallest are the first to be sorted instead.
+    let most = largest.len().min(platform.streams as usize / 2);
+    let counts = std::iter::successors(Some(most), |&count| (count > 0).then_some(count / 2));
+    let plans = counts.filter_map(|count| {
+        let mut runs = Vec::from_iter(largest[..count].iter().map(|&run| ReadyRun {
+            // The search copies a plan many thousand times.
+            folder: String::new(),
+            ..run.clone()
+        }));
+        runs.sort_by_key(|run| run.files.start);
+        let plan = search::best_with(problem, platform, &runs)?;
+        Some((search::rank(problem, platform, &plan), plan))
+    });
+    let mut plan = plans.min_by(|a, b| a.0.total_cmp(&b.0))?.1;
+    let Ready { runs, others, .. } = &mut plan.ready;
+    for result in &found.results {
+        let folder = &result.run.folder;
+        match runs.iter_mut().find(|it| it.files == result.run.files) {
+            Some(run) => run.folder.clone_from(folder),
+            None if others.len() == MOST_OTHERS || others.iter().any(|it| it.0 == *folder) => {}
+            None => others.push((
+                folder.clone(),
+                result.obstacle().unwrap_or(Unready::Quicker),
+            )),
+        }
+    }
+    Some(plan)
+}
+
+/// The plan that follows from `choice` and merges these `runs`, if it fits.
+pub(super) fn plan(
+    problem: &Problem,
+    platform: &Platform,
+    choice: &Choice,
+    runs: &[ReadyRun],
+) -> Option<Plan> {
+    if runs.is_empty() {
+        return sizing::plan(problem, platform, choice);
+    }
+    let ready = Ready {
+        runs: runs.to_vec(),
+        probes: choice.probes,
+        others: Vec::new(),
+    };
+    let rest = problem.without(&ready);
+    // No run and no group may span the place of a ready run, and runs of several batches take a middle pass.
+    let gaps = ready.gaps(problem.weight).count() as u32;
+    if choice.has_backups || gaps == 0 && choice.passes > 2 || gaps > 1 && choice.passes == 2 {
+        return None;
+    }
+    let mut plan = match gaps {
+        0 => Plan {
+            runs: 0,
+            ..sizing::one_pass(&rest, platform, choice.last_memory)?
+        },
+        _ => {
+            let rest = Problem {
+                file_bytes: None,
+                ties: Ties::default(),
+                least_part_bytes: 0,
+                ..rest
+            };
+            let early = Choice {
+                workers: choice.workers.min(choice.sorters),
+                joins: false,
+                ..*choice
+            };
+            sizing::plan(&rest, platform, &early)?
+        }
+    };
+    let own_fan_in = plan.merges.pop().map_or(1, |it| it.fan_in);
+    let fan_in = own_fan_in + 2 * gaps.saturating_sub(1) + runs.len() as u32;
+    let fan_ins = Vec::from_iter(plan.merges.iter().map(|it| it.fan_in).chain([fan_in]));
+    let reserved_bytes = ready.reserved_bytes(&problem.layout, choice.last_memory);
+    let less = |bytes: u64| bytes.checked_sub(reserved_bytes);
+    let narrowed = Choice {
+        last_memory: less(choice.last_memory).filter(|_| fan_in <= platform.streams)?,
+        ..*choice
+    };
+    let smaller = Platform {
+        memory_bytes: less(platform.memory_bytes)?,
+        ..*platform
+    };
+    let all = Problem {
+        weight: rest.weight,
+        ..*problem
+    };
+    let mut last = sizing::merges(&all, &smaller, &narrowed, plan.runs.max(1), &fan_ins)?.pop()?;
+    (last.fan_in, last.memory_bytes) = (own_fan_in, Some(choice.last_memory));
+    plan.merges.push(last);
+    (plan.workers, plan.ties, plan.ready) = (choice.workers, problem.ties, ready);
+    let pass = plan.merges.len();
+    let shards = Cutting::new(problem, platform, &plan, pass).best_shards(choice.workers);
+    plan.merges[pass - 1].shards = shards.div_ceil(choice.shard_thrift);
+    // Whoever places cuts holds the pins of all the runs' files.
+    let budget = Budget::new(problem.layout, plan.most_memory_bytes());
+    (pin_bytes(&plan.ready) * HELD_PIN_FACTOR <= budget.usable_bytes() / 2).then_some(plan)
+}
+
+/// How many times their stored size pins take while they are parsed.
+const HELD_PIN_FACTOR: u64 = 5;
+
+/// About how much of the job's list of files is that of the `ready` runs.
+pub fn pin_bytes(ready: &Ready) -> u64 {
+    100 * ready.files() + 30 * ready.runs.iter().map(|it| it.marks).sum::<u64>()
+}
