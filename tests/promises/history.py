@@ -12,7 +12,7 @@ from .record import Json, Record
 
 READS = ("get", "head", "get-attributes", "list", "list-versions", "list-multipart", "GET", "HEAD")
 PART = re.compile(r"/part-[^/]*\.(dat(\.zst)?|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
-CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
+CELL = re.compile(rf"_work/[^/]+/(?!profiles/|labels/)[^/]+/\d+$|{PART.pattern}")
 #: The requests that make an object.
 STORING = ("put", "complete-multipart")
 #: The requests of a multipart upload that change no object.
@@ -27,6 +27,7 @@ OCCASIONAL = {
     "profile": "/profiles/",
     "blank": "/blanks/",
     "flag": "/flags/",
+    "label": "/labels/",
 }
 SESSION = re.compile(r"/_job/\d+\.session-(?!lease)")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
@@ -233,6 +234,12 @@ class History:
         stored = {change.key: change.request["at"] for change in reversed(self.stored(CELL))}
         uploads = (change for change in self.changes if change.key in stored and not change.deletes)
         return sorted({it.key for it in uploads if self.asked_for_after(it.request, stored[it.key] + notice_seconds)})
+
+    def pieces_of(self, request: Json) -> Json | None:
+        """How its worker's cells make files, if it comes from a merger of pieces."""
+        work = (self.invocation_of(request) or {}).get("request", {}).get("work", {})
+        pieces: Json | None = work["merge"].get("pieces") if "merge" in work else None
+        return pieces
 
     def is_survey(self, request: Json) -> bool:
         """Whether it comes from a worker that lists the input in the driver's place."""

@@ -219,6 +219,10 @@ def passes_are_those_that_ran(record: Record, history: History) -> Iterator[str]
         if "passes" in report and (part := next(files, None)):
             folder = rf"/_work/{_job_of_part(part)}/(runs-|merged-\d+-|pieces/)"
             levels = {match[1] for change in history.stored(CELL) if (match := re.search(folder, change.key))}
+            # Mergers that make the files themselves leave no pass of joins.
+            makers = (history.pieces_of(it.request) for it in history.stored("/pieces/"))
+            if any(it and it.get("are_joined_at_once") for it in makers):
+                levels.discard("pieces/")
             if report["passes"] != len(levels) + 1:
                 yield f"--json gives {report['passes']} passes, but {len(levels) + 1} ran"
 
@@ -381,6 +385,13 @@ def resume_redoes_nothing(record: Record, history: History) -> Iterator[str]:
         for change in history.changes:
             if change.key in finished and not change.deletes and history.asked_for_after(change.request, took_over):
                 yield f"sort {number + 1} computed {change.key} again, on {change.request['worker']}"
+        # A streamed piece has no object but its file.
+        files = {found.groups() for key in finished if (found := re.search(r"/part-(\w+)-0*(\d+)\.", key))}
+        for change in history.changes:
+            piece, pieces = re.search(r"/(\w+)/pieces/(\d+)$", change.key), history.pieces_of(change.request)
+            is_of_file = piece and pieces and (piece[1], str(int(piece[2]) // pieces["per_file"])) in files
+            if is_of_file and not change.deletes and history.asked_for_after(change.request, took_over):
+                yield f"sort {number + 1} computed {change.key}, whose file was stored"
         runs = {cell.key for cell in cells if "/runs-" in cell.key}
         verified = min((c.start for c in record.commands if c.arguments[0] == "verify"), default=float("inf"))
         if runs and runs <= finished and record.snapshots and record.snapshots[-1].manifest:

@@ -133,7 +133,7 @@ pub fn plan_headline(plan: &Plan) -> String {
     format!(
         "{} on {} of {}{}",
         human::count(
-            plan.passes() - plan.idle_passes() + usize::from(plan.joins()),
+            plan.passes() - plan.idle_passes() + usize::from(plan.joins_later()),
             "pass"
         ),
         human::count(plan.workers, "worker"),
@@ -199,6 +199,13 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
         }
         runs = runs.div_ceil(merge.fan_in.max(1));
         passes.push(match passes.len() == plan.merges.len() {
+            true if let Some(file_bytes) = merge.file_bytes.filter(|_| merge.joins_at_once) => {
+                format!(
+                    "merge {sources} into files of about {}, in pieces of {}",
+                    human::bytes(file_bytes),
+                    human::bytes(merge.cell_bytes)
+                )
+            }
             true => format!(
                 "merge {sources} into {} of about {}",
                 if plan.joins() { "pieces" } else { "files" },
@@ -219,7 +226,7 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
             *words += &format!(", on workers of {}", human::memory(plan.memory_of(number)));
         }
     }
-    let joined = plan.merges.last().and_then(|it| it.file_bytes);
+    let joined = (plan.merges.last()).and_then(|it| it.file_bytes.filter(|_| !it.joins_at_once));
     passes.extend(joined.map(|it| format!("join those into files of about {}", human::bytes(it))));
     passes
 }

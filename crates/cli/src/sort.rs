@@ -382,7 +382,7 @@ pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, jso
             figures: Figures {
                 records,
                 bytes: preview.bytes,
-                passes: plan.passes() - plan.idle_passes() + usize::from(plan.joins()),
+                passes: plan.passes() - plan.idle_passes() + usize::from(plan.joins_later()),
                 seconds: preview.forecast.seconds,
                 bill,
             },

@@ -87,6 +87,11 @@ impl JobId {
         format!("{}uploads/", self.work_folder())
     }
 
+    /// The name of the [`PieceLabel`](crate::pieces::PieceLabel) of the whole file `number`, if that was streamed.
+    pub fn label_of(self, number: u32) -> String {
+        format!("{}labels/{number:08}", self.work_folder())
+    }
+
     /// What the names start with of the [`Receipt`](crate::commit::Receipt)s that workers have gathered.
     pub fn receipts(self) -> String {
         format!("{}receipts", self.work_folder())

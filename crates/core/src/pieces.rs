@@ -1,8 +1,10 @@
 //! Files of a result that are made of several cells.
 //!
-//! Each such cell is a *piece*: a whole file of the result's format, stored as an intermediate. A file is the
-//! head of its first piece, the bodies of all, and for Parquet a new footer. The pieces' labels give its size, its
-//! checksums and its summary, so the store can put it together by copies (`journal/pieces-of-a-file.md`).
+//! Each such cell is a *piece*: a whole file of the result's format. A file is the head of its first piece, the
+//! bodies of all, and for Parquet a new footer. The pieces' labels give its size, its checksums and its summary.
+//!
+//! A merger that can finish a file *streams* its pieces into the file's upload. Any other piece is stored as an
+//! intermediate, from which the store copies it (`journal/pieces-of-a-file.md`).
 
 use std::ops::Range;
 
@@ -18,6 +20,8 @@ use crate::records::{Encoded, Summary};
 pub const LEAST_PIECE_BYTES: u64 = 5 << 20;
 /// Nor more pieces than this, of which one may be a footer.
 pub const MOST_PIECES: u32 = 10_000;
+/// A file with more pieces is not streamed, since a fault would cost too many.
+pub const MOST_STREAMED_PIECES: u32 = 16;
 /// How much of a piece's first key a manifest has.
 const KEY_BYTES: usize = 48;
 /// S3 keeps 2 KB of metadata with an object, and a label has a little more than its summary.
@@ -34,7 +38,8 @@ pub struct Checksums {
     pub crc64: u64,
 }
 
-/// The text that is stored with a piece.
+/// The text that is stored with a piece. A streamed file is opened before its summary is known, so it has no
+/// label of its own, but one of these [beside it](crate::names::JobId::label_of), as if it were one piece.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PieceLabel {
     /// The piece's cell.
@@ -56,6 +61,8 @@ pub struct PieceLabel {
 pub struct ListedPiece {
     /// Its size. It starts where the one before it ends.
     pub bytes: u64,
+    /// How many records it has.
+    pub records: u64,
     /// The CRC-32 of its bytes.
     pub crc32: u32,
     /// The start of its first record's key.
@@ -126,7 +133,10 @@ impl ListedPiece {
 
     /// The short text of `pieces`, for a summary's.
     pub(crate) fn encode_all(pieces: &[Self]) -> String {
-        let fields = Vec::from_iter(pieces.iter().map(|it| (it.bytes, it.crc32, &it.first_key)));
+        let fields = pieces
+            .iter()
+            .map(|it| (it.bytes, it.records, it.crc32, &it.first_key));
+        let fields = Vec::from_iter(fields);
         hex::encode(postcard::to_stdvec(&fields).expect("numbers serialize"))
     }
 
@@ -134,8 +144,9 @@ impl ListedPiece {
     pub(crate) fn decode_all(text: &str) -> Result<Vec<Self>, Damage> {
         let bytes = hex::decode(text).map_err(Damage::new)?;
         let fields: Vec<_> = postcard::from_bytes(&bytes).map_err(Damage::new)?;
-        let piece = |(bytes, crc32, first_key)| Self {
+        let piece = |(bytes, records, crc32, first_key)| Self {
             bytes,
+            records,
             crc32,
             first_key,
         };
@@ -162,6 +173,7 @@ pub fn add_up<'a>(
             let key = &label.summary.first_key;
             pieces.push(ListedPiece {
                 bytes: share.bytes,
+                records: label.summary.totals.records,
                 crc32: share.crc32,
                 first_key: key[..key.len().min(KEY_BYTES)].to_vec(),
             });
@@ -182,6 +194,7 @@ fn with_pieces(summary: Summary, pieces: &[ListedPiece]) -> Summary {
         let Hashed { bytes, crc32 } = all.fold(Hashed::default(), Hashed::then);
         ListedPiece {
             bytes,
+            records: few.iter().map(|it| it.records).sum(),
             crc32,
             first_key: few[0].first_key.clone(),
         }
@@ -237,6 +250,7 @@ mod tests {
         let pieces = summary.encoded.unwrap().pieces;
         for piece in &pieces {
             let own = rest.split_off(..piece.bytes as usize).unwrap();
+            assert_eq!(piece.records * 100, piece.bytes);
             assert!(own.starts_with(&piece.first_key) && piece.crc32 == crc32fast::hash(own));
         }
         assert!(rest.is_empty() && pieces.len() > 8);

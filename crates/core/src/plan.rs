@@ -121,6 +121,11 @@ impl Plan {
         self.merges.last().is_some_and(|it| it.file_bytes.is_some())
     }
 
+    /// Whether that takes one more pass. Otherwise the mergers make the files, but for the few that faults leave.
+    pub fn joins_later(&self) -> bool {
+        self.joins() && !self.merges.last().is_some_and(|it| it.joins_at_once)
+    }
+
     /// The memory that the workers of `pass` need. Passes count from 0.
     pub fn memory_of(&self, pass: usize) -> u64 {
         let merge = pass

@@ -55,6 +55,9 @@ pub struct Report {
     pub cpu: Duration,
     /// The cells that are now stored, or scanned.
     pub done: Vec<u32>,
+    /// How many more it has sent into the uploads of their files. They are done only once those are complete.
+    #[serde(default, skip_serializing_if = "crate::group::is_zero")]
+    pub streamed: u64,
     /// How many uploads are under way. Its requests include them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uploading: Option<u64>,
@@ -100,6 +103,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// How many cells have crossed its link.
+    pub fn sent_cells(&self) -> u32 {
+        self.done.len() as u32 + self.streamed as u32
+    }
+
     /// The time that it has lost to a store that was down, which says nothing of its speed. A busy
     /// store's refusals are different, since they are part of how fast the work goes.
     pub fn outage(&self) -> Duration {

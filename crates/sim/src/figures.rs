@@ -65,7 +65,9 @@ impl Timeline {
         let pass = match &task.work {
             Work::Sort { .. } => 0,
             Work::Merge(group) => group.id.pass.into(),
-            Work::Join(_) => task.heartbeat.as_ref()?.launch?.pass.into(),
+            Work::Join(pieces) if !pieces.are_joined_at_once => {
+                task.heartbeat.as_ref()?.launch?.pass.into()
+            }
             _ => return None,
         };
         let series = task.work.series()?;

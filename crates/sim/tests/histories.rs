@@ -32,6 +32,11 @@ fn the_promises_hold_for_files_that_are_joined() {
 }
 
 #[test]
+fn the_promises_hold_for_files_that_are_streamed() {
+    assert_all_pass(Family::Streamed);
+}
+
+#[test]
 fn the_promises_hold_for_merges_of_earlier_results() {
     assert_all_pass(Family::Merged);
 }

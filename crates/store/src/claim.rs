@@ -12,7 +12,7 @@ use super::{Condition, OpenUpload, Payload, Result, Store, Written};
 
 /// The sole right to replace an object, until someone else claims or [fences](Store::fence) it.
 /// Whoever has one must [`replace`](Self::replace) the object or [`release`](Self::release) it.
-pub struct Claim<'a>(Pending<'a>);
+pub struct Claim<'a>(Pending<'a>, &'a Payload);
 
 impl Store {
     /// Claims the object `name` for `payload`. It must not be an intermediate, nor local.
@@ -21,14 +21,14 @@ impl Store {
         let is_other = |it: &OpenUpload| it.id != own.id;
         let others = self.abort_uploads(&self.stripes.own, name, &is_other);
         match others.boxed().await {
-            Ok(()) => Ok(Claim(own)),
+            Ok(()) => Ok(Claim(own, payload)),
             Err(error) => own.abort().await.and(Err(error)),
         }
     }
 
     /// Replaces the local file `name` if it has `etag`. No other file ever has that, so this takes no claim.
     pub async fn replace_file(&self, name: &str, payload: &Payload, etag: &str) -> Result<Written> {
-        Claim(self.open_pending(name, payload).await?)
+        Claim(self.open_pending(name, payload).await?, payload)
             .replace(etag)
             .await
     }
@@ -47,7 +47,13 @@ impl Claim<'_> {
     /// Stores the payload, if the object has `etag` and the claim still stands.
     pub async fn replace(self, etag: &str) -> Result<Written> {
         let condition = Condition::Matches(etag.to_owned());
-        let written = async { self.0.complete(self.0.send().await?, &condition).await };
+        let written = async {
+            let Self(upload, payload) = &self;
+            match upload.send(payload).await? {
+                Some(pieces) => upload.complete(&pieces, payload, &condition).await,
+                None => Ok(Written::Missing),
+            }
+        };
         match written.await {
             stored @ Ok(Written::Stored { .. }) => stored,
             other => self.release().await.and(other).map(|_| Written::Conflict),

@@ -19,6 +19,7 @@ use futures::{FutureExt, StreamExt, stream};
 use skysort_core::names::PART;
 use skysort_core::safeguard::Safeguard;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::policy::{Backoff, Op};
 use super::stripes::Stripe;
@@ -45,26 +46,34 @@ pub(super) struct Uploads {
 }
 
 /// An open upload, which is to become one object.
-pub(super) struct Pending<'a> {
+#[derive(Clone)]
+pub struct Pending<'a> {
     store: &'a Store,
     name: &'a str,
-    payload: &'a Payload,
-    pub id: String,
+    /// As in a [`Payload`], for all its pieces.
+    abandon: CancellationToken,
+    durable: bool,
+    pub(super) id: String,
 }
 
 impl Store {
     /// Creates the object `name`, which must not be an intermediate, unless it no longer `is_wanted`
     /// once its upload is open. Then it gives nothing. While that is open it has a note in any folder of `notes`.
-    pub async fn create_revocably<F: Future<Output = Result<bool>>>(
-        &self,
-        name: &str,
+    pub async fn create_revocably<'a, F: Future<Output = Result<bool>>>(
+        &'a self,
+        name: &'a str,
         payload: &Payload,
         notes: Option<&str>,
         is_wanted: impl Fn() -> F,
     ) -> Result<Option<Written>> {
         let mut backoff = Backoff::new(self.policy());
         loop {
-            match self.create_once(name, payload, notes, &is_wanted).await {
+            let fill = |upload: Pending<'a>| async move {
+                let sent = upload.send(payload).await?;
+                Ok(sent.map(|pieces| (pieces, payload.clone())))
+            };
+            let written = self.upload_revocably(name, payload, notes, &is_wanted, fill);
+            match written.await {
                 // A completion whose reply was lost has ended the upload too.
                 Ok(Some(Written::Missing)) if self.head(name).await?.is_some() => {
                     return Ok(Some(Written::Conflict));
@@ -80,18 +89,22 @@ impl Store {
         }
     }
 
-    async fn create_once<F: Future<Output = Result<bool>>>(
-        &self,
-        name: &str,
-        payload: &Payload,
+    /// One try at that, for a writer that need not have the object's bytes yet. The upload is opened for an object
+    /// `like` this one. `fill` sends its pieces, and gives them with the whole object's checksum. If it gives nothing,
+    /// or the upload is aborted, the write is [`Written::Missing`].
+    pub async fn upload_revocably<'a, A, F>(
+        &'a self,
+        name: &'a str,
+        like: &Payload,
         notes: Option<&str>,
-        ask: impl Fn() -> F,
-    ) -> Result<Option<Written>> {
-        let payload = &Payload {
-            abandon: payload.abandon.child_token(),
-            ..payload.clone()
-        };
-        let upload = self.open_pending(name, payload).await?;
+        ask: impl Fn() -> A,
+        fill: impl FnOnce(Pending<'a>) -> F,
+    ) -> Result<Option<Written>>
+    where
+        A: Future<Output = Result<bool>>,
+        F: Future<Output = Result<Option<(Vec<SentPiece>, Payload)>>>,
+    {
+        let upload = self.open_pending(name, like).await?;
         let note = notes.map(|folder| upload.note_name(folder));
         let is_wanted = async {
             if let Some(note) = &note {
@@ -101,14 +114,17 @@ impl Store {
         };
         let is_wanted = is_wanted.inspect(|answer| {
             if !matches!(answer, Ok(true)) {
-                payload.abandon.cancel();
+                upload.abandon.cancel();
             }
         });
-        let (pieces, is_wanted) = futures::join!(Box::pin(upload.send()), Box::pin(is_wanted));
-        let written = match (pieces, is_wanted) {
+        let filled = Box::pin(fill(upload.clone()));
+        let written = match futures::join!(filled, Box::pin(is_wanted)) {
             (_, Ok(false)) => Ok(None),
             (_, Err(error)) | (Err(error), _) => Err(error),
-            (Ok(pieces), Ok(true)) => upload.complete(pieces, &Condition::Absent).await.map(Some),
+            (Ok(None), Ok(true)) => Ok(Some(Written::Missing)),
+            (Ok(Some((pieces, whole))), Ok(true)) => {
+                (upload.complete(&pieces, &whole, &Condition::Absent).await).map(Some)
+            }
         };
         let is_closed = matches!(written, Ok(Some(Written::Stored { .. })))
             || timeout(ABORT_PATIENCE, Box::pin(upload.abort()))
@@ -156,7 +172,7 @@ impl Store {
     pub(super) async fn open_pending<'a>(
         &'a self,
         name: &'a str,
-        payload: &'a Payload,
+        payload: &Payload,
     ) -> Result<Pending<'a>> {
         let open = || {
             *self.unclosed().entry(name.to_owned()).or_default() += 1;
@@ -168,7 +184,8 @@ impl Store {
         Ok(Pending {
             store: self,
             name,
-            payload,
+            abandon: payload.abandon.child_token(),
+            durable: payload.durable,
             id: id.ok_or_else(abandoned)??,
         })
     }
@@ -277,25 +294,18 @@ impl Store {
 }
 
 impl Pending<'_> {
-    /// Makes the object of the `pieces` that were sent, if `condition` holds. It is [`Written::Missing`]
-    /// too if the upload is no longer open.
-    pub async fn complete(
+    /// Makes the object of the `pieces` that were sent, which has the checksum of `payload`, if `condition` holds.
+    /// It is [`Written::Missing`] too if the upload is no longer open.
+    pub(super) async fn complete(
         &self,
-        pieces: Option<Vec<SentPiece>>,
+        pieces: &[SentPiece],
+        payload: &Payload,
         condition: &Condition,
     ) -> Result<Written> {
-        let Some(pieces) = pieces else {
-            return Ok(Written::Missing);
-        };
-        let Self {
-            store,
-            name,
-            payload,
-            ..
-        } = *self;
+        let Self { store, name, .. } = *self;
         let condition = condition.unless_removed(name);
         let complete =
-            || (store.backend()).complete_upload(name, &self.id, &pieces, payload, condition);
+            || (store.backend()).complete_upload(name, &self.id, pieces, payload, condition);
         let completed = store
             .policy()
             .run(store.step(), || store.url(name), complete);
@@ -310,7 +320,7 @@ impl Pending<'_> {
         }
     }
 
-    pub async fn abort(&self) -> Result<()> {
+    pub(super) async fn abort(&self) -> Result<()> {
         let Self { store, name, .. } = *self;
         (store.abort_upload(&store.stripes.own, name, &self.id)).await?;
         self.note_closed();

@@ -7,6 +7,7 @@ from ..trial import Trial, scenario
 from . import tables  # noqa: F401 (so that these get no other forms)
 
 PIECES = "/pieces/"
+LABELS = "/labels/"
 JOINED = r"part-"
 
 
@@ -63,4 +64,57 @@ def joined_file_is_mended_from_harmed_pieces(trial: Trial) -> None:
     trial.cloud.wait_for_workers()
     spoil(trial, job, trial.rng.sample(job.keys(PIECES), 4))
     alter(trial, job, trial.rng.choice(job.keys(JOINED)), None)
+    job.finish(job.start("resume"))
+
+
+def _streaming_job(trial: Trial, faults: str = "") -> Job:
+    """Each merger has nearly three files, so it streams most of its pieces and shares a file with its neighbour."""
+    trial.start_cloud(f"--memory 64MiB --link 20MiB --copy-rate 20MiB {faults}")
+    return trial.job(trial.dataset(300, STANDARD), "--workers 3 --passes 2 --file-size 38MB")
+
+
+def _was_streamed(trial: Trial, job: Job) -> None:
+    trial.struck["streamed"] += len(job.history().stored(LABELS))
+
+
+@scenario(repeats=4, needs="streamed")
+def streams_outlast_twins_and_late_writes(trial: Trial) -> None:
+    job = _streaming_job(trial, "--kill 10% --invoke-twice 30% --pause 10% --pause-for 4s")
+    late = "--stall 5% --slow-ack 10% --lost-reply 10% --error-in-200 10% --conflict 10% --stall-time 3s"
+    trial.cloud.set_faults(f"{late} --fault-keys {(JOINED, LABELS)[trial.seed % 2]}")
+    job.finish()
+    _was_streamed(trial, job)
+
+
+@scenario(repeats=6, needs="streamed")
+def store_harms_streamed_files_and_their_labels(trial: Trial) -> None:
+    job = _streaming_job(trial, "--kill-after-put 15%")
+    job.record.damaged = True
+    harm, keys = (("corrupt", LABELS), ("lose", LABELS), ("corrupt", JOINED))[trial.seed % 3]
+    trial.cloud.set_faults(f"--kill-keys {JOINED} --{harm}-object 25% --damage-keys {keys}")
+    job.finish()
+    _was_streamed(trial, job)
+
+
+@scenario(repeats=4, needs="streamed")
+def driver_and_mergers_die_while_they_stream(trial: Trial) -> None:
+    job = _streaming_job(trial, "--kill-after-put 100% --kill-keys nothing")
+    run = job.start("sort")
+    reaches(job, run, (LABELS, JOINED)[trial.seed % 2], 2)
+    run.kill()
+    trial.cloud.set_faults(f"--kill-keys {JOINED}")
+    trial.cloud.wait_for_workers()
+    trial.cloud.set_faults("--kill-keys nothing")
+    job.finish(job.start("resume"))
+    _was_streamed(trial, job)
+
+
+@scenario(repeats=2, needs="altered")
+def streamed_file_is_mended_after_the_commit(trial: Trial) -> None:
+    job = _streaming_job(trial)
+    run = job.start("sort", trap=STEPS["after-outcome"]())
+    run.trapped()
+    run.kill()
+    trial.cloud.wait_for_workers()
+    alter(trial, job, job.keys(JOINED)[0], None)
     job.finish(job.start("resume"))

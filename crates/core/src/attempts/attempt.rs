@@ -324,7 +324,7 @@ impl Attempt {
         let has_read = report.record_bytes > self.report.record_bytes
             || report.read_bytes > self.report.read_bytes;
         if has_read
-            || report.done.len() > self.report.done.len()
+            || report.sent_cells() > self.report.sent_cells()
             || self.report.phase == Phase::Opening
         {
             self.advanced = self.started + self.wait + report.elapsed;

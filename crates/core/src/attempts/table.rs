@@ -481,6 +481,11 @@ impl AttemptTable {
         passes.max().unwrap_or(0)
     }
 
+    /// The same, without the joins that mergers have left.
+    pub fn full_passes(&self) -> usize {
+        self.passes() - usize::from(!self.tickets(|it| it.per_file > 0).is_empty())
+    }
+
     /// How many workers are running in `pass`.
     pub fn running_in(&self, pass: usize) -> u32 {
         let is_in = |it: &&Attempt| usize::from(it.launch.pass) == pass;

@@ -26,7 +26,7 @@ const ENCODED_FORMAT: u64 = 2;
 /// The version of compressed fixed-width records, which a reader of the others would take for
 /// plain ones.
 const COMPRESSED_FORMAT: u64 = 3;
-/// The version of a table, and of any result whose files list their pieces. Releases up to 0.9.1 gave a table 2, or 4 to 8.
+/// The version of a table, and of any result but a plain one whose files list their pieces. Releases up to 0.9.1 gave a table 2, or 4 to 8.
 pub(super) const TABLE_FORMAT: u64 = 9;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;

@@ -8,16 +8,14 @@ use super::CrcKind;
 impl CrcKind {
     /// The CRC of a file, from the `(crc, bytes)` of each of its parts.
     pub fn join(self, parts: impl IntoIterator<Item = (u64, u64)>) -> u64 {
-        parts.into_iter().fold(0, |whole, (crc, bytes)| {
-            checksum_combine(self.algorithm(), whole, crc, bytes)
-        })
+        (parts.into_iter()).fold(0, |whole, (crc, bytes)| self.shift(whole, bytes) ^ crc)
     }
 
     /// What a piece with `crc` adds to the CRC of its file, by exclusive or, if `bytes_after` bytes
     /// follow it.
     pub fn shift(self, crc: u64, bytes_after: u64) -> u64 {
-        match bytes_after {
-            0 => crc,
+        match (crc, bytes_after) {
+            (0, _) | (_, 0) => crc,
             _ => checksum_combine(self.algorithm(), crc, 0, bytes_after),
         }
     }

@@ -1,10 +1,14 @@
-//! What it takes to join the files of a result from their pieces.
+//! What it takes to make the files of a result from pieces.
 
 use super::Problem;
 use super::pass::{Pass, invocation_s};
+use super::search::Choice;
+use super::sizing::COPIED_PIECE_BYTES;
+use super::speed::Speed;
+use crate::budget::Budget;
 use crate::cost::Usage;
-use crate::pieces::LEAST_PIECE_BYTES;
-use crate::plan::Plan;
+use crate::pieces::{LEAST_PIECE_BYTES, MOST_STREAMED_PIECES};
+use crate::plan::{MergePass, Plan};
 use crate::platform::Platform;
 use crate::tuning::{PART_READS, PART_WRITES, UPLOADS_AT_ONCE, copy_pieces};
 
@@ -12,6 +16,96 @@ use crate::tuning::{PART_READS, PART_WRITES, UPLOADS_AT_ONCE, copy_pieces};
 const WRITE_USE: f64 = 0.8;
 /// The writes of a worker besides its files': its records, and the upload for its checks.
 const SPAN_WRITES: f64 = 4.0;
+
+/// The numbers of cells in a file that are tried, and the sizes of those cells against the usual.
+const CELLS_PER_FILE: [u32; 6] = [1, 4, 6, 8, 12, MOST_STREAMED_PIECES];
+const PIECE_FACTORS: [f64; 6] = [0.35, 0.5, 0.7, 1.0, 1.45, 2.1];
+
+/// The other ways than that of `choice` to make the files of plain records, if their size is left to the planner. Files
+/// of several cells take fewer writes, so the cells can be smaller, and with them the workers.
+pub(super) fn file_choices(problem: &Problem, platform: &Platform, choice: Choice) -> Vec<Choice> {
+    let is_free = problem.file_bytes.is_none() && !problem.needs_merge();
+    let share_bytes = problem.bytes / u64::from(choice.workers);
+    let mut choices = Vec::new();
+    for per_file in CELLS_PER_FILE {
+        // A merger streams only a file whose other pieces the next one has stored by then.
+        let is_streamed = share_bytes >= 2 * u64::from(per_file) * COPIED_PIECE_BYTES;
+        if !(is_free && is_streamed && platform.copy_bytes_per_s.is_some()) {
+            break;
+        }
+        for part_factor in PIECE_FACTORS
+            .into_iter()
+            .filter(|it| per_file > 1 || *it >= 1.0)
+        {
+            choices.extend(platform.memory_choices().map(|last_memory| Choice {
+                per_file,
+                part_factor,
+                last_memory,
+                ..choice
+            }));
+        }
+    }
+    choices
+}
+
+/// `pass`, which does `merge` at `speed`, with the files that its mergers make themselves, if they make any.
+pub(super) fn at_once(
+    pass: Pass,
+    speed: Speed,
+    problem: &Problem,
+    platform: &Platform,
+    plan: &Plan,
+    merge: &MergePass,
+) -> Pass {
+    let Some(file_bytes) = merge.file_bytes.filter(|_| merge.joins_at_once) else {
+        return pass;
+    };
+    let (bytes, cells) = (problem.bytes as f64, pass.cells);
+    let files = (bytes / file_bytes as f64).ceil().min(cells);
+    let spans = cells.min(Platform::busy_workers(plan.workers).into());
+    let (per_file, span_cells) = (cells / files, cells / spans);
+    // The cells of a file that starts in an earlier span are intermediates, and so are those of a file whose
+    // other pieces are not there yet.
+    let straddling = (per_file - 1.0) / 2.0;
+    let may_stream = per_file <= MOST_STREAMED_PIECES.into();
+    let waits = (2.0 - span_cells / per_file)
+        .clamp(0.0, 1.0)
+        .max((!may_stream).into());
+    let stored = match may_stream {
+        true => (straddling * (1.0 + waits)).min(span_cells),
+        false => span_cells,
+    };
+    let alone = (2.0 * straddling).max(stored).min(span_cells);
+    let budget = Budget::new(
+        problem.layout,
+        merge.memory_bytes.unwrap_or(plan.memory_bytes),
+    );
+    let room = budget.merge_cell_bytes(merge.fan_in, merge.blocks.bytes) as f64;
+    let most_cells = (room * cells / bytes).floor().clamp(1.0, per_file);
+    let most_cells = per_file / (per_file / most_cells).ceil();
+    // A merger gains on its link by this many cells for each that it sends, and sends all that it is ahead.
+    let gain = speed.making / speed.steady() - 1.0;
+    let batch = (1.0 + gain * span_cells / 2.0).min(most_cells);
+    let sends = (span_cells - alone) / batch + alone - stored;
+
+    let (piece_bytes, file_bytes) = (pass.stored_bytes / cells, pass.stored_bytes / files);
+    let last_files = files.min(spans);
+    let ranges = f64::from(copy_pieces(file_bytes as u64)) * last_files;
+    // Spans end together, each with the writes that are left of a file.
+    let last_writes = 1.0 + waits * per_file;
+    let queue_s = last_files * last_writes / platform.writes_per_s;
+    let joining_s = platform.joining_s(waits * piece_bytes, file_bytes);
+    // OUTPUT takes the sends, and a copy of each intermediate. Those and the labels go where the checks do.
+    Pass {
+        objects: spans * (sends + stored),
+        parts: files,
+        reads: pass.reads + spans * stored,
+        copies: spans * stored + 2.0 * files + ranges,
+        overhead_s: pass.overhead_s + queue_s + joining_s,
+        writes_per_s: platform.writes_per_s,
+        ..pass
+    }
+}
 
 /// The step that follows a last merge into pieces. If the mergers join at once, it has next to nothing to do.
 pub(super) struct Joining {
@@ -53,8 +147,7 @@ impl Joining {
             + (PART_WRITES - 1.0) * platform.latency_s
             + working_s;
         if plan.merges.last()?.joins_at_once {
-            let mut usage = Usage::default();
-            (usage.requests.get, usage.requests.delete) = ((pieces + files) as u64, pieces as u64);
+            let usage = Usage::default();
             return Some(Self {
                 files,
                 seconds: 0.0,

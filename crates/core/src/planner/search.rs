@@ -4,6 +4,7 @@
 //! every value of one or two choices while it holds the others, until no such move is a gain.
 
 use super::forecast::Forecast;
+use super::joining;
 use super::sizing::{self, COPIED_PIECE_BYTES, ladder};
 use super::{MAX_PASSES, Prefer, Problem, ready};
 use crate::budget::Budget;
@@ -65,6 +66,8 @@ pub(super) struct Choice {
     pub least_part_bytes: u64,
     /// Whether a file of the size that was asked for may be joined from several cells.
     pub joins: bool,
+    /// How many cells make a file, if no size was asked for.
+    pub per_file: u32,
     /// How many times fewer workers place the cuts than would be quickest, to save their requests.
     pub shard_thrift: u32,
     /// How many times their usual size merged cells are, and files. Larger ones save requests.
@@ -191,6 +194,7 @@ impl Search<'_> {
             has_backups: false,
             least_part_bytes: 0,
             joins: self.joins,
+            per_file: 1,
             shard_thrift: 1,
             cell_factor: 1.0,
             part_factor: 1.0,
@@ -214,6 +218,7 @@ impl Search<'_> {
                 Self::vary_lanes,
                 Self::vary_blocks,
                 Self::vary_parts,
+                Self::vary_files,
                 Self::vary_shards,
             ] {
                 for choice in moves(self, best) {
@@ -358,12 +363,16 @@ impl Search<'_> {
         choice: &Choice,
         factors: &'static [f64],
     ) -> impl Iterator<Item = (f64, f64)> {
-        let is_thrifty = self.plan(choice).is_some_and(|plan| {
-            let usage = Forecast::new(self.problem, self.platform, &plan).usage;
-            Prices::lambda(self.platform.architecture).dollars(&usage) >= LEAST_THRIFTY_DOLLARS
-        });
+        let is_thrifty = self.is_thrifty(choice);
         let firsts = factors.iter().filter(move |_| is_thrifty);
         firsts.flat_map(move |&first| factors.iter().map(move |&second| (first, second)))
+    }
+
+    fn is_thrifty(&self, choice: &Choice) -> bool {
+        self.plan(choice).is_some_and(|plan| {
+            let usage = Forecast::new(self.problem, self.platform, &plan).usage;
+            Prices::lambda(self.platform.architecture).dollars(&usage) >= LEAST_THRIFTY_DOLLARS
+        })
     }
 
     fn vary_parts(&self, choice: Choice) -> Vec<Choice> {
@@ -375,6 +384,13 @@ impl Search<'_> {
                 ..choice
             })
             .collect()
+    }
+
+    fn vary_files(&self, choice: Choice) -> Vec<Choice> {
+        match self.is_thrifty(&choice) {
+            true => joining::file_choices(self.problem, self.platform, choice),
+            false => Vec::new(),
+        }
     }
 
     fn vary_shards(&self, choice: Choice) -> Vec<Choice> {

@@ -435,6 +435,10 @@ impl Board {
                 pass.total_bytes = expected.bytes;
             }
         }
+        // The joins that mergers leave are too few to count as a pass.
+        if let Some(join) = self.gatherer() {
+            passes.truncate(self.steps[join].pass.into());
+        }
         passes
     }
 

@@ -34,10 +34,7 @@ impl Attempt {
         }
         let unread =
             work_bytes(step, self.span.count()).saturating_sub(read_bytes(step, &self.report));
-        let unstored = self
-            .span
-            .count()
-            .saturating_sub(self.report.done.len() as u32);
+        let unstored = self.span.count().saturating_sub(self.report.sent_cells());
         // The upload that is under way may be nearly done.
         let unsent = u64::from(unstored.saturating_sub(1)) * step.cell_bytes;
         let left = unread.max(unsent.saturating_sub(saved_bytes(step)));

@@ -310,9 +310,14 @@ impl<'t> Scheduler<'t> {
         let mut passes = self.board.progress(&self.outlook);
         for attempt in self.table.open.values().filter(|it| it.role != Role::Stray) {
             let step = &self.board.steps()[attempt.span.step];
-            let pass = &mut passes[usize::from(step.pass)];
+            let number = usize::from(step.pass).min(passes.len() - 1);
+            let pass = &mut passes[number];
             pass.running += 1;
-            if attempt.owns() && step.kind.is_bulk() && self.board.is_wanted(attempt.span.step) {
+            if attempt.owns()
+                && step.kind.is_bulk()
+                && step.gathers().is_none()
+                && self.board.is_wanted(attempt.span.step)
+            {
                 let share = attempt.estimated_share(self.now, step, &self.speeds);
                 let unseen = share * f64::from(attempt.span.count())
                     - f64::from(self.board.count_done(&attempt.span));

@@ -75,7 +75,7 @@ impl Speculation {
         let taken = report.elapsed.saturating_sub(excused);
         let allowed = usual.mul_f64(self.tolerance(speeds.basis(step)))
             + speeds.lead_time(step)
-            + speeds.joining_time(step)
+            + speeds.joining_time(step, cells)
             + self.tuning.jitter;
         if taken <= self.extended(allowed, attempt.slow_tries) {
             return false;
@@ -104,14 +104,14 @@ impl Speculation {
         // A merger whose uploads are slow has soon read all of a short span, so each of its records
         // would put that end off.
         let (cells, report) = (attempt.span.count(), &attempt.report);
-        if step.kind == Kind::Merge && cells > 1 && 2 * report.done.len() as u32 <= cells {
+        if step.kind == Kind::Merge && cells > 1 && 2 * report.sent_cells() <= cells {
             let began = attempt.started + attempt.wait + report.held_up;
             end = end.min(began + speeds.span_time(step, cells));
         }
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = self.tuning.least_overdue + speeds.span_time(step, 1) / 2 + unseen / 8;
-        now > end + speeds.joining_time(step) + self.extended(slack, attempt.slow_tries)
+        now > end + speeds.joining_time(step, cells) + self.extended(slack, attempt.slow_tries)
     }
 
     /// Takes in that a record has come, with this `lateness`.

@@ -112,12 +112,14 @@ impl Speeds {
         Duration::from_secs_f64(self.platform.invoke_s + self.platform.latency_s * round_trips)
     }
 
-    /// How long a merger of `step` waits after its last cell, for the join and the check of a file.
-    pub fn joining_time(&self, step: &Step) -> Duration {
+    /// How long a merger of `step` waits after the last of its `cells`, for the join and the check of a file. One
+    /// that has the time to stream that file has no piece left to copy.
+    pub fn joining_time(&self, step: &Step, cells: u32) -> Duration {
         let piece_bytes = step.cell_bytes as f64;
         let waiting_s = |it: Pieces| {
+            let copied_bytes = piece_bytes * f64::from(cells < 2 * it.per_file);
             self.platform
-                .joining_s(piece_bytes, piece_bytes * f64::from(it.per_file))
+                .joining_s(copied_bytes, piece_bytes * f64::from(it.per_file))
         };
         Duration::from_secs_f64(step.joins().map_or(0.0, waiting_s))
     }
@@ -209,7 +211,7 @@ fn settled_bytes(step: &Step, cells: u32, report: &Report, tuning: &Tuning) -> O
         read >= step.overread_bytes + (tuning.least_progress * step.cell_bytes as f64) as u64;
     // Usually one cell is on its way up and one on its way down. But if uploads are the limit,
     // reads run ahead until memory is full, and the next upload is on average half done.
-    let stored = bytes_until_stored(step, cells, report.done.len() as u32 + 1);
+    let stored = bytes_until_stored(step, cells, report.sent_cells() + 1);
     let settled = if read > stored {
         stored - step.cell_bytes / 2
     } else {
@@ -232,7 +234,7 @@ pub(super) fn most_bytes_done(step: &Step, cells: u32, report: &Report) -> u64 {
         true => read_bytes(step, report),
         false => work_bytes(step, cells).max(report.read_bytes),
     };
-    let sent_cells = (report.done.len() + UPLOADS_AT_ONCE) as u32;
+    let sent_cells = report.sent_cells() + UPLOADS_AT_ONCE as u32;
     if step.series.is_some() && sent_cells < cells {
         read.min(bytes_until_stored(step, cells, sent_cells))
     } else {

@@ -11,15 +11,16 @@ use skysort_core::commit::{
 };
 use skysort_core::formats::Damage;
 use skysort_core::names::{
-    Series, edition_of, first_edition, next_edition, split_part, split_partition,
+    JobId, Series, edition_of, first_edition, next_edition, split_part, split_partition,
 };
+use skysort_core::pieces::PieceLabel;
 use skysort_core::records::{Encoded, Summary};
 use skysort_core::safeguard::Safeguard;
 use tokio::time::sleep;
 
 use super::inspector::{CHANGED, MISSING, Objection, Verdict, damaged, label_of};
 use super::{Inspector, Listing, Parts, Proof, Result, read_if_sound};
-use crate::store::{Head, Store};
+use crate::store::{Head, Store, StoreError};
 
 /// How many files of one cell are inspected side by side.
 const FILES_AT_ONCE: usize = 16;
@@ -223,14 +224,23 @@ impl Parts {
         let blank = Series::Blanks.name(self.expected.job, cell);
         let label = summary
             .and_then(|it| Some(Label::new(it.clone(), cell, it.encoded?.crc32).to_string()));
-        let labelled = |head: Head| Head {
-            label: head.label.or(label.clone()),
-            ..head
+        let head_of = |name: String| {
+            let label = label.clone();
+            async move {
+                let Some(mut head) = self.store.head(&name).await? else {
+                    return Result::Ok(None);
+                };
+                head.label = head.label.or(label);
+                let beside = label_beside(&self.store, self.expected.job, cell, &head).await?;
+                let beside = beside.map(|it| Label::new(it.summary, cell, it.body.crc32));
+                head.label = head.label.or(beside.map(|it| it.to_string()));
+                Ok(Some(head))
+            }
         };
         let mut wanting = None;
         let blank = (first == self.expected.name(cell)).then_some(&blank[..]);
         for name in [part].into_iter().chain(blank).filter(|it| may_exist(it)) {
-            if let Some(head) = self.store.head(name).await?.map(labelled) {
+            if let Some(head) = head_of(name.to_owned()).await? {
                 match self.inspect(inspector, cell, name, &head, proof).await? {
                     Err(Objection::Damaged(damage)) if wanting.is_none() => {
                         wanting = Some(((name == part).then_some(head.etag), damage));
@@ -246,7 +256,7 @@ impl Parts {
             && (!is_one_of_many || self.store.head(&next_edition(part)).await?.is_some())
             && let Some(name) = last_edition(&self.store, &first).await?
             && edition_of(&name) > edition_of(part)
-            && let Some(head) = self.store.head(&name).await?.map(labelled)
+            && let Some(head) = head_of(name.clone()).await?
         {
             let verdict = self
                 .inspect(inspector, cell, &name, &head, Proof::Reading)
@@ -347,6 +357,23 @@ impl Parts {
             (None, None) => true,
         };
         is_as_known && summary.file_bytes(&self.expected.form.layout()) == bytes
+    }
+}
+
+/// The label that lies beside the file `number` of `job`, if its `head` has none, as a streamed file's has not.
+pub(crate) async fn label_beside(
+    store: &Store,
+    job: JobId,
+    number: u32,
+    head: &Head,
+) -> Result<Option<PieceLabel>> {
+    if head.label.is_some() {
+        return Ok(None);
+    }
+    match read_if_sound::<PieceLabel>(store, &job.label_of(number)).await {
+        // The file can be made again without it.
+        Err(StoreError::Dead(..)) => Ok(None),
+        label => Ok(label?.filter(|it| it.cell == number && it.body.bytes == head.bytes)),
     }
 }
 

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::Result;
 use super::read_back::{Kept, examine};
 use crate::fate;
-use crate::store::{Condition, Payload, Store, Written};
+use crate::store::{Condition, Payload, Pending, SentPiece, Store, Written};
 
 /// How often a file is written again before it is left to the driver.
 const MOST_REWRITES: u32 = 20;
@@ -33,6 +33,26 @@ pub(crate) async fn create(
         Some(_) => (store.create_revocably(name, payload, notes.as_deref(), is_wanted)).await,
         None => (store.write(name, payload, &Condition::Absent).await).map(Some),
     }
+}
+
+/// The same in one try, for a file whose pieces `fill` sends as they are made, until the write is `abandoned`.
+pub(crate) async fn stream_into<'a, F>(
+    store: &'a Store,
+    context: &Context,
+    name: &'a str,
+    abandoned: CancellationToken,
+    fill: impl FnOnce(Pending<'a>) -> F,
+) -> Result<Option<Written>>
+where
+    F: Future<Output = Result<Option<(Vec<SentPiece>, Payload)>>>,
+{
+    let is_wanted = || fate::wants_files(store, context);
+    let notes = context.notes_uploads.then(|| context.job.uploads_folder());
+    let like = Payload {
+        abandon: abandoned,
+        ..Payload::new(Vec::new(), 0)
+    };
+    (store.upload_revocably(name, &like, notes.as_deref(), is_wanted, fill)).await
 }
 
 /// Stores `payload` at `destination`, unless the job has ended. Gives whether another worker had filled its

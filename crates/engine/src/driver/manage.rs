@@ -110,7 +110,8 @@ impl JobHandle<'_> {
             let mut errand = output.errand(stored, reader);
             let (state, outcome) = errand.run(Command::Status { is_led }).await?;
             let sessions = sessions.with_rows(&table);
-            let (passes, held_bytes) = progress(output, stored, &sessions, table.passes()).await?;
+            let (passes, held_bytes) =
+                progress(output, stored, &sessions, table.full_passes()).await?;
             Ok(Status {
                 passes,
                 held_bytes,

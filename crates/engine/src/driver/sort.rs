@@ -391,7 +391,8 @@ impl Client {
                 return Ok(Sorted {
                     manifest_path: output.store.url(MANIFEST),
                     manifest: manifest?.ok_or_else(|| output.removed())?,
-                    passes: job.plan.passes().max(ledger.table.passes()) - job.plan.idle_passes(),
+                    passes: job.plan.passes().max(ledger.table.full_passes())
+                        - job.plan.idle_passes(),
                     seconds,
                     bill: ledger.bill(),
                     already,

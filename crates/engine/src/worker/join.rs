@@ -3,13 +3,15 @@
 //! A worker reads only the pieces' labels and footers. It then stores and checks each file as any other part,
 //! but its payload names the pieces in place of holding their bytes.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::commit::FileList;
 use skysort_core::formats::Damage;
 use skysort_core::formats::manifest::Hashed;
 use skysort_core::names::Series;
-use skysort_core::pieces::{PieceLabel, add_up};
+use skysort_core::pieces::{Checksums, PieceLabel, add_up};
 use skysort_core::records::Summary;
 use skysort_core::table::Table;
 use skysort_core::task::{Pieces, Stop};
@@ -19,17 +21,18 @@ use super::cell::{checksummed, checksums, label, labelled};
 use super::invocation::{Invocation, compute};
 use super::outbox::{Outbox, PartFile};
 use super::part::{BATCH_FILES, check_count};
-use super::stop::{intermediate_stop, table_stop};
+use super::stop::{intermediate_stop, store_stop, table_stop};
+use crate::commit::label_beside;
 use crate::store::{Extent, Payload, Rereads, StoreError};
 
 /// How many labels or footers are read side by side.
 const READS_AT_ONCE: usize = 16;
 
 /// A piece that is in the store.
-struct Stored {
+pub(super) struct Stored {
     name: String,
     etag: String,
-    label: PieceLabel,
+    pub label: PieceLabel,
 }
 
 /// Joins the files that are the cells of `invocation`. Losses come together, so it goes on after one, and reports them all.
@@ -55,7 +58,16 @@ async fn join(
     number: u32,
     outbox: &Outbox,
 ) -> Result<(), Stop> {
-    let found = look_for(invocation, pieces, number).await;
+    let is_repair = invocation.task.replace || invocation.task.context.is_committed;
+    if pieces.are_joined_at_once
+        && !is_repair
+        && let Some(file) = streamed_file(invocation, number).await?
+    {
+        outbox.advance(file.label.body.bytes);
+        let payload = payload_of(&[file.extent(true)], Vec::new(), file.label.body);
+        return outbox.send(labelled(number, file.label.summary, payload));
+    }
+    let found = look_for(invocation, pieces.of(number..number + 1)).await;
     for stop in found.iter().filter_map(|it| it.as_ref().err()) {
         if let Stop::Repair { series, cell, .. } = *stop {
             invocation.report().lost.insert((series, cell));
@@ -96,26 +108,42 @@ async fn join(
     outbox.send_file_list(number, list)
 }
 
+/// The file `number` as its own one piece, if its merger has streamed it, and may have died before it could check it.
+async fn streamed_file(invocation: &Invocation, number: u32) -> Result<Option<Stored>, Stop> {
+    let (store, name) = (&invocation.output, invocation.name(Series::Parts, number));
+    let Some(head) = store.head(&name).await.map_err(store_stop)? else {
+        return Ok(None);
+    };
+    let label = label_beside(store, invocation.task.context.job, number, &head).await;
+    let etag = head.etag;
+    Ok((label.map_err(store_stop)?).map(|label| Stored { name, etag, label }))
+}
+
 /// The file `number` and its summary, unless any of its pieces is not there.
 pub(super) async fn whole_file(
     invocation: &Invocation,
     pieces: Pieces,
     number: u32,
 ) -> Result<(Summary, Payload), Stop> {
-    let found = look_for(invocation, pieces, number).await.into_iter();
-    let stored = Vec::from_iter(found.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
+    let stored = stored(invocation, pieces.of(number..number + 1)).await?;
     let (summary, mut payload) = file_of(invocation, &stored).await?;
     label(number, &summary, &mut payload);
     Ok((summary, payload))
 }
 
-/// What each cell of the file `number` has stored.
-async fn look_for(
+/// The pieces of `cells`, unless any is not there.
+pub(super) async fn stored(
     invocation: &Invocation,
-    pieces: Pieces,
-    number: u32,
-) -> Vec<Result<Vec<Stored>, Stop>> {
-    let cells = pieces.of(number..number + 1);
+    cells: Range<u32>,
+) -> Result<Vec<Stored>, Stop> {
+    let found = look_for(invocation, cells).await.into_iter();
+    Ok(Vec::from_iter(
+        found.collect::<Result<Vec<_>, _>>()?.into_iter().flatten(),
+    ))
+}
+
+/// What each of `cells` has stored.
+async fn look_for(invocation: &Invocation, cells: Range<u32>) -> Vec<Result<Vec<Stored>, Stop>> {
     let looks = Vec::from_iter(cells.map(|cell| pieces_of(invocation, cell)));
     stream::iter(looks).buffered(READS_AT_ONCE).collect().await
 }
@@ -178,39 +206,52 @@ async fn look_up(invocation: &Invocation, cell: u32, name: String) -> Result<Sto
     }
 }
 
-/// The file that is made of `pieces`, and its summary.
-async fn file_of(invocation: &Invocation, pieces: &[Stored]) -> Result<(Summary, Payload), Stop> {
-    let used = Vec::from_iter(pieces.iter().filter(|it| it.label.has_records()));
-    let footer = checksummed(footer_of(invocation, &used).await?);
-    let (summary, whole) = add_up(pieces.iter().map(|it| &it.label), checksums(&footer));
-    let extent = |(at, piece): (usize, &&Stored)| {
-        let (range, share) = piece.label.share(at == 0);
+impl Stored {
+    /// What it adds to its file, of which it `is_first` or not.
+    pub fn extent(&self, is_first: bool) -> Extent {
+        let (range, share) = self.label.share(is_first);
         Extent {
-            name: piece.name.clone(),
-            etag: piece.etag.clone(),
+            name: self.name.clone(),
+            etag: self.etag.clone(),
             range,
             crc32: share.crc32,
         }
-    };
-    let payload = Payload {
-        extents: used.iter().enumerate().map(extent).collect(),
-        crc64: Some(whole.crc64),
-        ..Payload::new(footer.chunks, whole.crc32)
-    };
-    Ok((summary, payload))
+    }
 }
 
-/// What follows the bodies of `pieces` in their file. Only Parquet has anything there.
-async fn footer_of(invocation: &Invocation, pieces: &[&Stored]) -> Result<Vec<u8>, Stop> {
-    if pieces.iter().all(|it| it.label.tail.bytes == 0) {
-        return Ok(Vec::new());
+/// The file that is made of `pieces`, and its summary.
+async fn file_of(invocation: &Invocation, pieces: &[Stored]) -> Result<(Summary, Payload), Stop> {
+    let used = Vec::from_iter(pieces.iter().filter(|it| it.label.has_records()));
+    let footer = footer_of(invocation, Vec::new(), &used).await?;
+    let (summary, whole) = add_up(pieces.iter().map(|it| &it.label), checksums(&footer));
+    let extents = Vec::from_iter(used.iter().enumerate().map(|(at, it)| it.extent(at == 0)));
+    Ok((summary, payload_of(&extents, footer.chunks, whole)))
+}
+
+/// A file that ends with `extents` and a `footer`, and has these checksums as a `whole`.
+pub(super) fn payload_of(extents: &[Extent], footer: Vec<Bytes>, whole: Checksums) -> Payload {
+    Payload {
+        extents: extents.to_vec(),
+        crc64: Some(whole.crc64),
+        ..Payload::new(footer, whole.crc32)
     }
-    let reads = Vec::from_iter(pieces.iter().map(|it| tail_of(invocation, it)));
-    let tails = stream::iter(reads)
-        .buffered(READS_AT_ONCE)
-        .try_collect()
-        .await?;
-    compute(move || skysort_tables::joined_footer(tails).map_err(table_stop)).await
+}
+
+/// What follows the bodies of a file whose first pieces have these `tails`, and whose others are `stored`. Only
+/// Parquet has anything there.
+pub(super) async fn footer_of(
+    invocation: &Invocation,
+    mut tails: Vec<Tail>,
+    stored: &[&Stored],
+) -> Result<Payload, Stop> {
+    let stored = stored.iter().filter(|it| it.label.tail.bytes > 0);
+    let reads = Vec::from_iter(stored.map(|it| tail_of(invocation, it)));
+    let read: Vec<_> = (stream::iter(reads).buffered(READS_AT_ONCE).try_collect()).await?;
+    tails.extend(read);
+    Ok(checksummed(match tails.is_empty() {
+        true => Vec::new(),
+        false => compute(move || skysort_tables::joined_footer(tails).map_err(table_stop)).await?,
+    }))
 }
 
 async fn tail_of(

@@ -193,6 +193,17 @@ impl Script {
         script
     }
 
+    /// The same, with several files for each worker, so that most pieces are streamed.
+    pub fn draw_streamed(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(24)));
+        let mut script = Self::draw_joined(seed);
+        let functions = &script.scenario.conditions.functions;
+        let workers = script.scenario.workers.unwrap_or(functions.concurrency);
+        script.scenario.bytes = u64::from(workers.min(8)) * 250_000_000;
+        script.scenario.file_bytes = Some(dice.pick([40_000_000, 70_000_000]));
+        script
+    }
+
     /// One of the other scripts, in whose input some or all of the records are in earlier results.
     pub fn draw_merged(seed: u64) -> Self {
         let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(24)));

@@ -67,6 +67,8 @@ pub enum Family {
     RelayedBilled,
     /// A plain history, or a table's or one with dead homes, whose files are larger than a worker's memory.
     Joined,
+    /// The same, with several such files for each worker.
+    Streamed,
     /// A relayed history in which the store is slow for a while, and up to four more sorts share the job.
     Slow,
     /// A plain, misread, dead or relayed history whose input has earlier results, first, last or in the middle.
@@ -75,7 +77,7 @@ pub enum Family {
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 14] = [
+    pub const ALL: [(&str, Self); 15] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -88,6 +90,7 @@ impl Family {
         ("relayed", Self::Relayed),
         ("relayed-billed", Self::RelayedBilled),
         ("joined", Self::Joined),
+        ("streamed", Self::Streamed),
         ("slow", Self::Slow),
         ("merged", Self::Merged),
     ];
@@ -101,6 +104,7 @@ impl Family {
             Self::Merged => 400,
             Self::Billed => 40,
             Self::Relayed | Self::Joined | Self::Slow => 200,
+            Self::Streamed => 60,
             Self::RelayedBilled => 20,
         }
     }
@@ -120,6 +124,7 @@ impl Family {
             Self::Relayed => Script::draw(seed).relayed(seed),
             Self::RelayedBilled => Script::draw_billed(seed).relayed(seed),
             Self::Joined => Script::draw_joined(seed),
+            Self::Streamed => Script::draw_streamed(seed),
             Self::Slow => Script::draw_slow(seed).relayed(seed),
             Self::Merged => Script::draw_merged(seed),
         };

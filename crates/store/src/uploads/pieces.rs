@@ -1,15 +1,19 @@
 //! Sending the pieces of an upload.
 //!
-//! Bytes in memory are one piece. The store copies each [`Extent`] into a piece, and that counts only if
+//! Bytes in memory are one piece. The store copies each [`Extent`] into one or a few, and that counts only if
 //! it gives the extent's CRC-32. Otherwise they are all *relayed*: read, checked and sent again.
 
+use std::iter::repeat;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use skysort_core::cuts::rank;
 use skysort_core::input::CrcKind;
 use skysort_core::pieces::{LEAST_PIECE_BYTES, MOST_PIECES};
+use skysort_core::tuning::copy_pieces;
 
 use super::{ABANDONED, Pending};
 use crate::policy::Op;
@@ -19,7 +23,7 @@ use crate::{
 };
 
 /// How many pieces of one upload the store copies side by side.
-const COPIES_AT_ONCE: usize = 16;
+const COPIES_AT_ONCE: usize = 24;
 /// A copy that fails so often may be from a dead home, and only a read finds another.
 const COPY_TRIES: u32 = 3;
 /// A larger piece would be relayed no faster. Two are held at once.
@@ -37,32 +41,56 @@ struct Cursor {
 }
 
 impl Pending<'_> {
-    /// Sends the payload, and gives its pieces unless the upload has been aborted. An extent that is lost or
+    /// Sends all of `payload`, and gives its pieces unless the upload has been aborted. An extent that is lost or
     /// damaged is [`StoreError::Damaged`].
-    pub async fn send(&self) -> Result<Option<Vec<SentPiece>>> {
-        if self.payload.extents.is_empty() {
-            return Ok(self
-                .send_piece(0, 0, self.payload)
-                .await?
-                .map(|it| vec![it]));
+    pub(crate) async fn send(&self, payload: &Payload) -> Result<Option<Vec<SentPiece>>> {
+        if payload.extents.is_empty() {
+            return Ok(self.send_piece(0, 0, payload).await?.map(|it| vec![it]));
         }
-        let send = async {
-            match self.copy_all().await? {
-                Some(copied) => self.send_after(copied).await,
-                None if self.payload.is_only_copied => Err(StoreError::Refused(
-                    self.store.url(self.name),
-                    "the store has not copied its pieces".to_owned(),
-                )),
-                None => self.relay_all().await,
-            }
+        let is_followed = !payload.chunks.is_empty();
+        // A writer that may relay has nothing else to do, and waits for the copies.
+        let ranges = match payload.is_only_copied {
+            true => 1,
+            false => (COPIES_AT_ONCE / payload.extents.len()).max(1) as u32,
         };
-        let abandoned = || StoreError::Refused(self.store.url(self.name), ABANDONED.to_owned());
-        let sent = self.payload.abandon.run_until_cancelled(send.boxed());
-        sent.await.ok_or_else(abandoned)?
+        let copied = self
+            .copy_all(0, &payload.extents, ranges, is_followed)
+            .await?;
+        self.send_rest((Vec::new(), 0), payload, copied).await
     }
 
-    /// Sends the piece that follows so many `earlier` ones, which end at `offset`.
-    async fn send_piece(
+    /// Sends `rest`, after the pieces that have been `sent` and end at `offset`. Its extents are relayed unless they
+    /// have been [`copied`](Self::copy_all). Gives all the upload's pieces, unless it has been aborted.
+    pub async fn send_rest(
+        &self,
+        (mut sent, offset): (Vec<SentPiece>, u64),
+        rest: &Payload,
+        copied: Option<Vec<SentPiece>>,
+    ) -> Result<Option<Vec<SentPiece>>> {
+        let Some(copied) = copied else {
+            if rest.is_only_copied {
+                let cause = "the store has not copied its pieces".to_owned();
+                return Err(StoreError::Refused(self.store.url(self.name), cause));
+            }
+            let relayed = self.relay_all((sent.len(), offset), rest);
+            let relayed = self.unless_abandoned(relayed.boxed()).await?;
+            return Ok(relayed.map(|it| [sent, it].concat()));
+        };
+        sent.extend(copied);
+        let last = piece_of(rest.chunks.clone());
+        if last.bytes() > 0 {
+            let offset = offset + rest.bytes() - last.bytes();
+            let Some(piece) = self.send_piece(sent.len(), offset, &last).await? else {
+                return Ok(None);
+            };
+            sent.push(piece);
+        }
+        Ok(Some(sent))
+    }
+
+    /// Sends the piece that follows so many `earlier` ones, which end at `offset`. Gives nothing if the upload
+    /// has been aborted.
+    pub async fn send_piece(
         &self,
         earlier: usize,
         offset: u64,
@@ -73,67 +101,75 @@ impl Pending<'_> {
             number: earlier as u16 + 1,
             offset,
         });
+        let piece = Payload {
+            abandon: self.abandon.clone(),
+            durable: self.durable,
+            ..piece.clone()
+        };
         let crc32 = piece.crc32;
-        match self.store.write(self.name, piece, &condition).await {
+        match self.store.write(self.name, &piece, &condition).await {
             Ok(Written::Stored { etag }) => Ok(Some(SentPiece { etag, crc32 })),
             Ok(_) | Err(StoreError::Missing(_)) => Ok(None),
             Err(error) => Err(error),
         }
     }
 
-    fn piece_of(&self, chunks: Vec<Bytes>) -> Payload {
-        let mut crc = crc32fast::Hasher::new();
-        chunks.iter().for_each(|chunk| crc.update(chunk));
-        Payload {
-            abandon: self.payload.abandon.clone(),
-            durable: self.payload.durable,
-            ..Payload::new(chunks, crc.finalize())
-        }
+    async fn unless_abandoned<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let abandoned = || StoreError::Refused(self.store.url(self.name), ABANDONED.to_owned());
+        (self.abandon.run_until_cancelled(work).await).ok_or_else(abandoned)?
     }
 
-    /// Sends what follows the extents, which have been `copied`.
-    async fn send_after(&self, mut copied: Vec<SentPiece>) -> Result<Option<Vec<SentPiece>>> {
-        let last = self.piece_of(self.payload.chunks.clone());
-        if last.bytes() > 0 {
-            let offset = self.payload.bytes() - last.bytes();
-            let Some(sent) = self.send_piece(copied.len(), offset, &last).await? else {
-                return Ok(None);
-            };
-            copied.push(sent);
-        }
-        Ok(Some(copied))
-    }
-
-    /// Has the store copy every extent. Gives nothing unless all have come out right.
-    async fn copy_all(&self) -> Result<Option<Vec<SentPiece>>> {
-        let extents = &self.payload.extents;
+    /// Has the store copy `extents` into the pieces that follow so many `earlier` ones, and perhaps are `followed`
+    /// by one more. It copies each in up to so many `ranges`. Gives nothing unless all have come out right.
+    pub async fn copy_all(
+        &self,
+        earlier: usize,
+        extents: &[Extent],
+        ranges: u32,
+        followed: bool,
+    ) -> Result<Option<Vec<SentPiece>>> {
         // Only the last piece may be small, and S3 copies no range of a small object.
         let is_copyable = |(at, extent): (usize, &Extent)| {
-            let is_last = at + 1 == extents.len() && self.payload.chunks.is_empty();
+            let is_last = at + 1 == extents.len() && !followed;
             extent.bytes() >= LEAST_PIECE_BYTES || is_last && extent.range.end >= LEAST_PIECE_BYTES
         };
         let cannot_copy = self.store.is_local() || self.store.uploads().cannot_copy.load(Relaxed);
-        if cannot_copy
-            || extents.len() >= MOST_PIECES as usize
+        if cannot_copy && !extents.is_empty()
+            || earlier + extents.len() >= MOST_PIECES as usize
             || !extents.iter().enumerate().all(is_copyable)
         {
             return Ok(None);
         }
-        let copies = Vec::from_iter(
-            extents
-                .iter()
-                .zip(1..)
-                .map(|(it, number)| self.copy(it, number)),
-        );
+        let ranges_of = |extent: &Extent| {
+            let (bytes, count) = (extent.bytes(), ranges.min(copy_pieces(extent.bytes())));
+            let border = |range| extent.range.start + rank(bytes, count, range);
+            Vec::from_iter((0..count).map(|range| border(range)..border(range + 1)))
+        };
+        let all = extents.iter().flat_map(|it| repeat(it).zip(ranges_of(it)));
+        let copies = (all.zip(earlier as u16 + 1..))
+            .map(|((it, range), number)| self.copy(it, range, number));
         // Each is seen to its end, since a copy that landed later would replace a relayed piece.
-        let copied: Vec<_> = stream::iter(copies)
+        let copied = stream::iter(Vec::from_iter(copies))
             .buffered(COPIES_AT_ONCE)
-            .try_collect()
-            .await?;
-        Ok(copied.into_iter().collect())
+            .try_collect();
+        let copied: Vec<_> = self.unless_abandoned(copied.boxed()).await?;
+        let is_right = |copied: &Vec<SentPiece>| {
+            let mut crcs = copied.iter().map(|it| u64::from(it.crc32));
+            extents.iter().all(|extent| {
+                let sizes = ranges_of(extent).into_iter().map(|it| it.end - it.start);
+                let crcs = sizes.zip(&mut crcs).map(|(bytes, crc)| (crc, bytes));
+                CrcKind::Crc32.join(crcs) == u64::from(extent.crc32)
+            })
+        };
+        Ok(copied.into_iter().collect::<Option<_>>().filter(is_right))
     }
 
-    async fn copy(&self, extent: &Extent, number: u16) -> Result<Option<SentPiece>> {
+    async fn copy(
+        &self,
+        extent: &Extent,
+        range: Range<u64>,
+        number: u16,
+    ) -> Result<Option<SentPiece>> {
         let (store, failures) = (self.store, AtomicU32::new(0));
         let home = store.used_homes(&extent.name).last();
         let Some(source) = home.and_then(|it| it.url().parse().ok()) else {
@@ -143,7 +179,7 @@ impl Pending<'_> {
             number,
             source: &source,
             etag: &extent.etag,
-            piece: Some((extent.range.start, extent.range.end - 1)),
+            piece: Some((range.start, range.end - 1)),
         };
         let cannot_copy = &store.uploads().cannot_copy;
         let settle = |answer| match answer {
@@ -168,24 +204,29 @@ impl Pending<'_> {
         };
         let Copied { etag, crc } =
             (store.policy().run(Op::Put, || store.url(self.name), copy)).await?;
-        let crc32 = extent.crc32;
-        let is_right = crc.is_some_and(|it| (it.kind, it.value) == (CrcKind::Crc32, crc32.into()));
+        let crc32 = crc
+            .filter(|it| it.kind == CrcKind::Crc32)
+            .map(|it| it.value as u32);
         Ok(etag
-            .filter(|_| is_right)
-            .map(|etag| SentPiece { etag, crc32 }))
+            .zip(crc32)
+            .map(|(etag, crc32)| SentPiece { etag, crc32 }))
     }
 
-    /// Relays the extents. One that fails its checksum may have been misread, and some of it has been sent by
-    /// then, so all starts again.
-    async fn relay_all(&self) -> Result<Option<Vec<SentPiece>>> {
-        let _turn = match self.payload.bytes() {
+    /// Relays `payload`, from the `start` that so many pieces and bytes precede. An extent that fails its
+    /// checksum may have been misread, and some of it has been sent by then, so all starts again.
+    async fn relay_all(
+        &self,
+        start: (usize, u64),
+        payload: &Payload,
+    ) -> Result<Option<Vec<SentPiece>>> {
+        let _turn = match payload.bytes() {
             ..=SMALL_BYTES => None,
             _ => Some(self.store.uploads().relay.lock().await),
         };
         let mut rereads = Rereads::none();
         loop {
             let mut cursor = Cursor::default();
-            match self.relay(&mut cursor).await {
+            match self.relay(start, payload, &mut cursor).await {
                 Err(StoreError::Damaged(_, cause))
                     if cause == MISREAD
                         && rereads.may_mend_soon((cursor.extent, cursor.crc.finalize())) => {}
@@ -195,18 +236,28 @@ impl Pending<'_> {
     }
 
     /// Sends each piece while it reads the next.
-    async fn relay(&self, cursor: &mut Cursor) -> Result<Option<Vec<SentPiece>>> {
-        let largest = self.payload.extents.iter().map(Extent::bytes).max();
+    async fn relay(
+        &self,
+        (earlier, mut offset): (usize, u64),
+        payload: &Payload,
+        cursor: &mut Cursor,
+    ) -> Result<Option<Vec<SentPiece>>> {
+        let largest = payload.extents.iter().map(Extent::bytes).max();
         // Whoever made the extents had the memory for two of them.
         let piece_bytes = (largest
             .unwrap_or(0)
             .clamp(LEAST_PIECE_BYTES, MOST_RELAYED_BYTES))
-        .max(self.payload.bytes().div_ceil(MOST_PIECES.into()));
-        let (mut sent, mut offset) = (Vec::new(), 0);
-        let mut next = self.read_piece(cursor, piece_bytes).await?;
+        .max(
+            payload
+                .bytes()
+                .div_ceil(u64::from(MOST_PIECES) - earlier as u64),
+        );
+        let mut sent = Vec::new();
+        let mut next = self.read_piece(payload, cursor, piece_bytes).await?;
         while let Some(piece) = next {
-            let send = self.send_piece(sent.len(), offset, &piece);
-            let (stored, read) = try_join(send, self.read_piece(cursor, piece_bytes)).await?;
+            let send = self.send_piece(earlier + sent.len(), offset, &piece);
+            let (stored, read) =
+                try_join(send, self.read_piece(payload, cursor, piece_bytes)).await?;
             let Some(stored) = stored else {
                 return Ok(None);
             };
@@ -218,8 +269,13 @@ impl Pending<'_> {
     }
 
     /// The next `room` bytes of the extents, unless none are left. The last are followed by the payload's chunks.
-    async fn read_piece(&self, cursor: &mut Cursor, mut room: u64) -> Result<Option<Payload>> {
-        let (extents, mut chunks) = (&self.payload.extents, Vec::new());
+    async fn read_piece(
+        &self,
+        payload: &Payload,
+        cursor: &mut Cursor,
+        mut room: u64,
+    ) -> Result<Option<Payload>> {
+        let (extents, mut chunks) = (&payload.extents, Vec::new());
         if cursor.extent == extents.len() {
             return Ok(None);
         }
@@ -253,10 +309,16 @@ impl Pending<'_> {
             }
         }
         if cursor.extent == extents.len() {
-            chunks.extend(self.payload.chunks.iter().cloned());
+            chunks.extend(payload.chunks.iter().cloned());
         }
-        Ok(Some(self.piece_of(chunks)))
+        Ok(Some(piece_of(chunks)))
     }
+}
+
+fn piece_of(chunks: Vec<Bytes>) -> Payload {
+    let mut crc = crc32fast::Hasher::new();
+    chunks.iter().for_each(|chunk| crc.update(chunk));
+    Payload::new(chunks, crc.finalize())
 }
 
 const MISREAD: &str = "it fails its checksum";

@@ -216,8 +216,8 @@ impl Expected {
         )?;
         let head = Manifest {
             format: match self.form.compression() {
-                _ if self.form.table().is_some() || sums.has_pieces => TABLE_FORMAT,
                 Compression::None if self.is_plain() => PLAIN_FORMAT,
+                _ if self.form.table().is_some() || sums.has_pieces => TABLE_FORMAT,
                 Compression::None => ENCODED_FORMAT,
                 _ => COMPRESSED_FORMAT,
             },

@@ -431,16 +431,18 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     }
 
     fn peek(&mut self, ticket: Ticket, span: Span) {
-        let series = self.scheduler.steps()[span.step].series;
+        let step = &self.scheduler.steps()[span.step];
+        let (series, pieces) = (step.series, step.joins());
         let reads = self.reads.clone();
         let (job, has_rows) = (self.context.job, self.context.form.table().is_some());
         let spilling = series.filter(|it| has_rows && matches!(it, Series::Runs(_)));
         // Spills count only towards the job's patience, so they are not worth a long wait.
         let deadline = Instant::now() + RECORD_PATIENCE;
         self.answers.spawn(async move {
-            let stored = match series {
-                Some(series) => reads.stored(job, series, span.cells.clone()).await,
-                None => Vec::new(),
+            let stored = match (series, pieces) {
+                (_, Some(pieces)) => reads.stored_pieces(job, pieces, span.cells.clone()).await,
+                (Some(series), None) => reads.stored(job, series, span.cells.clone()).await,
+                (None, None) => Vec::new(),
             };
             let mut spills = None;
             if let Some((series, cell)) =

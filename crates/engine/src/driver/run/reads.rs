@@ -1,6 +1,7 @@
 //! What the driver reads to follow its workers. No result depends on it, so a name that cannot be
 //! read counts as missing: its worker seems silent, or its cell is made again.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use futures::future::join_all;
 use skysort_core::names::{Generation, JobId, Series};
 use skysort_core::report::{Phase, Report};
 use skysort_core::scheduler::Ticket;
+use skysort_core::task::Pieces;
 use skysort_core::tuning::{UPLOADS_AT_ONCE, renewal_pause};
 use tokio::time::{sleep, timeout};
 
@@ -108,6 +110,23 @@ impl Reads {
             found
         };
         up_to_a_gap(cells, list).await
+    }
+
+    /// Those of `cells` that a worker has stored: by themselves, which it does at the ends of its span, or in their files.
+    pub async fn stored_pieces(&self, job: JobId, pieces: Pieces, cells: Range<u32>) -> Vec<u32> {
+        let files = self
+            .output
+            .cells_of(job, Series::Parts, pieces.files_of(cells.clone()));
+        let files = self.briefly(async { files.await.ok() });
+        let (files, first) = futures::join!(files, self.stored(job, Series::Pieces, cells.clone()));
+        let in_files =
+            (files.into_iter().flatten()).flat_map(|(file, _)| pieces.of(file..file + 1));
+        let mut found = BTreeSet::from_iter(in_files.filter(|it| cells.contains(it)));
+        if let Some(last) = found.last() {
+            found.extend(self.stored(job, Series::Pieces, last + 1..cells.end).await);
+        }
+        found.extend(first);
+        found.into_iter().collect()
     }
 
     /// The spills of the split `cell` that are stored.

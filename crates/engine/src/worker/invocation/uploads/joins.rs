@@ -1,15 +1,22 @@
-//! Storing files that are joined from pieces.
+//! Storing files that are made of pieces.
 //!
-//! A merger tries to join each file that starts in its span, once it has stored its own pieces of that. Any others
-//! were the first of the next span, so they are usually there.
-//! That only saves time. A file that it gives no receipt for is left to the step of joins.
+//! A merger tries to make each file that starts in its span. Any pieces of that which are not its own were the first
+//! of the next span, so they are usually there. If they are when it begins the file, it [streams](super::streaming)
+//! its own. Otherwise it stores them as intermediates, and looks again.
+//! A file that it gives no receipt for is left to the step of joins.
 
+use std::ops::Range;
+
+use futures::{StreamExt, stream};
 use skysort_core::names::Series;
 use skysort_core::task::{Group, Pieces, Stop, Work};
+use tokio::sync::mpsc;
 
 use super::Invocation;
 use super::checks::{Check, Checks, Unchecked};
+use super::streaming::{Made, Uplink};
 use crate::store::{Payload, Written};
+use crate::worker::outbox::{Cell, Upload};
 use crate::worker::{join, store_stop};
 
 impl Invocation {
@@ -25,37 +32,91 @@ impl Invocation {
         })
     }
 
-    /// Stores the piece of `cell`. The last that this worker stores of a file that it joins is done only once the join has been tried.
-    pub(super) async fn store_piece(
+    /// Stores the cells that come from `queue`, file by file.
+    pub(super) async fn store_files_of(
         &self,
         pieces: Pieces,
-        cell: u32,
-        payload: Payload,
+        mut queue: mpsc::UnboundedReceiver<Upload>,
         checks: &Checks,
-    ) -> Result<(), Stop> {
-        let stored = self
-            .store_unread(self.name(Series::Pieces, cell), payload)
-            .await?;
-        let file = cell / pieces.per_file;
-        let all = pieces.of(file..file + 1);
-        let joins = self.task.cells.contains(&all.start) && !stored.is_beaten;
-        let own = all.start..all.end.min(self.task.cells.end);
-        let is_last = {
-            let mut report = self.report();
-            let is_last = joins
-                && own
-                    .filter(|it| *it != cell)
-                    .all(|it| report.done.contains(&it));
-            report.done.extend((!is_last).then_some(cell));
-            is_last
+    ) {
+        let (begin, mut begun) = mpsc::unbounded_channel();
+        let sort_into_files = async move {
+            let mut open = None;
+            while let Some(upload) = queue.recv().await {
+                let Upload::Cell(
+                    Cell {
+                        number,
+                        object: Some(payload),
+                        ..
+                    },
+                    None,
+                ) = upload
+                else {
+                    unreachable!("such a merge makes only pieces");
+                };
+                let file = open.get_or_insert_with(|| {
+                    let (file, cells) = mpsc::unbounded_channel();
+                    let _ = begin.send((number, cells));
+                    file
+                });
+                let _ = file.send((number, payload));
+                open.take_if(|_| (number + 1).is_multiple_of(pieces.per_file));
+            }
         };
-        if is_last {
-            checks.add(Check::Join(pieces, cell)).await;
-        }
-        match stored.is_beaten {
-            true => self.yield_if_behind(Series::Pieces, cell + 1).await,
-            false => Ok(()),
-        }
+        let uplink = &Uplink::new(self);
+        let store = |(first, cells): (u32, Made)| async move {
+            let file = first / pieces.per_file;
+            let own = first..pieces.of(file..file + 1).end.min(self.task.cells.end);
+            match self
+                .stream_file(pieces, own.clone(), cells, uplink, checks)
+                .await
+            {
+                Ok(None) => {}
+                Ok(Some(cells)) => self.store_pieces(pieces, own, cells, uplink, checks).await,
+                Err(stop) => self.halt(stop),
+            }
+        };
+        let files = stream::poll_fn(|cx| begun.poll_recv(cx));
+        futures::future::join(sort_into_files, files.for_each_concurrent(None, store)).await;
+    }
+
+    /// Stores its `own` cells of one file as intermediates. If it has the file's first, the last that it stores is
+    /// done only once the join has been tried.
+    async fn store_pieces(
+        &self,
+        pieces: Pieces,
+        own: Range<u32>,
+        mut cells: Made,
+        uplink: &Uplink,
+        checks: &Checks,
+    ) {
+        let own = &own;
+        let store = |cell: u32, payload| async move {
+            let name = self.name(Series::Pieces, cell);
+            let stored = self.store_unread(name, payload).await?;
+            let is_last = {
+                let mut report = self.report();
+                let mut others = own.clone().filter(|it| *it != cell);
+                let is_last = own.start.is_multiple_of(pieces.per_file)
+                    && !stored.is_beaten
+                    && others.all(|it| report.done.contains(&it));
+                report.done.extend((!is_last).then_some(cell));
+                is_last
+            };
+            if is_last {
+                checks.add(Check::File(pieces, cell, None)).await;
+            }
+            match stored.is_beaten {
+                true => self.yield_if_behind(Series::Pieces, cell + 1).await,
+                false => Ok(()),
+            }
+        };
+        let store = |(cell, payload)| async move {
+            let _place = uplink.place().await;
+            self.unless_halted(store(cell, payload)).await;
+        };
+        let cells = stream::poll_fn(|cx| cells.poll_recv(cx));
+        cells.for_each_concurrent(None, store).await;
     }
 
     /// Stores the file `number`, if all its pieces are there and the store copies them.
@@ -90,15 +151,7 @@ impl Invocation {
         name: &str,
         payload: &Payload,
     ) -> Result<Written, Stop> {
-        let look = || async {
-            let head = self.output.head(name).await.map_err(store_stop)?;
-            Ok(head.map(
-                |it| match (it.bytes, &it.label) == (payload.bytes(), &payload.label) {
-                    true => Written::Stored { etag: it.etag },
-                    false => Written::Conflict,
-                },
-            ))
-        };
+        let look = || self.stored_file(name, payload.bytes(), payload.label.as_ref());
         if let Some(found) = look().await? {
             return Ok(found);
         }
@@ -106,5 +159,23 @@ impl Invocation {
             Written::Conflict => Ok(look().await?.unwrap_or(Written::Conflict)),
             written => Ok(written),
         }
+    }
+
+    /// What has the `name` of a file with so many `bytes` and this `label`, if anything. It counts as stored if it
+    /// may be that file. A streamed one has no label.
+    pub(super) async fn stored_file(
+        &self,
+        name: &str,
+        bytes: u64,
+        label: Option<&String>,
+    ) -> Result<Option<Written>, Stop> {
+        let head = self.output.head(name).await.map_err(store_stop)?;
+        Ok(head.map(|head| {
+            let is_other = head.label.as_ref().zip(label).is_some_and(|(a, b)| a != b);
+            match head.bytes == bytes && !is_other {
+                true => Written::Stored { etag: head.etag },
+                false => Written::Conflict,
+            }
+        }))
     }
 }

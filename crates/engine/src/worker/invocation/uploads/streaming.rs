@@ -1,0 +1,364 @@
+//! Sending a file's pieces straight into its upload, so that each costs one write at most.
+//!
+//! The upload is this worker's alone, and its pieces count for nothing until it is complete. So whoever takes over
+//! from a worker that failed stores the cells of that file one by one, and a job goes on however often its workers fail.
+//! Whoever goes on from one that yielded streams nothing.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use skysort_core::formats::sealed::seal;
+use skysort_core::formats::session::Reason;
+use skysort_core::names::Series;
+use skysort_core::pieces::{
+    Checksums, LEAST_PIECE_BYTES, MOST_STREAMED_PIECES, PieceLabel, add_up,
+};
+use skysort_core::task::{Pieces, Stop, Work};
+use skysort_core::tuning::UPLOADS_AT_ONCE;
+use skysort_tables::Tail;
+use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit, mpsc};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::Invocation;
+use super::checks::{Check, Checks, Unchecked};
+use crate::commit::stream_into;
+use crate::store::{Payload, Pending, SentPiece, StoreError, Written};
+use crate::worker::cell::checksums;
+use crate::worker::join::{self, Stored};
+use crate::worker::store_stop;
+
+/// A send has the link to itself for this share of its expected time. The next then fills its wait for an answer.
+const TURN_SHARE: f64 = 0.9;
+/// S3 takes no piece over 5 GiB, and cells vary.
+const MOST_SEND_BYTES: u64 = 2 << 30;
+
+/// A worker's cells of one file, as they are made.
+pub(super) type Made = mpsc::UnboundedReceiver<(u32, Payload)>;
+
+/// Decides when the next *send* starts, which is one write of all the cells that are ready by then. A worker that
+/// merges faster than it uploads so makes ever fewer writes, and never waits to fill one.
+pub(super) struct Uplink {
+    places: Semaphore,
+    turn: Mutex<()>,
+    /// How long the turn lasts for each cell.
+    cell_time: Duration,
+    /// So many fill half the pool, and leave the other half for the next send.
+    most_cells: usize,
+}
+
+/// A merger's cells of one file, and what it knows of those that it has taken for sends.
+struct Cells {
+    made: Made,
+    count: usize,
+    /// Whether no other worker's cells follow them.
+    are_last: bool,
+    labels: Vec<PieceLabel>,
+    tails: Vec<Tail>,
+    sends: usize,
+    bytes: u64,
+}
+
+/// Why a file's upload is given up.
+enum Unfilled {
+    /// The merge has stopped, and says why itself.
+    Unmade,
+    Aborted,
+    Stopped(Stop),
+}
+
+impl From<StoreError> for Unfilled {
+    fn from(error: StoreError) -> Self {
+        Self::Stopped(store_stop(error))
+    }
+}
+
+/// One write of some cells, which has its turn on the link.
+struct Batch<'a> {
+    /// How many sends and bytes precede it.
+    start: (usize, u64),
+    cells: usize,
+    payload: Payload,
+    place: SemaphorePermit<'a>,
+    turn: MutexGuard<'a, ()>,
+}
+
+impl Uplink {
+    pub fn new(invocation: &Invocation) -> Self {
+        let Work::Merge(group) = &invocation.task.work else {
+            unreachable!("only mergers make pieces");
+        };
+        let budget = invocation.budget;
+        let room = budget.merge_cell_bytes(group.fan_in(), group.block_bytes);
+        let most_cells = room.min(MOST_SEND_BYTES) / budget.merge(group).cell_bytes.max(1);
+        let launch = invocation.task.heartbeat.as_ref().and_then(|it| it.launch);
+        let cell_s = launch.map_or(0.0, |it| f64::from(it.usual_s) / f64::from(it.cells + 1));
+        Self {
+            places: Semaphore::new(UPLOADS_AT_ONCE),
+            turn: Mutex::default(),
+            cell_time: Duration::from_secs_f64(TURN_SHARE * cell_s),
+            most_cells: most_cells.max(1) as usize,
+        }
+    }
+
+    /// Waits until one more upload may run.
+    pub async fn place(&self) -> SemaphorePermit<'_> {
+        self.places.acquire().await.expect("it is never closed")
+    }
+}
+
+impl Cells {
+    /// The next send, unless all have been taken.
+    async fn next<'a>(&mut self, uplink: &'a Uplink) -> Result<Option<Batch<'a>>, Unfilled> {
+        let before = self.labels.len();
+        if before == self.count {
+            return Ok(None);
+        }
+        let first = self.made.recv().await.ok_or(Unfilled::Unmade)?;
+        let (turn, place) = (uplink.turn.lock().await, uplink.place().await);
+        // The copies of others' cells start at once, so the number of sends before those must be known.
+        let most_cells = if self.are_last { uplink.most_cells } else { 1 };
+        let mut send = None;
+        self.add(first, &mut send);
+        while self.labels.len() < before + most_cells
+            && let Ok(cell) = self.made.try_recv()
+        {
+            self.add(cell, &mut send);
+        }
+        let ends_file = self.are_last && self.labels.len() == self.count && self.tails.is_empty();
+        // A smaller piece has to be an intermediate, as it will be for the next worker.
+        let send = send.filter(|(_, sums)| ends_file || sums.bytes >= LEAST_PIECE_BYTES);
+        let (payload, sums) = send.ok_or(Unfilled::Stopped(Stop::Yield))?;
+        let start = (self.sends, self.bytes);
+        (self.sends, self.bytes) = (self.sends + 1, self.bytes + sums.bytes);
+        Ok(Some(Batch {
+            start,
+            cells: self.labels.len() - before,
+            payload,
+            place,
+            turn,
+        }))
+    }
+
+    /// Takes in the `piece` of `cell`, and adds what that gives the file to `send`.
+    fn add(&mut self, (cell, piece): (u32, Payload), send: &mut Option<(Payload, Checksums)>) {
+        let text = piece.label.as_deref().unwrap_or_default();
+        let label = PieceLabel::decode(text, cell, piece.bytes()).expect("it was just made");
+        if label.has_records() {
+            let (range, share) = label.share(!self.labels.iter().any(PieceLabel::has_records));
+            if label.tail.bytes > 0 {
+                self.tails.push(Tail {
+                    bytes: slice(&piece.chunks, label.tail_range()).concat().into(),
+                    file_bytes: piece.bytes(),
+                });
+            }
+            let chunks = match share.bytes == piece.bytes() {
+                true => piece.chunks.clone(),
+                false => slice(&piece.chunks, range),
+            };
+            let (payload, sums) = send.get_or_insert_with(|| {
+                let (chunks, label) = (Vec::new(), None);
+                (
+                    Payload {
+                        chunks,
+                        label,
+                        ..piece
+                    },
+                    Checksums::default(),
+                )
+            });
+            payload.chunks.extend(chunks);
+            *sums = sums.then(share);
+            payload.crc32 = sums.crc32;
+        }
+        self.labels.push(label);
+    }
+}
+
+impl Invocation {
+    /// Makes the file that has its `own` cells, if it may stream that. Otherwise it gives the `cells` back.
+    pub(super) async fn stream_file(
+        &self,
+        pieces: Pieces,
+        own: Range<u32>,
+        cells: Made,
+        uplink: &Uplink,
+        checks: &Checks,
+    ) -> Result<Option<Made>, Stop> {
+        let launch = self.task.heartbeat.as_ref().and_then(|it| it.launch);
+        let may_stream = match launch.map(|it| it.reason) {
+            Some(Reason::First) => true,
+            Some(Reason::Retry | Reason::Speculation) => own.start > self.task.cells.start,
+            Some(Reason::Continuation | Reason::Repair) | None => false,
+        };
+        let may_stream = may_stream
+            && pieces.per_file <= MOST_STREAMED_PIECES
+            && own.start.is_multiple_of(pieces.per_file)
+            && !self.had_ended().await;
+        if !may_stream {
+            return Ok(Some(cells));
+        }
+        let others = join::stored(self, own.end..own.start + pieces.per_file);
+        let Some(Ok(others)) = self.halted.run_until_cancelled(others).await else {
+            return Ok(Some(cells));
+        };
+
+        let number = own.start / pieces.per_file;
+        let name = self.name(Series::Parts, number);
+        self.note_written(name.clone());
+        let mut filled = Err(Unfilled::Aborted);
+        let fill = |upload| async {
+            filled = Box::pin(self.fill(upload, number, own.len(), cells, &others, uplink)).await;
+            let file = filled.as_ref().ok();
+            Ok(file.map(|(_, sent, end)| (sent.clone(), end.clone())))
+        };
+        let (context, halted) = (&self.task.context, self.halted.clone());
+        let written = Box::pin(stream_into(&self.output, context, &name, halted, fill)).await;
+        let written = written.map_err(store_stop)?.ok_or(Stop::Ended)?;
+        let url = self.output.url(&name);
+        let aborted = || Stop::Retry(format!("the upload of {url} was aborted"));
+        let (label, _, mut payload) = match filled {
+            Ok(file) => file,
+            Err(Unfilled::Unmade) => return Ok(None),
+            Err(Unfilled::Aborted) => return Err(aborted()),
+            Err(Unfilled::Stopped(stop)) => return Err(stop),
+        };
+        let written = match written {
+            stored @ Written::Stored { .. } => stored,
+            // The reply to the completion was lost, or another worker came first.
+            _ => (self.stored_file(&name, label.body.bytes, None).await?).ok_or_else(aborted)?,
+        };
+        payload.chunks.clear();
+        {
+            let mut report = self.report();
+            report.done.extend(own.start..own.end - 1);
+            report.streamed -= own.len() as u64 - 1;
+        }
+        let file = Unchecked {
+            cell: number,
+            summary: label.summary,
+            name,
+            payload,
+            written,
+        };
+        (checks.add(Check::File(pieces, own.end - 1, Some(Box::new(file))))).await;
+        Ok(None)
+    }
+
+    /// Sends the `count` of cells of the file `number` that are `made` here, has the `others` copied, and stores the
+    /// label. Gives that label, the upload's pieces and the file's end.
+    async fn fill(
+        &self,
+        upload: Pending<'_>,
+        number: u32,
+        count: usize,
+        made: Made,
+        others: &[Stored],
+        uplink: &Uplink,
+    ) -> Result<(PieceLabel, Vec<SentPiece>, Payload), Unfilled> {
+        let used = Vec::from_iter(others.iter().filter(|it| it.label.has_records()));
+        let extents = Vec::from_iter(used.iter().map(|it| it.extent(false)));
+        let has_footer = used.iter().any(|it| it.label.tail.bytes > 0);
+        let mut cells = Cells {
+            made,
+            count,
+            are_last: used.is_empty(),
+            labels: Vec::new(),
+            tails: Vec::new(),
+            sends: 0,
+            bytes: 0,
+        };
+        let (sent, copied) = futures::join!(
+            self.send_all(&upload, uplink, &mut cells),
+            upload.copy_all(count, &extents, 1, has_footer)
+        );
+        let (sent, copied) = (sent?, copied?);
+
+        let footer = join::footer_of(self, cells.tails, &used).await;
+        let footer = footer.map_err(Unfilled::Stopped)?;
+        let labels = cells.labels.iter().chain(others.iter().map(|it| &it.label));
+        let (summary, whole) = add_up(labels, checksums(&footer));
+        let label = PieceLabel {
+            cell: number,
+            spills: 0,
+            summary,
+            head: Checksums::default(),
+            body: whole,
+            tail: Checksums::default(),
+        };
+        let end = join::payload_of(&extents, footer.chunks, whole);
+        let name = self.task.context.job.label_of(number);
+        let (sent, labelled) = futures::join!(
+            upload.send_rest((sent, cells.bytes), &end, copied),
+            self.write(&name, seal(&label).into())
+        );
+        labelled.map_err(Unfilled::Stopped)?;
+        Ok((label, sent?.ok_or(Unfilled::Aborted)?, end))
+    }
+
+    /// Sends all of `cells`. Each send is seen to its end, since S3 may keep one that is under way during an abort.
+    async fn send_all(
+        &self,
+        upload: &Pending<'_>,
+        uplink: &Uplink,
+        cells: &mut Cells,
+    ) -> Result<Vec<SentPiece>, Unfilled> {
+        let failed = &CancellationToken::new();
+        let (queue, mut queued) = mpsc::unbounded_channel();
+        let take = async move {
+            while let Some(next) = failed.run_until_cancelled(cells.next(uplink)).await
+                && let Some(send) = next?
+            {
+                let sent = self.send(upload, uplink, send);
+                let _ = queue.send(sent.inspect_err(|_| failed.cancel()).boxed());
+            }
+            Ok::<_, Unfilled>(())
+        };
+        let sends = stream::poll_fn(|cx| queued.poll_recv(cx));
+        let (taken, sent): (_, Vec<_>) = futures::join!(take, sends.buffered(usize::MAX).collect());
+        taken.and(sent.into_iter().collect())
+    }
+
+    async fn send(
+        &self,
+        upload: &Pending<'_>,
+        uplink: &Uplink,
+        send: Batch<'_>,
+    ) -> Result<SentPiece, Unfilled> {
+        let Batch {
+            start,
+            cells,
+            payload,
+            place: _place,
+            turn,
+        } = send;
+        // On average half of a send that is under way has gone.
+        self.report().streamed += cells as u64 / 2;
+        let end_turn = async {
+            sleep(uplink.cell_time * cells as u32).await;
+            drop(turn);
+            std::future::pending().await
+        };
+        let sent = tokio::select! {
+            biased;
+            sent = upload.send_piece(start.0, start.1, &payload) => sent,
+            never = end_turn => never,
+        };
+        self.report().streamed += (cells as u64).div_ceil(2);
+        sent?.ok_or(Unfilled::Aborted)
+    }
+}
+
+/// The bytes in `range` of those that `chunks` have together.
+fn slice(chunks: &[Bytes], range: Range<u64>) -> Vec<Bytes> {
+    let mut start = 0;
+    let within = |chunk: &Bytes| {
+        let [from, to] =
+            [range.start, range.end].map(|it| (it.saturating_sub(start) as usize).min(chunk.len()));
+        start += chunk.len() as u64;
+        (from < to).then(|| chunk.slice(from..to))
+    };
+    chunks.iter().filter_map(within).collect()
+}
