@@ -117,6 +117,7 @@ pub(super) fn plan(
             let early = Choice {
                 workers: choice.workers.min(choice.sorters),
                 joins: false,
+                per_file: 1,
                 ..*choice
             };
             sizing::plan(&rest, platform, &early)?
