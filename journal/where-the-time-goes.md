@@ -9,3 +9,86 @@ The whole job does not fit: it stores 26 TB at its peak, and the largest cluster
 A link of 75 MiB/s and its share of the store take about three cores, so its 2,048 cores could feed a third of the 2,000 workers.
 We take 250 machines of four cores, for 1.25 TB on 250 workers. That is an eighth of the job, with the same 5 GB for each worker. The machines' budget then allows one run before the speed work and one after, and leaves half for the terabyte on 1,000 machines.
 Eight machines rehearse it first.
+
+## 1 TB on 200 workers, before the speed work
+
+Three of the 250 machines did not come up, and the rehearsal showed that the store needs room. So the job was a tenth of the main one: 1 TB of clicks in files of 1 GB, on 200 workers and 247 machines.
+It is the product of 33f789ab on the stand-in of 5bff15ba, with TLS, Lambda's share of a processor, one copy of each object, 1% killed and 1% slow. One run, measured. It passed `verify --input`.
+
+**It took 325 s and $0.84. The limit is 145 s,** and the simulator gives 157 s and $0.55. The limit is the links': 75 MiB/s on each worker for 1 TB down, then 0.28 TB of packed records each way, then 1 TB up.
+
+A share below is of all 200 slots, from the previous pass's 90% to this one's. It comes from the stand-in's logs of invocations and requests. A worker computes while it sends, so that row is apart.
+Workers have no disk, and the median machine waited for its own under 0.5% of the time.
+
+|  | sort | middle merge | last merge |
+| --- | --- | --- | --- |
+| first start, s | 0.8 | 73.8 | 131.0 |
+| half, 90%, all had finished, s | 80.3, 96.8, 134.1 | 128.2, 128.8, 130.3 | 223.7, 236.1, 272.6 |
+| the long tail, s | 37.2 | 1.5 | 36.5 |
+| GB in the busier direction; the other | 1032; 292 | 316; 292 | 1020; 363 |
+| sending: the link's busier direction is full | 75.6% | 39.2% | 60.4% |
+| waiting for a first read, or for a first cell to upload | 0.1% | 0.6% | 2.8% |
+| waiting in mid-span for the processor | 0.3% | 0.1% | 0.0% |
+| waiting in mid-span for a store that refused or failed | 0.1% | 0.1% | 1.5% |
+| waiting in mid-span for other reasons | 16.5% | 9.2% | 14.5% |
+| waiting for a last upload, checks and records | 2.5% | 11.4% | 6.8% |
+| made slow by a fault | 0.4% | 0.3% | 0.3% |
+| cuts, digests and other brief steps | 0.2% | 0.4% | 1.4% |
+| no worker in the slot | 4.5% | 38.6% | 12.3% |
+| computing meanwhile, of a worker's share of a processor | 52% | 49% | 59% |
+
+The manifest came 53 s after the last merger had ended.
+
+| request | count | median, s | 99%, s |
+| --- | --- | --- | --- |
+| get of records | 85,590 | 3.669 | 81.451 |
+| get | 42,741 | 0.041 | 0.247 |
+| put | 18,150 | 0.050 | 0.157 |
+| put of records | 8,902 | 1.162 | 3.490 |
+| head | 7,324 | 0.039 | 0.135 |
+| copy-part | 6,009 | 6.686 | 25.790 |
+| complete-multipart | 5,831 | 0.951 | 3.857 |
+| put-part of records | 5,748 | 3.320 | 9.025 |
+| create-multipart | 5,739 | 0.052 | 0.174 |
+| list | 621 | 0.035 | 0.100 |
+
+Whole downloads and uploads are timed, so a merger's stream counts for as long as it is open. A link needs 2.3 s for a part.
+
+### Why the last were last
+
+No injected fault was among them. The median machine lost 2% of its processors to its host, but one lost 35%, and seven 15 to 19%. Every machine is also a store.
+
+| tail | seconds | cause |
+| --- | --- | --- |
+| the sort | 37 | The slowest store had input files. Their sorters were taken for slow, and were copied. The copies read the same files from the same store, up to 22 reads of one file, and each was as slow. |
+| the middle merge | | It waited for those sorters, so 39% of its slots were empty. |
+| the last merge and the commit | 89 | 22 parts had no receipt, nearly all on the slowest store or the one that was fourth. Their inspections were copied too, until 18 workers read one part at 2 MB/s each. The slowest store sent 16 GB, where 4 GB were needed. |
+
+`verify --input` had a tail of the same kind: 354 s, where its links need 103.
+
+### What follows
+
+- **The tail is 125 s of the 180 that were lost, and the product makes it.** A backup helps against a slow worker, and harms when the object is what is slow. The simulator's stores are all alike, so it never showed this.
+- In mid-span, workers waited 9 to 17% of the time for a store that was slow and refused nothing. Their processors were half idle.
+- A late answer sent 28 GB of uploads a second time, and late copies had about 70 GB of parts read back.
+
+To repeat it, with [the steps for a fleet](../docs/scale.md#across-machines):
+
+- `serve`: `--tls --copies 1 --concurrency 494 --kill 1% --slow 1% --limit-cpu`
+- `gen`: `--size 1TB --file-size 1GB --keys clickstream --workers 247`
+- `sort`: `--passes 3 --workers 200`
+- then `digest` on every machine, and `account --workers 200`
+
+## The rehearsals, and a change of the stand-in
+
+Eight workers on eight machines, with no tail to speak of, one run each (measured). The first two passes kept their links 74 to 94% full.
+
+| stand-in | input | the last pass, over its floor | median completion of a part of 100 MB |
+| --- | --- | --- | --- |
+| 33f789ab | 40 GB | 1.86 | 2.3 s |
+| 5bff15ba | 24 GB | 1.59 | 0.6 s |
+
+The stand-in kept an upload's pieces on any store, and at the completion sent them through the endpoint to the object's. With the copy that checks it, each byte of a result crossed the network four times.
+Pieces now lie with their object, so it crosses twice. That is no gain of the product. A completion still copies the bytes on one disk. Hard links would end that (reasoned, not built).
+
+The runs took 347 core-hours. I had planned 230: the start, the three dead machines and the two tails took the rest.

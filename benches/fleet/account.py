@@ -91,7 +91,7 @@ def _life(invocation: Json, bulk: Sequence[Json], origin: float) -> Life:
     response = invocation["response"] if invocation["fate"] == "ok" else {}
     held_up = response.get("held_up", {"secs": 0, "nanos": 0})
     share = invocation["memory_bytes"] / MEMORY_OF_A_PROCESSOR
-    launch = (invocation["request"].get("heartbeat") or {}).get("launch") or {}
+    launch = (invocation["request"].get("lease") or {}).get("launch") or {}
     return Life(
         step=step_name(invocation["request"]["work"]),
         start=start - origin,
