@@ -84,9 +84,11 @@ def main() -> None:
     parser.add_argument("old", type=os.path.abspath)
     parser.add_argument("new", type=os.path.abspath)
     parser.add_argument("--feeds", type=int, default=400)
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
     arguments = parser.parse_args()
+    seeds = range(arguments.first, arguments.first + arguments.feeds)
     with ProcessPoolExecutor(4) as pool:
-        verdicts = Counter(pool.map(partial(compare, arguments.old, arguments.new), range(arguments.feeds)))
+        verdicts = Counter(pool.map(partial(compare, arguments.old, arguments.new), seeds))
     for verdict, count in sorted(verdicts.items()):
         print(f"{count:6} {verdict}")
 

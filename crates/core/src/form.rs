@@ -1,11 +1,13 @@
 //! How a job's records are read from its input and written to its result.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::{Map, Value};
 
 use crate::facts::Census;
+use crate::formats::legacy::table::Notes;
 use crate::names::{JobId, PART, Series};
 use crate::records::{Fixed, Layout, RowEstimate};
-use crate::table::stored::{Plan, Whole};
+
 use crate::table::{Compression, Source, Table};
 
 /// How a job's records are read and written. The survey settles it once, and the job's record, each
@@ -150,9 +152,7 @@ impl Form {
     pub fn difference(&self, other: &Self) -> Option<String> {
         if let (Some(own), Some(other)) = (self.table(), other.table()) {
             let resumed = self.setting_aside(other.edits.sets_aside);
-            let is_same = resumed
-                .table()
-                .is_some_and(|it| it.as_asked().is_same_sort(&other.as_asked()));
+            let is_same = resumed.table().is_some_and(|it| it.is_same_sort(other));
             return (!is_same).then(|| format!("it sorts {own}, not {other}"));
         }
         let (own_layout, layout) = (self.layout(), other.layout());
@@ -170,18 +170,18 @@ impl Default for Form {
     }
 }
 
-/// A form as it is stored. `L` has its layout.
+/// A form as it is stored. `L` has its layout, and `T` its table.
 #[derive(Serialize, Deserialize)]
-struct Stored<L> {
+struct Stored<L, T = Map<String, Value>> {
     #[serde(flatten)]
     layout: L,
     #[serde(default, skip_serializing_if = "Compression::is_none")]
     compression: Compression,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    table: Option<Whole>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    table: Option<T>,
     /// A manifest has the table's plan here, so that `table` is only its description.
-    #[serde(default, skip_serializing_if = "Plan::is_empty")]
-    plan: Plan,
+    #[serde(default, skip_serializing_if = "Map::is_empty")]
+    plan: Map<String, Value>,
 }
 
 /// A layout in a field of its own.
@@ -191,25 +191,23 @@ struct Nested {
 }
 
 impl<L> Stored<L> {
-    fn new(form: &Form, wrap: fn(Layout) -> L) -> Self {
-        Self {
-            layout: wrap(form.layout()),
-            compression: form.compression(),
-            table: form.table().cloned().map(Whole::from),
-            plan: Plan::default(),
-        }
-    }
-
     fn into_form<E: serde::de::Error>(self, unwrap: fn(L) -> Layout) -> Result<Form, E> {
         match (unwrap(self.layout), self.table, self.compression) {
             (Layout::Fixed(fixed), None, compression @ (Compression::None | Compression::Zstd)) => {
                 Ok(Form::Fixed { fixed, compression })
             }
-            (Layout::Rows { rows }, Some(mut table), Compression::None) => {
-                if !self.plan.is_empty() {
-                    table.plan = self.plan;
-                }
-                Ok(Form::rows(rows, table.into()))
+            (Layout::Rows { rows }, Some(mut fields), Compression::None) => {
+                let notes = fields
+                    .remove("guesses")
+                    .map(Notes::deserialize)
+                    .transpose()
+                    .map_err(E::custom)?;
+                fields.extend(self.plan);
+                let table = Table::deserialize(fields).map_err(E::custom)?;
+                Ok(Form::rows(
+                    rows,
+                    table.with(|it| notes.into_iter().for_each(|notes| notes.add_to(it))),
+                ))
             }
             (Layout::Fixed(_), None, _) | (Layout::Rows { .. }, Some(_), _) => {
                 Err(E::custom("its compression does not fit its format"))
@@ -221,7 +219,19 @@ impl<L> Stored<L> {
 
 impl Serialize for Form {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Stored::new(self, |layout| Nested { layout }).serialize(serializer)
+        let (layout, compression) = (
+            Nested {
+                layout: self.layout(),
+            },
+            self.compression(),
+        );
+        Stored {
+            layout,
+            compression,
+            table: self.table(),
+            plan: Map::new(),
+        }
+        .serialize(serializer)
     }
 }
 
@@ -235,14 +245,25 @@ impl<'de> Deserialize<'de> for Form {
 pub(crate) mod flat {
     use std::convert::identity;
 
+    use serde_json::{Map, Value, to_value};
+
     use super::{Deserialize, Deserializer, Form, Serialize, Serializer, Stored};
 
     pub fn serialize<S: Serializer>(form: &Form, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut stored = Stored::new(form, identity);
-        if let Some(table) = &mut stored.table {
-            stored.plan = std::mem::take(&mut table.plan);
+        let table = form.table().map(|it| &it.description);
+        let fields = |value: serde_json::Result<Value>| match value {
+            Ok(Value::Object(fields)) => fields,
+            _ => Map::new(),
+        };
+        let (mut plan, described) = (fields(to_value(form.table())), fields(to_value(table)));
+        plan.retain(|name, _| !described.contains_key(name));
+        Stored {
+            layout: form.layout(),
+            compression: form.compression(),
+            table,
+            plan,
         }
-        stored.serialize(serializer)
+        .serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Form, D::Error> {

@@ -15,7 +15,7 @@ use crate::session::{Changed, Session};
 use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
 use crate::taken::{Taken, urls};
-use crate::{Lake, runs, typing};
+use crate::{Lake, folders, runs};
 
 /// How files are to be appended.
 #[derive(Clone, Copy, Debug, Default)]
@@ -197,7 +197,7 @@ async fn next_batch(
             Vec::from_iter(dropped.filter(|it| session.taken.list.dropped.contains(it)));
     }
     let new = session.taken.rest_of(&session.objects, listed).await?;
-    match typing::narrow(session, asked, job, new).await? {
+    match folders::narrow(session, asked, job, new).await? {
         Some(fresh) => session.choose(fresh).await.map(Some),
         None => Ok(None),
     }

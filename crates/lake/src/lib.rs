@@ -11,6 +11,7 @@ mod batch;
 mod catalog;
 mod compact;
 mod data_file;
+mod folders;
 mod layout;
 mod manifest;
 mod mark;
@@ -26,7 +27,6 @@ mod snapshot;
 mod source;
 mod status;
 mod taken;
-mod typing;
 
 pub use append::Appending;
 pub use catalog::{Address, Authorization, RestAddress, without_user};

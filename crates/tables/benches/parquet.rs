@@ -135,10 +135,7 @@ fn main() {
     if table.format == Format::Parquet {
         measure("Arrow: decode", &|_| arrow_batches(&input).for_each(drop));
     } else {
-        let plain = Table {
-            output: table.format,
-            ..table.clone()
-        };
+        let plain = table.clone().with(|it| it.output = table.format);
         measure("without a profile", &|_| {
             drop(decode(&plain, &input, |_| ()))
         });

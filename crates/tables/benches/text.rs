@@ -161,10 +161,7 @@ fn run(shape: &str, format: Format, by: &str, filter: &str) {
 
     let mut out = Vec::new();
     for compression in [Compression::None, Compression::Gzip, Compression::Zstd] {
-        let table = Table {
-            compression,
-            ..table.clone()
-        };
+        let table = table.clone().with(|it| it.compression = compression);
         encode(&table, &unsorted, &mut out);
         let stored = Bytes::copy_from_slice(&out);
         measure(&format!("decode {compression}"), &mut || {
@@ -176,10 +173,7 @@ fn run(shape: &str, format: Format, by: &str, filter: &str) {
             Some(out.len())
         });
     }
-    let keyless = Table {
-        keys: Vec::new(),
-        ..table
-    };
+    let keyless = table.with(|it| it.keys = Vec::new());
     measure("decode without keys", &mut || {
         decode(&keyless, &text, |_| {});
         None

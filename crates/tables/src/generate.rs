@@ -19,17 +19,16 @@ pub fn clicks_table(format: Format, compression: Compression) -> Table {
         Format::Tsv => Some('\t'),
         _ => None,
     };
-    Table {
-        dialect: separator.map(|separator| Dialect {
+    Table::new(text_format).with(|it| {
+        it.dialect = separator.map(|separator| Dialect {
             separator,
             header: Some(Generator::CLICK_COLUMNS.join(&separator.to_string())),
             names: Generator::CLICK_COLUMNS.map(str::to_owned).into(),
             ..Dialect::default()
-        }),
-        output: format,
-        compression,
-        ..Table::new(text_format)
-    }
+        });
+        it.output = format;
+        it.compression = compression;
+    })
 }
 
 /// Writes the clicks with these `numbers` to `out`, as one file of a [`clicks_table`].

@@ -3,11 +3,9 @@
 use bytes::Bytes;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::table::{
-    ColumnType, Compression, Format, GivenType, Key, KeyRequest, KeyType, Request, Source, Table,
-    find_columns, is_same_name,
+    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
 };
 
-use crate::parquet::folders::folder_type;
 use crate::text::{self, Head};
 use crate::transform::Projection;
 use crate::{Error, Listing, parquet, partitions, spellings};
@@ -99,24 +97,6 @@ pub fn infer_in(
     listing: &Listing,
     samples: &[Sample],
 ) -> Result<Inferred, Error> {
-    let infer = |request: &Request| infer_as_asked(request, listing, samples);
-    let mut inferred = infer(request)?;
-    if let Some((typed, guesses)) =
-        partitions::with_codes_as_text(request, &inferred.table, listing, infer)
-    {
-        let guessed = std::mem::replace(&mut inferred, infer(&typed)?).table;
-        partitions::check_condition(&guessed, &inferred.table)?;
-        (guesses.iter()).for_each(|name| inferred.table.set_source(name, Source::Sample));
-    }
-    partitions::complete_sample(&mut inferred);
-    Ok(inferred)
-}
-
-fn infer_as_asked(
-    request: &Request,
-    listing: &Listing,
-    samples: &[Sample],
-) -> Result<Inferred, Error> {
     let folders = &listing.folders;
     let parquet = samples.iter().find(|sample| sample.is_parquet());
     let other = samples.iter().find(|sample| !sample.is_parquet());
@@ -134,9 +114,7 @@ fn infer_as_asked(
         }
         _ => infer_text(request, listing, samples),
     }?;
-    let Table {
-        format, dialect, ..
-    } = &inferred.table;
+    let (format, dialect) = (&inferred.table.format, &inferred.table.dialect);
     if dialect.is_none() && (request.separator.is_some() || request.quote.is_some()) {
         return Err(Error::Input(format!(
             "--separator and --quote are for CSV and TSV, and the input is {format}. Leave them \
@@ -170,6 +148,12 @@ fn infer_as_asked(
     }
     inferred.table.unique_keys = request.unique_keys;
     inferred.table.target.clone_from(&request.target);
+    // They may be many, and each task carries the table.
+    inferred
+        .table
+        .target
+        .iter_mut()
+        .for_each(|it| it.other_folders.clear());
     partitions::settle(&mut inferred.table, request);
     if inferred.table.output == Format::Parquet {
         inferred.table.file_bytes = request.file_bytes;
@@ -188,6 +172,7 @@ fn infer_as_asked(
     inferred.table.skip_lines = request.skip_lines;
     inferred.table.no_folder_columns = request.no_folder_columns;
     spellings::note(&mut inferred.table, listing)?;
+    partitions::complete_sample(&mut inferred);
     Ok(inferred)
 }
 
@@ -209,26 +194,29 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
             descending: asked.descending,
         })
     };
-    let keys = request.keys_or_line().into_iter().map(key);
+    let keys = request
+        .keys_or_line()
+        .into_iter()
+        .map(key)
+        .collect::<Option<_>>()?;
     let (output, compression) = match request.to_parquet {
         true => (Format::Parquet, Compression::Zstd),
         false => (own.output, own.compression),
     };
-    let mut table = Table {
-        keys: keys.collect::<Option<_>>()?,
-        output,
-        compression: request.compression.unwrap_or(compression),
-        types: request.types.clone(),
-        columns_of_no_rows: match own.output {
+    let mut table = own.with(|it| {
+        it.keys = keys;
+        it.output = output;
+        it.compression = request.compression.unwrap_or(compression);
+        it.types = request.types.clone();
+        it.columns_of_no_rows = match it.format {
             Format::Parquet => manifest.schema.clone(),
             _ => Vec::new(),
-        },
-        is_result: false,
-        keeps_partition_columns: false,
-        unique_keys: request.unique_keys,
-        order_version: Table::ORDER_VERSION,
-        ..own
-    };
+        };
+        it.is_result = false;
+        it.keeps_partition_columns = false;
+        it.unique_keys = request.unique_keys;
+        it.order_version = Table::ORDER_VERSION;
+    });
     partitions::settle(&mut table, request);
     (table.edits.select, table.edits.drop) =
         (request.edits.select.clone(), request.edits.drop.clone());
@@ -268,14 +256,12 @@ fn infer_mixed(
         ..listing.clone()
     };
     let stored = parquet::infer(request, listing, &of_parquet)?;
-    let mut listing = Listing {
+    let listing = &Listing {
         beside: Some(Box::new(stored.table.clone())),
         stored_paths: parquet::paths_in_samples(&of_parquet)?,
-        stored_types: parquet::stored_types(&stored.table, &of_parquet)?,
+
         ..listing.clone()
     };
-    let request = &with_stored_folder_types(request, &mut listing, &stored.table)?;
-    let listing = &listing;
     let mut text = infer_text(request, listing, &of_text)?;
     let table = &mut text.table;
     table.has_parquet = true;
@@ -296,52 +282,13 @@ fn infer_mixed(
         .pruning
         .retain(|name| stored.table.pruning.contains(name));
 
-    table.schema.local_times = stored.table.schema.local_times;
-    table.schema.dropped_from_strings = stored.table.schema.dropped_from_strings;
+    table.schema.local_times = stored.table.description.schema.local_times;
+    table.schema.dropped_from_strings = stored.table.description.schema.dropped_from_strings;
     let [text_bytes, stored_bytes] =
         [&of_text, &of_parquet].map(|it| it.iter().map(|it| it.file_bytes as f64).sum::<f64>());
     text.expansion = (text.expansion * text_bytes + stored.expansion * stored_bytes)
         / (text_bytes + stored_bytes);
     Ok(text)
-}
-
-/// Has the folders of the text in `listing` take the types that they have beside the columns of the `stored` files, and
-/// returns `request` with those that they would not get by themselves.
-fn with_stored_folder_types(
-    request: &Request,
-    listing: &mut Listing,
-    stored: &Table,
-) -> Result<Request, Error> {
-    let mut request = request.clone();
-    for folder in &mut listing.folders.all {
-        let mut columns = stored.folders.iter();
-        let Some(column) = columns.find(|it| it.is_field && is_same_name(&it.name, &folder.name))
-        else {
-            continue;
-        };
-        let own = folder_type(&parquet::folders::column(
-            &folder.name,
-            &folder.values,
-            None,
-        )?)?;
-        match folder_type(column)?.filter(|&it| Some(it) != own) {
-            Some(ColumnType::Text) => folder.is_text = true,
-            // A table has given them its own.
-            Some(_) if (request.types.iter()).any(|it| is_same_name(&it.name, &folder.name)) => {}
-            // Nulls join any column as they are.
-            Some(_) if folder.values.iter().all(String::is_empty) => {}
-            Some(column_type) if own == Some(ColumnType::Text) => {
-                let given = GivenType {
-                    name: folder.name.clone(),
-                    column_type,
-                };
-                listing.request.types.push(given.clone());
-                request.types.push(given);
-            }
-            _ => {}
-        }
-    }
-    Ok(request)
 }
 
 fn infer_text(request: &Request, listing: &Listing, samples: &[Sample]) -> Result<Inferred, Error> {

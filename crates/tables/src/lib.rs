@@ -36,7 +36,7 @@ pub use generate::{clicks_profile, clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer, infer_empty, infer_in};
 pub use io::{File, Rows};
 pub use listing::Listing;
-pub use parquet::folders::folder_type;
+
 pub use parquet::{
     BlockChecksums, Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, Sought,
     Source, column_type, columns, decimal_storage, key_columns, merge_files, merge_profiles,

@@ -3,17 +3,15 @@
 use std::collections::BTreeSet;
 
 use skysort_core::input::{InputFile, Results, job_of_part};
-use skysort_core::table::key::Timestamp;
-use skysort_core::table::{
-    Column, ColumnType, FolderColumn, KeyType, Profile, Request, Table, is_same_name,
-};
-use skysort_core::word;
 
-use crate::folders::{are_typed, unpadded};
-use crate::parquet::folders::{column, folder_type, has_values};
-use crate::parquet::is_spelt_as;
+use skysort_core::table::{
+    Column, ColumnType, Description, FolderColumn, KeyType, Profile, Request, Table, is_same_name,
+};
+
+use crate::parquet::folders::has_values;
+
 use crate::transform::names;
-use crate::types::value::is_null_word;
+
 use crate::{Error, Folders, Sample};
 
 /// What is known of all the files of an input, without reading any.
@@ -36,8 +34,6 @@ pub struct Listing {
     pub(crate) is_mixed: bool,
     /// The table of the files of the other kind, if that is known.
     pub(crate) beside: Option<Box<Table>>,
-    /// The type that each sorted or filtered column has in those files, if it has values there.
-    pub(crate) stored_types: Vec<(String, ColumnType)>,
     /// The columns of those files, and the fields of their structs.
     pub(crate) stored_paths: Vec<Vec<String>>,
     /// The first bytes of some files besides the samples, for their headers.
@@ -52,7 +48,7 @@ pub(crate) struct Earlier {
     /// What to call it in a message.
     pub name: String,
     /// What its manifest says was sorted.
-    pub table: Table,
+    pub table: Description,
     /// What its input showed of its columns, if it is Parquet.
     pub profile: Profile,
 }
@@ -73,6 +69,13 @@ impl Listing {
             request: request.clone(),
             ..Self::default()
         };
+        for folder in &mut listing.folders.all {
+            let others = request
+                .target
+                .as_ref()
+                .and_then(|it| it.other_folders.get(&folder.name));
+            folder.values.extend(others.into_iter().flatten().cloned());
+        }
         let left_to_folders = listing.take_partitions(results);
         if let Some(name) = left_to_folders
             .first()
@@ -114,7 +117,7 @@ impl Listing {
                 listing.results.push(Earlier {
                     job: job.to_owned(),
                     name: format!("{root}{}", file.path),
-                    table: table.clone(),
+                    table: table.description.clone(),
                     profile: manifest
                         .and_then(|it| it.profile.clone())
                         .unwrap_or_default(),
@@ -133,47 +136,6 @@ impl Listing {
     /// The values of those that are called `name`.
     pub fn folder_values(&self, name: &str) -> impl Iterator<Item = &String> {
         self.folders.get(name).into_iter().flat_map(|it| &it.values)
-    }
-
-    /// Whether the folders called `name` make a column of this `column_type` in any format, without being told.
-    pub fn folders_show(&self, name: &str, column_type: ColumnType) -> Result<bool, Error> {
-        let Some(folder) = self.folders.get(name) else {
-            return Ok(false);
-        };
-        let mut values = folder.values.iter();
-        let is_clear = match column_type {
-            ColumnType::Boolean => values.all(|it| it.parse::<bool>().is_ok()),
-            // JSON would have any others as strings.
-            ColumnType::Double => values.all(|it| {
-                !it.contains(char::is_alphabetic) && it.parse::<serde_json::Number>().is_ok()
-            }),
-            // Only a given type lets a time without an offset join a column that has a zone.
-            ColumnType::Timestamp => values.any(|it| {
-                Timestamp::parse(it.as_bytes()).is_some_and(|it| it.offset_seconds.is_some())
-            }),
-            // The rows that are kept may all be in folders that look like numbers.
-            ColumnType::Text => values.all(|it| {
-                !are_typed(name, [it.as_str()]).unwrap_or(true) && !is_null_word(it.as_bytes())
-            }),
-            _ => true,
-        };
-        Ok(is_clear
-            && !folder.values.contains("")
-            && folder_type(&column(name, &folder.values, None)?)? == Some(column_type))
-    }
-
-    /// Refuses a folder called `name` that a table's column of this `column_type` would take only by its value, as it
-    /// would the code `007`. The zero of a month such as `01` is only padding.
-    pub fn check_spellings(&self, name: &str, column_type: ColumnType) -> Result<(), Error> {
-        let mut values = self.folder_values(name).filter(|it| !it.is_empty());
-        let Some(value) = values.find(|it| !is_spelt_as(column_type, unpadded(it))) else {
-            return Ok(());
-        };
-        Err(Error::Input(format!(
-            "the table has `{name}` as {column_type}, so the folder {name}={value} would lose its spelling, or does \
-             not fit. Leave it out with --exclude, or if only its value matters, pass --type {}",
-            word!("{name}={column_type}")
-        )))
     }
 
     /// The names of the folders above its files that would give columns, if an option named them.
@@ -229,12 +191,10 @@ impl Listing {
                 .iter()
                 .find(|it| own.column_type.contains(it.0))
                 .map(|it| it.1);
-            folder.is_text |= stored == Some(ColumnType::Text);
-            folder.stored = if folder.is_text {
-                Some(ColumnType::Text)
-            } else {
-                folder.stored.or(stored)
-            };
+            folder.stored = stored
+                .filter(|&it| it == ColumnType::Text)
+                .or(folder.stored)
+                .or(stored);
         }
         Ok(())
     }

@@ -11,14 +11,16 @@ use std::io;
 use std::ops::Bound;
 
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Key, KeyType, Partition, Period, Pin, Request, Table, key};
+use skysort_core::table::{
+    ColumnType, Format, Key, KeyType, Partition, Period, Pin, Request, Source, Table, key,
+};
 use skysort_core::word;
 
 pub use self::count::expected_partitions;
-use crate::parquet::folders::{Typed, column};
+use crate::parquet::folders::are_typed;
 use crate::transform::Condition;
 use crate::types::value::is_null_word;
-use crate::{Error, Inferred, Listing, Rows};
+use crate::{Error, Inferred, Rows};
 
 /// Rows pass through a buffer of this size, which stays in the cache.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -141,6 +143,7 @@ pub(crate) fn settle(table: &mut Table, request: &Request) {
     if table.partitions.is_empty() || request.target.is_some() {
         table.partitions.clone_from(&request.partitions);
     }
+    let table = &mut table.description;
     for (partition, key) in table.partitions.iter_mut().zip(&table.keys) {
         if partition.period.is_none() {
             partition.name.clone_from(&key.name);
@@ -180,64 +183,45 @@ pub(crate) fn is_respelt(written: &[u8]) -> bool {
     !is_plain && !is_null_word(written)
 }
 
-/// `request`, with the type text for each partition that `table` guessed to be of numbers, though the result keeps
-/// a spelling that its folder would lose. Gives nothing if there is none such. It also gives the names of those that
-/// have no code but fractions such as `2.50`. They may be amounts, so text is only a guess.
-pub(crate) fn with_codes_as_text(
-    request: &Request,
-    table: &Table,
-    listing: &Listing,
-    infer: impl Fn(&Request) -> Result<Inferred, Error>,
-) -> Option<(Request, Vec<String>)> {
-    let mut guesses = Vec::new();
-    let mut settled = None;
-    for index in guessed_numbers(table) {
-        let mut typed = settled.as_ref().unwrap_or(request).clone();
-        typed.keys[index].key_type = Some(KeyType::Text);
-        let Ok(Inferred { table, rows, .. }) = infer(&typed) else {
-            continue;
-        };
-        let name = &table.keys[index].name;
-        let value = |row: Row<'_>| key::decode(&table.keys, row.key).into_iter().nth(index)?;
-        let mut values = BTreeSet::from_iter(Row::all(&rows).filter_map(value));
-        values.extend(
-            listing
-                .folders
-                .get(name)
-                .into_iter()
-                .flat_map(|it| it.values.clone()),
-        );
-        values.retain(|it| !it.is_empty() && !is_null_word(it.as_bytes()));
-        let needs_strings = || {
-            column(name, &values, None)
-                .and_then(|it| Typed::new(&it))
-                .is_ok_and(|it| it.is_text())
-        };
-        if values.iter().any(|it| is_respelt(it.as_bytes()))
-            && (table.output != Format::Parquet || needs_strings())
-        {
-            let is_code = |it: &String| is_respelt(it.as_bytes()) && !it.contains('.');
-            guesses.extend((!values.iter().any(is_code)).then(|| name.clone()));
-            settled = Some(typed);
-        }
+/// Pins the partition `name` of `table` as text if it was guessed to be numbers, though the result keeps a spelling among
+/// these `values` that its folder would lose.
+pub(crate) fn keep_spellings(
+    table: &mut Table,
+    name: &String,
+    mut values: BTreeSet<String>,
+) -> Result<(), Error> {
+    values.retain(|it| !it.is_empty() && !is_null_word(it.as_bytes()));
+    let respelt = Vec::from_iter(values.iter().filter(|it| is_respelt(it.as_bytes())));
+    let guess = table
+        .pin(name)
+        .filter(|it| it.source.is_guess() && it.key_type() == KeyType::Number);
+    let Some(pin) = guess.filter(|_| !respelt.is_empty()).cloned() else {
+        return Ok(());
+    };
+    if table.output == Format::Parquet && are_typed(&values)? {
+        return Ok(());
     }
-    Some((settled?, guesses))
-}
-
-/// Fails if the condition compares a column as numbers in the `guessed` table, and would give other answers in the `settled`
-/// one, where that column's folders have made text of it.
-pub(crate) fn check_condition(guessed: &Table, settled: &Table) -> Result<(), Error> {
-    let condition = Condition::of(guessed).map_err(Error::Input)?;
-    for (name, usage) in condition.iter().flat_map(Condition::usages) {
-        let [before, after] = [guessed, settled].map(|it| it.pin(name).map(Pin::key_type));
-        if before != after && (usage.needs_type() || usage.is_asked_for_null) {
-            return Err(Error::Input(format!(
-                "--where takes `{name}` for numbers, but only folders of text keep their spelling. Pass --partition-by {} \
-                 or --partition-by {}",
-                word!("{name}:number"),
-                word!("{name}:text")
-            )));
-        }
+    let condition = Condition::of(table).map_err(Error::Input)?;
+    let mut usages = condition.iter().flat_map(Condition::usages);
+    if usages.any(|(own, usage)| {
+        table.path(own) == pin.path && (usage.needs_type() || usage.is_asked_for_null)
+    }) {
+        return Err(Error::Input(format!(
+            "--where takes `{name}` for numbers, but only folders of text keep their spelling. Pass --partition-by {} \
+             or --partition-by {}",
+            word!("{name}:number"),
+            word!("{name}:text")
+        )));
     }
+    // Fractions such as `2.50` may be amounts, so their order as text stays a guess.
+    let source = match respelt.iter().all(|it| it.contains('.')) {
+        true => Source::Sample,
+        false => Source::Order,
+    };
+    table.schema.insert(Pin {
+        column_type: ColumnType::Text,
+        source,
+        ..pin
+    });
     Ok(())
 }

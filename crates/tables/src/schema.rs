@@ -51,8 +51,15 @@ pub fn given_type(table: &Table, name: &String) -> Option<ColumnType> {
 
 impl Listing {
     /// The type that the sampled Parquet files beside the text have for the column `name`, if they have values in it.
-    pub(crate) fn stored_type(&self, name: &str) -> Option<ColumnType> {
-        let mut all = self.stored_types.iter();
-        all.find(|it| is_same_name(&it.0, name)).map(|it| it.1)
+    pub(crate) fn stored_type(&self, name: &String) -> Option<ColumnType> {
+        let beside = self.beside.as_ref()?;
+        let is_of_folders = beside
+            .folders
+            .iter()
+            .any(|it| !it.is_field && is_same_name(&it.name, name));
+        let pin = beside
+            .pin(name)
+            .filter(|it| !matches!(it.source, Source::Sample | Source::Assumed));
+        pin.filter(|_| !is_of_folders).map(|it| it.column_type)
     }
 }

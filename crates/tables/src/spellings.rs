@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skysort_core::table::{Format, Profile, Table};
+use skysort_core::table::{Description, Format, Profile, Table};
 
 use crate::parquet::folders::Typed;
 use crate::parquet::spellings_of_text;
@@ -79,13 +79,13 @@ impl Spellings {
 
 /// The spellings in all the rows of one job.
 pub(crate) struct Notes<'a> {
-    table: &'a Table,
+    table: &'a Description,
     of_text: BTreeMap<String, Spellings>,
 }
 
 impl<'a> Notes<'a> {
     /// Those of `table`, whose rows have this `profile` if the result is Parquet.
-    pub fn new(table: &'a Table, profile: &Profile) -> Result<Self, Error> {
+    pub fn new(table: &'a Description, profile: &Profile) -> Result<Self, Error> {
         let of_text = spellings_of_text(profile)?;
         Ok(Self { table, of_text })
     }
@@ -103,7 +103,7 @@ impl<'a> Notes<'a> {
 }
 
 /// Whether the rows of `table` may have the column `name`, which is in lower case, and not only its folders.
-fn has_own_values(table: &Table, name: &str) -> bool {
+fn has_own_values(table: &Description, name: &str) -> bool {
     (table.folders.iter()).all(|it| it.is_field || it.name.to_lowercase() != name)
 }
 
@@ -118,15 +118,8 @@ pub(crate) fn note(table: &mut Table, listing: &Listing) -> Result<(), Error> {
         let is_number = column.is_literal || Typed::new(column)?.is_integer();
         let is_typed = table.output == Format::Parquet && !Typed::new(column)?.is_text();
 
-        let mut told = listing
-            .request
-            .keys
-            .iter()
-            .filter(|it| it.key_type.is_some());
-        let is_told = column.has_implied_type && told.any(|it| it.name == column.name);
         if let Some(folder) = listing.folders.get(&column.name)
             && (is_number || is_typed)
-            && !is_told
         {
             let own = Spellings::of_folders(&folder.values, folder.has_null);
             all.insert(column.name.to_lowercase(), own);

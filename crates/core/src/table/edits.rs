@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::is_same_name;
+
 /// Which rows and columns are kept, and which values are null. A job pins it, and `verify` repeats it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -46,6 +48,12 @@ impl Edits {
     /// Whether some columns may be left out.
     pub fn projects(&self) -> bool {
         !self.select.is_empty() || !self.drop.is_empty()
+    }
+
+    /// Whether the top-level column `name` is kept.
+    pub fn keeps(&self, name: &str) -> bool {
+        let is_it = |other: &String| is_same_name(other, name);
+        (self.select.is_empty() || self.select.iter().any(is_it)) && !self.drop.iter().any(is_it)
     }
 
     /// Whether the user has said that `text` is a null.

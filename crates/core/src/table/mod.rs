@@ -5,6 +5,7 @@
 //! [row](crate::records::Row): a key that compares as bytes, and a payload.
 
 mod column_type;
+mod description;
 mod dialect;
 mod doubts;
 mod edits;
@@ -13,16 +14,18 @@ pub mod key;
 mod kind;
 mod partition;
 mod schema;
-pub(crate) mod stored;
+
 mod words;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::column_type::{ColumnType, GivenType};
+pub use self::description::Description;
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::doubts::Doubts;
 pub use self::edits::{BadRowLimit, Edits};
@@ -30,13 +33,13 @@ pub use self::folders::FolderColumn;
 pub use self::kind::ValueKind;
 pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
 pub use self::schema::{Evidence, Pin, Schema, Source};
-pub use self::stored::Description;
 
 /// How a file holds rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     /// Each line is a row, and its own key.
+    #[default]
     Lines,
     /// RFC 4180, with any separator.
     Csv,
@@ -160,83 +163,76 @@ pub struct Key {
     pub descending: bool,
 }
 
-/// How the rows of one input are read and ordered, and how its result is written. It is stored as a [`Description`],
-/// which every release reads, and a plan, which only its own does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "stored::Whole", into = "stored::Whole")]
+/// How the rows of one input are read and ordered, and how its result is written.
+///
+/// It derefs to the [`Description`] of that result. Its other fields are its *plan*, which serves only the job itself and
+/// `verify --input`, and so may change with any release.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
-    /// The input's format.
-    pub format: Format,
-    /// The fields that are kept, if it is CSV or TSV.
-    pub dialect: Option<Dialect>,
+    /// What every release and other programs read.
+    #[serde(flatten)]
+    pub description: Description,
     /// All its fields, if those are not all kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub input_dialect: Option<Box<Dialect>>,
-    /// Whether some of its files are Parquet, though its format is one of text.
-    pub has_parquet: bool,
-    /// What is done to each row.
-    pub edits: Box<Edits>,
-    /// Where the input has each column that a key or an edit names, unless that is at the top level and
-    /// by that very name.
-    pub paths: BTreeMap<String, Vec<String>>,
-    /// How many of the keys tell whether a row is a duplicate, if not all of them do.
-    pub unique_keys: Option<usize>,
-    /// Whether the user said that they are in quotes where they need it. Then no backslash escapes
-    /// the end of a line.
-    pub is_quoted: bool,
-    /// How many lines are left out at the start of each file that is no part of a result.
-    pub skip_lines: Option<NonZeroU32>,
-    /// The columns that folders give. A dialect names these too.
-    pub folders: Vec<FolderColumn>,
     /// Whether the user asked for none of those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub no_folder_columns: bool,
     /// How the parts of earlier results are written, where their own bytes do not tell. Each is
     /// under the job in its parts' names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub parts: BTreeMap<String, Parts>,
     /// The words that are null only in the parts of earlier results of text, under the job in those parts' names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub nulls_of_parts: BTreeMap<String, Vec<String>>,
-    /// The columns to sort by.
-    pub keys: Vec<Key>,
-    /// The levels of the result's folders. They take their values from the first keys.
-    pub partitions: Vec<Partition>,
-    /// Whether files of Parquet have the columns that their folders give, as files of text always do.
-    pub keeps_partition_columns: bool,
-    /// The result's format.
-    pub output: Format,
-    /// The result's compression.
-    pub compression: Compression,
-    /// The types that the user gave columns of a Parquet result, which are spelt as in the input.
-    pub types: Vec<GivenType>,
     /// The columns of the input, if that is a Parquet result with no rows, and so with no files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub columns_of_no_rows: Vec<Column>,
     /// The Iceberg table whose columns the result is to have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target: Option<Box<Target>>,
-    /// The types of its sorted and filtered columns, and what else the sample showed of its columns.
-    pub schema: Box<Schema>,
-    /// What the sample left open about its dialect.
-    pub doubts: Box<Doubts>,
     /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
     /// not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pruning: Vec<String>,
     /// What a user might not expect: the lines that are left out as a title, and the values for
     /// which a key may need a type.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
     /// For JSON that goes to Parquet, the text that stood before values, such as `,"id":`, and a number
     /// for where. Rows refer to these by their places. They affect no result.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leads: Vec<(u16, String)>,
     /// The size that the files of a Parquet result are to have. A sample cannot tell how many sorted rows make
     /// that, so sorters encode [specimens](crate::facts::Specimen).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_bytes: Option<u64>,
-    /// The partitions that the table is to have. Until the sample has been read, only advice knows of them.
-    pub unsettled_partitions: Vec<Partition>,
     /// Whether the files are [a result](Self::of_result). Its rows were accepted when they were
     /// sorted, so none is refused for looking like a mistake.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_result: bool,
-    /// The [version](Self::ORDER_VERSION) of the order that its keys give.
-    pub order_version: u32,
+    /// The partitions that the table is to have. Until the sample has been read, only advice knows of them.
+    #[serde(skip)]
+    pub unsettled_partitions: Vec<Partition>,
+}
+
+impl Deref for Table {
+    type Target = Description;
+
+    #[inline]
+    fn deref(&self) -> &Description {
+        &self.description
+    }
+}
+
+impl DerefMut for Table {
+    fn deref_mut(&mut self) -> &mut Description {
+        &mut self.description
+    }
 }
 
 /// The columns of an Iceberg table, with their field ids. Only the `tables` crate can read them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
     /// Those that it has, if any.
     pub columns: Option<String>,
@@ -250,12 +246,10 @@ pub struct Target {
     /// Its columns that the folders at or above INPUT are to give, though no option names them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub root_folders: Vec<String>,
-    /// The columns whose given types are only meant for their folders. The rows' own values must show those types.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub typed_folders: Vec<String>,
-    /// Those of them in whose folders `NULL` is a null, as other folders have shown that the job does not read.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub null_folders: Vec<String>,
+    /// The values of all the new folders, for each column that it lacks. Even those that the condition has ruled out
+    /// count towards that column's type.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub other_folders: BTreeMap<String, Vec<String>>,
     /// The names of its present and former partitions, which no new column may have.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub partition_names: Vec<String>,
@@ -430,163 +424,75 @@ impl Table {
 
     /// Plain files of `format` that have no keys, and whose result is like them.
     pub fn new(format: Format) -> Self {
-        Self {
-            format,
-            dialect: None,
-            input_dialect: None,
-            has_parquet: false,
-            edits: Box::default(),
-            paths: BTreeMap::new(),
-            unique_keys: None,
-            is_quoted: false,
-            skip_lines: None,
-            folders: Vec::new(),
-            no_folder_columns: false,
-            parts: BTreeMap::new(),
-            nulls_of_parts: BTreeMap::new(),
-            keys: Vec::new(),
-            partitions: Vec::new(),
-            keeps_partition_columns: false,
-            output: format,
-            compression: Compression::None,
-            types: Vec::new(),
-            columns_of_no_rows: Vec::new(),
-            schema: Box::default(),
-            doubts: Box::default(),
-            pruning: Vec::new(),
-            notes: Vec::new(),
-            leads: Vec::new(),
-            file_bytes: None,
-            unsettled_partitions: Vec::new(),
-            is_result: false,
-            target: None,
-            order_version: Self::ORDER_VERSION,
-        }
+        Self::default().with(|it| {
+            (it.format, it.output, it.order_version) = (format, format, Self::ORDER_VERSION)
+        })
+    }
+
+    /// It after this `change`.
+    #[must_use]
+    pub fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
+        change(&mut self);
+        self
     }
 
     /// It without anything that only its sample showed.
     fn unsampled(&self) -> Self {
-        Self {
-            schema: Box::default(),
-            doubts: Box::default(),
-            pruning: Vec::new(),
-            notes: Vec::new(),
-            leads: Vec::new(),
-            file_bytes: None,
-            parts: BTreeMap::new(),
-            ..self.clone()
-        }
+        self.clone().with(|it| {
+            (it.schema, it.doubts, it.parts, it.file_bytes) = Default::default();
+            (it.pruning, it.notes, it.leads) = Default::default();
+        })
     }
 
     /// Whether `other` gives the same result, whichever of its parts were guessed.
     pub fn is_same_sort(&self, other: &Self) -> bool {
-        let reads_alike = |(a, b): (&FolderColumn, &FolderColumn)| a.reads_as(b);
-        // A level's clock comes from the sample.
-        let levels =
-            |it: &Self| Vec::from_iter(it.partitions.iter().map(|it| (it.name.clone(), it.period)));
-        self.folders.len() == other.folders.len()
-            && self.folders.iter().zip(&other.folders).all(reads_alike)
-            && levels(self) == levels(other)
-            && self.unsampled()
-                == Self {
-                    partitions: self.partitions.clone(),
-                    order_version: self.order_version,
-                    folders: self.folders.clone(),
-                    is_quoted: self.is_quoted,
-                    no_folder_columns: self.no_folder_columns,
-                    columns_of_no_rows: self.columns_of_no_rows.clone(),
-                    ..other.unsampled()
+        let asked = |table: &Self| {
+            table.unsampled().with(|it| {
+                (
+                    it.order_version,
+                    it.is_quoted,
+                    it.no_folder_columns,
+                    it.columns_of_no_rows,
+                ) = Default::default();
+                it.partitions
+                    .iter_mut()
+                    .for_each(|level| (level.clock, level.has_plain_marks) = (None, false));
+                for folder in &mut it.folders {
+                    (folder.profile, folder.has_null_word, folder.is_field) = Default::default();
                 }
-    }
-
-    /// The names that lead from a row to the column that an option calls `name`.
-    pub fn path<'a>(&'a self, name: &'a String) -> &'a [String] {
-        (self.paths.get(name)).map_or(std::slice::from_ref(name), |path| path)
+            })
+        };
+        asked(self) == asked(other)
     }
 
     /// The table of the rows as they are read, before any column is left out.
     pub fn as_read(&self) -> Cow<'_, Self> {
         match &self.input_dialect {
             None => Cow::Borrowed(self),
-            Some(dialect) => Cow::Owned(Self {
-                dialect: Some(Dialect::clone(dialect)),
-                input_dialect: None,
-                ..self.clone()
-            }),
+            Some(_) => Cow::Owned(
+                self.clone()
+                    .with(|it| it.dialect = it.input_dialect.take().map(|it| *it)),
+            ),
         }
-    }
-
-    /// Whether a header that looks like a row is refused, and so is a first row that looks like more of it.
-    pub fn doubts_header(&self) -> bool {
-        !self.doubts.is_header_told
-    }
-
-    /// The keys that tell whether a row is a duplicate.
-    pub fn identifying_keys(&self) -> &[Key] {
-        (self.unique_keys.and_then(|count| self.keys.get(..count))).unwrap_or(&self.keys)
-    }
-
-    /// The start of a row's `encoded` key that has the [`identifying_keys`](Self::identifying_keys).
-    #[inline]
-    pub fn identity<'a>(&self, encoded: &'a [u8]) -> &'a [u8] {
-        (self.unique_keys).map_or(encoded, |count| self.leading(count, encoded))
-    }
-
-    /// The start of a row's `encoded` key that has its first `count` columns.
-    #[inline]
-    pub fn leading<'a>(&self, count: usize, encoded: &'a [u8]) -> &'a [u8] {
-        let keys = self.keys.iter().take(count);
-        &encoded[..keys.fold(0, |at, key| {
-            at + key::first_column_bytes(key, &encoded[at..])
-        })]
-    }
-
-    /// The type that the user gave the column `name`.
-    pub fn given_type(&self, name: &str) -> Option<ColumnType> {
-        let given = self.types.iter().find(|given| given.name == name);
-        given.map(|given| given.column_type)
-    }
-
-    /// How the input's fields are quoted.
-    pub fn quote(&self) -> Quote {
-        let own = self.dialect.as_ref().and_then(|dialect| dialect.quote);
-        own.unwrap_or(Quote::usual(self.format))
     }
 
     /// The table that this one's result is.
     pub fn of_result(&self) -> Self {
-        Self {
-            format: self.output,
-            dialect: self.dialect.clone().filter(|_| self.output == self.format),
-            // Lines have no header, so only these tell how many values follow each.
-            folders: match self.output {
-                Format::Lines => self.folders.clone(),
-                _ => Vec::new(),
-            },
-            nulls_of_parts: BTreeMap::new(),
-            skip_lines: None,
-            input_dialect: None,
-            has_parquet: false,
+        self.unsampled().with(|it| {
+            it.dialect.take_if(|_| self.output != self.format);
+            // Lines have no header, so only their folders tell how many values follow each.
+            it.folders.retain(|_| self.output == Format::Lines);
+            (
+                it.nulls_of_parts,
+                it.skip_lines,
+                it.input_dialect,
+                it.has_parquet,
+                it.edits,
+            ) = Default::default();
             // A result of text still has the words for nulls.
-            edits: Box::new(Edits {
-                nulls: self.edits.nulls.clone(),
-                ..Edits::default()
-            }),
-            is_result: true,
-            ..self.unsampled()
-        }
-    }
-
-    /// How the names of the result's files end, with the dot.
-    pub fn extension(&self) -> String {
-        let format = match self.output {
-            Format::Parquet => return ".parquet".to_owned(),
-            Format::Lines => ".txt",
-            Format::Csv => ".csv",
-            Format::Tsv => ".tsv",
-            Format::Jsonl => ".jsonl",
-        };
-        [format, self.compression.extension()].concat()
+            it.edits.nulls.clone_from(&self.edits.nulls);
+            (it.format, it.is_result) = (self.output, true);
+        })
     }
 }
 
@@ -596,14 +502,15 @@ mod tests {
 
     #[test]
     fn a_partition_without_a_clock_is_the_same() {
-        let table = |period, clock| Table {
-            partitions: vec![Partition {
-                name: "at".to_owned(),
-                period,
-                clock,
-                has_plain_marks: false,
-            }],
-            ..Table::new(Format::Csv)
+        let table = |period, clock| {
+            Table::new(Format::Csv).with(|it| {
+                it.partitions = vec![Partition {
+                    name: "at".to_owned(),
+                    period,
+                    clock,
+                    has_plain_marks: false,
+                }]
+            })
         };
         assert!(table(None, None).is_same_sort(&table(None, Some(Clock::Utc))));
         assert!(!table(None, None).is_same_sort(&table(Some(Period::Day), None)));

@@ -344,15 +344,14 @@ mod tests {
 
     fn folder(asked: &str, value: Option<&str>) -> Result<String, String> {
         let PartitionRequest { partition, key } = asked.parse().unwrap();
-        let table = Table {
-            partitions: vec![partition.clone()],
-            keys: vec![Key {
+        let table = Table::new(Format::Csv).with(|it| {
+            it.partitions = vec![partition.clone()];
+            it.keys = vec![Key {
                 name: key.name,
                 key_type: key.key_type.unwrap(),
                 descending: key.descending,
-            }],
-            ..Table::new(Format::Csv)
-        };
+            }];
+        });
         let encoded = key::encode(&table.keys, &[value]).unwrap();
         let period = partition.period.and_then(|it| it.keys_around(&encoded));
         assert!(period.as_ref().is_none_or(|it| it.contains(&encoded)));

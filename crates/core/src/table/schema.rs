@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnType, Format, Key, KeyType, Table, ValueKind};
+use super::{ColumnType, Description, Format, Key, KeyType, ValueKind};
 use crate::facts::Sifted;
 
 /// The pinned types of a job's columns, and what else its sample showed of them.
@@ -74,9 +74,6 @@ pub struct Pin {
     /// Whether the same name in another case is another column.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_twin: bool,
-    /// Whether a sampled value has been [rounded](Self::rounds), so that no later one can widen the column to decimals.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_rounded: bool,
 }
 
 /// What has decided a column's type.
@@ -117,8 +114,6 @@ pub struct Evidence {
     pub assumed: Option<ColumnType>,
     /// See [`Pin::has_twin`].
     pub has_twin: bool,
-    /// See [`Pin::has_rounded`].
-    pub has_rounded: bool,
 }
 
 impl Evidence {
@@ -152,7 +147,6 @@ impl Evidence {
             column_type,
             source,
             has_twin: self.has_twin,
-            has_rounded: self.has_rounded,
         })
     }
 }
@@ -215,7 +209,7 @@ impl Schema {
     }
 }
 
-impl Table {
+impl Description {
     /// The pin of the column that an option calls `name`.
     #[inline]
     pub fn pin(&self, name: &String) -> Option<&Pin> {

@@ -162,11 +162,10 @@ fn fewer_lines_are_counted_only_where_workers_lack_the_time() {
 }
 
 fn json_to_parquet() -> Table {
-    Table {
-        output: Format::Parquet,
-        compression: Compression::Zstd,
-        ..Table::new(Format::Jsonl)
-    }
+    Table::new(Format::Jsonl).with(|it| {
+        it.output = Format::Parquet;
+        it.compression = Compression::Zstd;
+    })
 }
 
 fn gzip_json(files: u64, file_bytes: u64) -> (Problem, Input) {

@@ -1,98 +1,176 @@
 //! The types of the columns that [folders](crate::folders) give, and adding them to Parquet rows.
 //!
-//! The values of one column are taken as a file of CSV with one field, so they get the type, and
-//! the datums, that any other text would.
+//! [`column`] settles a folder's type once, for files of every format. Rows then get its values spelt as that type.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::key::Timestamp;
 use skysort_core::table::{
-    ColumnType, Dialect, FolderColumn, Format, GivenType, KeyRequest, KeyType, Request, Table,
-    is_same_name,
+    ColumnType, FolderColumn, KeyRequest, KeyType, Profile, Request, is_same_name,
 };
 use skysort_core::word;
 
-use super::cast::is_utc;
-use super::datum::{ID_BYTES, Leaf};
+use super::cast::Cast;
+use super::datum::{Entry, Leaf, NULL_DATUM};
 use super::fault::{Fault, Result};
-use super::guessed::has_no_strings;
+use super::from_text::{Fields, Fixed, Scalar, Shape};
 use super::hints::{Hint, Hints};
 use super::keys::natural_type;
-use super::meaning::{Meaning, describe, logical};
+use super::meaning::{Meaning, column_type, logical};
+use super::notes;
 use super::profile::{Seen, of_input};
-use super::schema::{Schema, stored_bytes};
-use super::target::columns_of;
-use super::union::rebuild;
-use super::{Converter, Profiler, from_text, notes};
-use crate::folders::{Folder, Values, unpadded};
-use crate::types::given::typed_twice;
-use crate::types::{self, Types};
+use super::schema::Schema;
+use super::target::column_in;
+use super::union::rebuild_as;
+use crate::folders::{Folder, Values, is_digit, unpadded};
+use crate::types::given::{self, typed_twice};
+use crate::types::{Types, value};
 use crate::{Error, Listing};
 
-/// The column called `name` that has these `values`. It has the type that files have it as, if that
-/// is `known`, and the values fit it and stay distinct. So `month=01` joins the integers of an
-/// earlier result, unless there is a `month=1` too. Values that no type keeps apart are text.
+/// The column called `name` that `folder` gives. Its type is the first of:
+///
+/// 1. the `given` one, which takes any spelling;
+/// 2. that of the Iceberg table in `request`, which the values must fit;
+/// 3. the one that files have as their `own`, or that a result has left to its folders, if the values fit it;
+/// 4. the one that the values show.
+///
+/// In the last two the values must stay distinct, and are otherwise text.
 pub(crate) fn column(
+    folder: &Folder,
     name: &str,
-    values: &BTreeSet<String>,
-    known: Option<ColumnType>,
+    request: &Request,
+    given: Option<ColumnType>,
+    own: Option<TypePtr>,
 ) -> std::result::Result<FolderColumn, Error> {
-    for given in [known, None] {
-        if let Ok(column) = column_of_type(name, values, given)
-            && keeps_apart(&column, values)?
-        {
-            return Ok(column);
+    let (values, in_table) = (&folder.values, column_in(request.target.as_deref(), name));
+    let is_told = request.types.iter().any(|it| is_same_name(&it.name, name));
+    let fixed = in_table
+        .as_deref()
+        .and_then(Fixed::of)
+        .filter(|_| !is_told && request.edits.keeps(name));
+    let profile = match (given, fixed.zip(in_table.as_deref())) {
+        (Some(given), _) => {
+            let mut shape = shape_of(name, values, Some(given))?;
+            in_table.iter().for_each(|it| shape.take_zone(it));
+            of_shape(name, shape)
         }
-    }
-    column_of_type(name, values, Some(ColumnType::Text))
+        (None, Some((fixed, field))) => {
+            if let Some(value) = values.iter().find(|it| !fixed.fits_folder(it.as_bytes())) {
+                return Err(Error::Input(format!(
+                    "the table has `{name}` as {fixed}, so the folder {name}={value} would lose its spelling, or does \
+                     not fit. Leave it out with --exclude, or if only its value matters, pass --type {}",
+                    word!("{name}={}", fixed.column_type)
+                )));
+            }
+            of_field(name, field)?
+        }
+        (None, None) => {
+            // A result's partitions keep their values, so that its files and the others widen or disagree as any do.
+            let left = folder.stored.filter(|_| !values.is_empty());
+            let is_like = |own: &TypePtr| {
+                left.is_none_or(|it| column_type(own).and_then(|own| own.widen(it)).is_some())
+            };
+            let known = own.filter(is_like).or(folder.stored.map(field_of));
+            // `01` may be a month, unless `1` could be a value beside it.
+            let is_code = |it: &String| unpadded(it) != it && values.iter().any(|it| is_digit(it));
+            let fits = |fixed: Fixed| {
+                fixed.column_type == ColumnType::Text
+                    || values
+                        .iter()
+                        .all(|it| fixed.fits_field(unpadded(it).as_bytes()) && !is_code(it))
+            };
+            match known
+                .filter(|it| Fixed::of(it).is_some_and(fits))
+                .map(|it| of_field(name, &it))
+                .transpose()?
+            {
+                Some(profile) if keeps_apart(&profile, values) => profile,
+                _ => shown(name, values)?,
+            }
+        }
+    };
+    Ok(FolderColumn {
+        name: name.to_owned(),
+        profile,
+        is_early: values.iter().any(|value| is_early(value)),
+        has_null_word: folder.has_null_word,
+        constant: folder.constant(),
+        ..FolderColumn::default()
+    })
 }
 
-/// Whether no two of `values` are the same in `column`.
-fn keeps_apart(
-    column: &FolderColumn,
-    values: &BTreeSet<String>,
-) -> std::result::Result<bool, Error> {
-    let (mut typed, mut datums) = (Typed::new(column)?, BTreeSet::new());
-    let is_float = matches!(Meaning::of(&typed.field), Meaning::Float { .. });
-    for value in values {
-        // As a key, -0 is 0.
-        let is_zero = is_float && value.parse() == Ok(0.0);
-        datums.insert(typed.datum(Some(if is_zero { "0" } else { value }))?);
-    }
-    Ok(datums.len() == values.len())
+/// The profile of a column with these `values`, if nothing else gives it a type.
+fn shown(name: &str, values: &BTreeSet<String>) -> std::result::Result<Profile, Error> {
+    let profile = of_shape(name, shape_of(name, values, None)?);
+    Ok(match keeps_apart(&profile, values) {
+        true => profile,
+        false => of_shape(name, Shape::given(ColumnType::Text)),
+    })
 }
 
-/// As [`column()`], but all the values must fit a `given` type.
-pub(crate) fn column_of_type(
+/// Whether there are `values`, and by themselves they are all numbers, all times or all booleans. Codes such as `007`
+/// are none of those.
+pub(crate) fn are_typed(values: &BTreeSet<String>) -> std::result::Result<bool, Error> {
+    Ok(!Typed::of(&shown("value", values)?)?.is_text())
+}
+
+/// The shape of a column with these `values`, all of which must fit any `given` type.
+fn shape_of(
     name: &str,
     values: &BTreeSet<String>,
     given: Option<ColumnType>,
-) -> std::result::Result<FolderColumn, Error> {
-    let (name, mut table) = (name.to_owned(), one_field(name));
-    table.types.extend(given.map(|column_type| GivenType {
-        name: name.clone(),
-        column_type,
-    }));
-    let mut profiler = Profiler::new(&table);
-    for value in values {
-        let outcome = profiler.add(&record(Some(value)));
-        outcome.map_err(|what| Error::Input(format!("the folder {name}={value}: {what}")))?;
+) -> std::result::Result<Shape, Error> {
+    let mut shape = given.map_or(Shape::Null, Shape::given);
+    for value in values.iter().filter(|it| !it.is_empty()) {
+        let Some(given) = given else {
+            shape.add_field(value.as_bytes());
+            continue;
+        };
+        shape.narrow(|types| types & given::fitting(given, value.as_bytes(), false));
+        if shape == Shape::Given(given, Types::NONE) {
+            let what = given::misfit(name, given, value.as_bytes());
+            return Err(Error::Input(format!("the folder {name}={value}: {what}")));
+        }
     }
-    let profile = profiler.take();
-    Ok(FolderColumn {
-        name,
-        profile,
-        is_literal: false,
-        is_early: values.iter().any(|value| is_early(value)),
-        has_null_word: false,
-        constant: None,
+    Ok(shape)
+}
 
-        is_field: false,
-        has_implied_type: false,
-    })
+fn of_shape(name: &str, shape: Shape) -> Profile {
+    Seen::Fields(Fields::from_iter([(name.to_owned(), shape)])).into_profile()
+}
+
+fn of_field(name: &str, field: &Type) -> std::result::Result<Profile, Error> {
+    if matches!(
+        column_type(field),
+        Some(ColumnType::Text | ColumnType::Json)
+    ) {
+        return Ok(of_shape(name, Shape::given(ColumnType::Text)));
+    }
+    let field = rebuild_as(name, field, Repetition::OPTIONAL, None, None);
+    let schema = field.and_then(|field| Schema::new(vec![field], Vec::new())?.to_text());
+    Ok(Seen::Schemas(vec![schema.map_err(of_input)?]).into_profile())
+}
+
+/// A field of this `column_type`.
+pub(crate) fn field_of(column_type: ColumnType) -> TypePtr {
+    Typed::given(column_type, "value", false).field
+}
+
+/// Whether all the `values` fit a column with this `profile`, and no two are the same there.
+fn keeps_apart(profile: &Profile, values: &BTreeSet<String>) -> bool {
+    let Ok(typed) = Typed::of(profile) else {
+        return false;
+    };
+    // As a key, -0 is 0.
+    let is_zero = |it: &str| {
+        matches!(Meaning::of(&typed.field), Meaning::Float { .. }) && it.parse() == Ok(0.0)
+    };
+    let datums = values
+        .iter()
+        .map(|it| typed.datum(Some(if is_zero(it) { "0" } else { it })));
+    (datums.collect::<Option<BTreeSet<_>>>()).is_some_and(|it| it.len() == values.len())
 }
 
 /// Whether `value` is a time before 1900.
@@ -100,273 +178,159 @@ fn is_early(value: &str) -> bool {
     ("0".."1900").contains(&value.trim_start()) && Timestamp::parse(value.as_bytes()).is_some()
 }
 
-/// The columns that the folders of `listing` give to Parquet `files` with these schemas, as `request` asks. The parts of
-/// results come with their hints.
+/// Whether `request` sorts the column `name` as text, so that Parquet must store it so.
+pub(crate) fn is_text_key(request: &Request, name: &str) -> bool {
+    let is_it =
+        |key: &KeyRequest| key.key_type == Some(KeyType::Text) && is_same_name(&key.name, name);
+    request.keys.iter().any(is_it)
+}
+
+/// The columns that the folders of `listing` give to Parquet `files` with these schemas and hints, as `request` asks.
 pub(super) fn columns<'a>(
     listing: &Listing,
-    files: impl Iterator<Item = (&'a Schema, Option<&'a Hints>)> + Clone,
+    files: impl Iterator<Item = (&'a Schema, &'a Hints)> + Clone,
     request: &Request,
 ) -> std::result::Result<Vec<FolderColumn>, Error> {
-    let of_table = request
-        .target
-        .as_deref()
-        .map(columns_of)
-        .transpose()
-        .map_err(of_input)?
-        .unwrap_or_default();
     let columns = listing.folders.all.iter().map(|folder| {
-        let Folder { name, values, .. } = folder;
-        let is_open = has_no_strings(listing, name)?;
         let own = files.clone().find_map(|(schema, hints)| {
-            let is_stopgap = |field: &Type| {
-                let leaf = schema.find(std::slice::from_ref(name)).map(|it| it.leaf);
-                logical(field) == Some(LogicalType::String)
-                    && hints.zip(leaf).and_then(|(hints, leaf)| hints.0.get(&leaf))
-                        == Some(&Hint::NoValues)
-            };
+            let found = schema.find(std::slice::from_ref(&folder.name))?;
             // Nulls are stored as strings for want of a type, and give the folders none.
-            find(schema, name).filter(|it| !(is_open && is_stopgap(it)))
+            let is_stopgap = logical(found.field) == Some(LogicalType::String)
+                && hints.0.get(&found.leaf) == Some(&Hint::NoValues);
+            find(schema, &folder.name).filter(|_| !is_stopgap).cloned()
         });
+        let name = own
+            .as_ref()
+            .map_or(folder.name.clone(), |it| it.name().to_owned());
         let mut types = request
             .types
             .iter()
-            .filter(|it| is_same_name(&it.name, name));
-        let given = types.next();
+            .filter(|it| is_same_name(&it.name, &name));
+        let given = types.next().map(|it| it.column_type);
         if types.next().is_some() {
-            return Err(Error::Input(typed_twice(name)));
+            return Err(Error::Input(typed_twice(&name)));
         }
-        let is_text_key =
-            |key: &KeyRequest| key.key_type == Some(KeyType::Text) && is_same_name(&key.name, name);
-        // A table gives its own types to folders, and the files' columns are fitted to those later.
-        let is_fitted = !of_table.is_empty();
-        let in_table = of_table.iter().find(|it| is_same_name(it.name(), name));
-        let column = match (own, given.filter(|_| own.is_none() || !is_fitted)) {
-            (Some(own), None) => column_beside(own, folder),
-            (Some(own), Some(given))
-                if request.target.is_some() && column_type(own) == Some(given.column_type) =>
-            {
-                column_beside(own, folder)
-            }
-            (Some(_), Some(_)) => Err(Error::Input(format!(
+        if request.target.is_none()
+            && given
+                .zip(own.as_deref())
+                .is_some_and(|it| column_type(it.1) != Some(it.0))
+        {
+            return Err(Error::Input(format!(
                 "the files have a column `{name}`, which keeps its type. Leave out its --type"
-            ))),
-            // No given type is that of a float of 32 bits.
-            (None, _)
-                if let Some(field) =
-                    in_table.filter(|it| Meaning::of(it) == Meaning::Float { bytes: 4 }) =>
-            {
-                column_beside(field, folder)
-            }
-            (None, Some(given)) => {
-                // Beside a time in UTC, those without an offset are in UTC too.
-                let is_time = matches!(
-                    given.column_type,
-                    ColumnType::Timestamp | ColumnType::TimestampMicros
-                );
-                let zoned = in_table
-                    .filter(|it| is_time && is_utc(it))
-                    .map(|_| "2000-01-01T00:00:00Z".to_owned());
-                column_of_type(
-                    name,
-                    &values.iter().cloned().chain(zoned).collect(),
-                    Some(given.column_type),
-                )
-            }
-            (None, None) => {
-                let is_text = folder.is_text || request.keys.iter().any(is_text_key);
-                column(name, values, is_text.then_some(ColumnType::Text))
-            }
-        };
+            )));
+        }
+        let is_field = files.clone().any(|it| find(it.0, &name).is_some());
+        let earlier = listing
+            .results
+            .iter()
+            .filter(|_| is_field)
+            .find_map(|it| it.folder_column(&name));
+        let own = (own.or(earlier.map(Typed::new).transpose()?.map(|it| it.field)))
+            .or(is_text_key(request, &name).then(|| field_of(ColumnType::Text)));
         Ok(FolderColumn {
-            has_null_word: folder.has_null_word,
-            constant: folder.constant(),
-            is_field: files.clone().any(|it| find(it.0, name).is_some()),
-            ..column?
+            is_field,
+            ..column(folder, &name, request, given, own)?
         })
     });
     columns.collect()
 }
 
-/// The column that `folder` gives, beside files that have it as their `own`.
-fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderColumn, Error> {
-    let (name, values) = (own.name(), &folder.values);
-    // A result's partitions keep their values, so that its files and the others widen or disagree as any do.
-    let is_like = |stored: &ColumnType| match column_type(own) {
-        Some(ColumnType::Boolean) => *stored == ColumnType::Boolean,
-        _ => *stored != ColumnType::Boolean && stored.key_type() == natural_type(Meaning::of(own)),
-    };
-    if let Some(stored) = folder
-        .stored
-        .filter(|it| !values.is_empty() && !is_like(it))
-    {
-        return column(name, values, Some(stored));
-    }
-    let is_single = Meaning::of(own) == Meaning::Float { bytes: 4 };
-    if integers(own).is_some() && folder.may_be(ColumnType::Int64)
-        || is_single && folder.may_be(ColumnType::Double)
-    {
-        let field = rebuild(own, Repetition::OPTIONAL, None);
-        let schema = field.and_then(|field| Schema::new(vec![field], Vec::new())?.to_text());
-        let column = FolderColumn {
-            name: name.to_owned(),
-            profile: Seen::Schemas(vec![schema.map_err(of_input)?]).into_profile(),
-            is_literal: false,
-            is_early: false,
-            has_null_word: false,
-            constant: None,
-
-            is_field: false,
-            has_implied_type: false,
-        };
-        if keeps_apart(&column, values).unwrap_or(false) {
-            return Ok(column);
-        }
-    }
-    // `12E3` and `+44` may be codes, and a double must not round.
-    let is_plain = |value: &String| {
-        let types = Types::OF_COLUMN.fitting(unpadded(value).as_bytes());
-        value.is_empty() || types.has(types::Type::Double)
-    };
-    let is_digits = |value: &String| {
-        value
-            .bytes()
-            .all(|it| matches!(it, b'0'..=b'9' | b'.' | b'-'))
-    };
-    let keeps_values = |known: &ColumnType| match known {
-        ColumnType::Double => folder.may_be(ColumnType::Double) && values.iter().all(is_plain),
-        ColumnType::Decimal { .. } => {
-            folder.may_be(ColumnType::Double) && values.iter().all(is_digits)
-        }
-        // A date has no room for an offset.
-        ColumnType::Date => values.iter().all(|value| {
-            Timestamp::parse(value.as_bytes()).is_none_or(|it| it.offset_seconds.unwrap_or(0) == 0)
-        }),
-        _ => true,
-    };
-    column(name, values, column_type(own).filter(keeps_values))
-}
-
-/// The type that gives text the values of `field`, if there is one and they are not integers.
-fn column_type(field: &Type) -> Option<ColumnType> {
-    match (Meaning::of(field), logical(field)) {
-        (_, Some(LogicalType::Decimal(it))) => format!("decimal({},{})", it.precision, it.scale)
-            .parse()
-            .ok(),
-        (Meaning::Bytes, _) => Some(ColumnType::Text),
-        (Meaning::Unsigned, None) => Some(ColumnType::Boolean),
-        (Meaning::Float { bytes: 8 }, _) => Some(ColumnType::Double),
-        (Meaning::Date, _) => Some(ColumnType::Date),
-        (Meaning::Timestamp { .. } | Meaning::Int96, _) => Some(ColumnType::Timestamp),
-        _ => None,
-    }
-}
-
-/// The type that its values have given to `column`, if `--type` has a name for that.
-pub fn folder_type(column: &FolderColumn) -> std::result::Result<Option<ColumnType>, Error> {
-    let typed = Typed::new(column)?;
-    Ok(column_type(&typed.field).or(typed.is_integer().then_some(ColumnType::Int64)))
+/// The shape that the values of its folders have given to `column`, unless it has the type of other files or of a table.
+pub(super) fn shape(column: &FolderColumn) -> Option<Shape> {
+    let seen = Seen::parse(&column.profile).ok()??;
+    Some(seen.fields()?.0.first()?.1.clone())
 }
 
 /// Whether any of the folders that gave `column` had a value.
 pub(crate) fn has_values(column: &FolderColumn) -> bool {
-    let seen = Seen::parse(&column.profile).ok().flatten();
-    let is_in = |fields| from_text::has_values(fields, std::slice::from_ref(&column.name));
-    seen.as_ref()
-        .is_some_and(|it| it.fields().is_none_or(is_in))
-}
-
-/// The values that `field` can have, if they are integers.
-fn integers(field: &Type) -> Option<Range<i128>> {
-    let (bits, is_signed) = match (logical(field), Meaning::of(field)) {
-        (Some(LogicalType::Integer(it)), _) => (it.bit_width as usize, it.is_signed),
-        (None, Meaning::Signed { bytes, .. }) => (8 * bytes, true),
-        _ => return None,
-    };
-    let count = 1 << bits;
-    Some(if is_signed {
-        -count / 2..count / 2
-    } else {
-        0..count
-    })
-}
-
-/// The float of 32 bits that prints as `value`, but for zeros at the end of its fraction.
-fn single(value: &str) -> Option<f32> {
-    let float: f32 = value.parse().ok()?;
-    let trimmed = match value.contains('.') {
-        true => value.trim_end_matches('0').trim_end_matches('.'),
-        false => value,
-    };
-    (float.is_finite() && trimmed == float.to_string()).then_some(float)
+    shape(column) != Some(Shape::Null)
 }
 
 fn find<'a>(schema: &'a Schema, name: &str) -> Option<&'a TypePtr> {
     (schema.columns().iter()).find(|own| is_same_name(own.name(), name))
 }
 
-fn one_field(name: &str) -> Table {
-    Table {
-        dialect: Some(Dialect {
-            separator: ',',
-            names: vec![name.to_owned()],
-            ..Dialect::default()
-        }),
-        output: Format::Parquet,
-        ..Table::new(Format::Csv)
-    }
-}
-
-fn record(value: Option<&str>) -> Vec<u8> {
-    let quoted = |value: &str| format!("\"{}\"", value.replace('"', "\"\""));
-    value.map(quoted).unwrap_or_default().into_bytes()
-}
-
-/// A folder column as Parquet has it.
+/// A column whose values are written as text, as Parquet has it.
 pub(crate) struct Typed {
-    pub(super) field: TypePtr,
-    /// Nothing if `field` is the files' own, which has integers of some size or floats of 32 bits.
-    converter: Option<Converter>,
+    pub field: TypePtr,
+    /// What reads a value.
+    scalar: Scalar,
+    /// What then gives it the type of `field`, if that is other files' or a table's.
+    cast: Option<Cast>,
 }
 
 impl Typed {
     pub fn new(column: &FolderColumn) -> std::result::Result<Self, Error> {
-        let table = one_field(&column.name);
-        let seen = Seen::of(&table, &column.profile)?;
-        let is_text = !matches!(seen, Seen::Schemas(_));
-        let converter = is_text.then(|| Converter::new(&table, &column.profile));
+        Self::of(&column.profile)
+    }
+
+    fn of(profile: &Profile) -> std::result::Result<Self, Error> {
+        let unfit = || Error::Input("a folder's column has no type for text".to_owned());
+        let seen = Seen::parse(profile)?.ok_or_else(unfit)?;
+        let field = seen.schema()?.columns()[0].clone();
+        if let Some(scalar) = seen.fields().and_then(|it| it.0[0].1.scalar()) {
+            return Ok(Self {
+                field,
+                scalar,
+                cast: None,
+            });
+        }
+        let wide = match Fixed::of(&field).ok_or_else(unfit)? {
+            fixed if fixed.column_type == ColumnType::Int64 => {
+                Self::given(ColumnType::widest_decimal(0), "value", false)
+            }
+            fixed => Self::given(fixed.column_type, "value", fixed.is_utc),
+        };
+        let cast = Some(Cast::new(&wide.field, &field).ok_or_else(unfit)?);
         Ok(Self {
-            field: seen.schema()?.columns()[0].clone(),
-            converter: converter.transpose()?,
+            field,
+            cast,
+            ..wide
         })
     }
 
+    /// The column called `name` that has the `given` type. Any times have a zone if it `is_utc`.
+    pub(super) fn given(given: ColumnType, name: &str, is_utc: bool) -> Self {
+        let scalar = Scalar::new(given::types(given).with_zone(is_utc), Some(given));
+        let field = scalar.field(name).expect("every type has a field").into();
+        Self {
+            field,
+            scalar,
+            cast: None,
+        }
+    }
+
     pub fn is_integer(&self) -> bool {
-        integers(&self.field).is_some_and(|it| it.start < 0)
+        column_type(&self.field) == Some(ColumnType::Int64)
+            && Meaning::of(&self.field) != Meaning::Unsigned
     }
 
     pub fn is_text(&self) -> bool {
         matches!(Meaning::of(&self.field), Meaning::Bytes | Meaning::Null)
     }
 
-    pub(super) fn datum(&mut self, value: Option<&str>) -> std::result::Result<Vec<u8>, Error> {
-        if let Some(converter) = &mut self.converter {
-            let row = converter.convert(&record(value))?;
-            return Ok(row.expect("text is converted")[ID_BYTES..].to_vec());
+    /// The type of the figures that it has from other files or from a table, if it has such.
+    pub fn declared(&self) -> Option<ColumnType> {
+        self.cast.as_ref().and_then(|_| column_type(&self.field))
+    }
+
+    /// The datum of `value`, unless that does not fit.
+    pub(super) fn datum(&self, value: Option<&str>) -> Option<Vec<u8>> {
+        let is_null =
+            |it: &&str| !self.is_text() && (it.is_empty() || value::is_null_word(it.as_bytes()));
+        let Some(value) = value.filter(|it| !is_null(it)) else {
+            return Some(NULL_DATUM.to_vec());
+        };
+        let (mut wide, mut datum) = (Vec::new(), Vec::new());
+        self.scalar
+            .put(value.as_bytes(), Leaf::TOP_LEVEL, &mut wide)?;
+        match (&self.cast, Leaf::TOP_LEVEL.take_entry(&mut &wide[..])) {
+            (Some(cast), Entry::Value(value)) => cast
+                .put(value, Leaf::TOP_LEVEL, &mut datum)
+                .ok()
+                .map(|()| datum),
+            _ => Some(wide),
         }
-        let Some(value) = value.filter(|value| !value.is_empty()) else {
-            return Ok(vec![0]);
-        };
-        let fits = |number: &i128| integers(&self.field).is_some_and(|all| all.contains(number));
-        let unfit = || Error::Input(format!("{value} is not `{}`", describe(&self.field)));
-        let number = match Meaning::of(&self.field) {
-            Meaning::Float { .. } => single(value).map(|it| it.to_bits().into()),
-            _ => value.parse().ok().filter(fits),
-        };
-        let number = number.ok_or_else(unfit)?;
-        let unused = 64 - 8 * stored_bytes(&self.field).expect("numbers have a size");
-        let mut datum = Vec::new();
-        Leaf::TOP_LEVEL.put_number((number as u64) << unused >> unused, &mut datum);
-        Ok(datum)
     }
 }
 
@@ -394,34 +358,24 @@ impl Missing {
         let missing: Vec<Typed> = missing.collect::<Result<_>>()?;
         let is_legacy = notes::has_legacy_calendar(&own.notes);
         let columns = columns.to_vec();
-        if missing.is_empty() {
-            own.notes.extend(modern);
-            return Ok((
-                Self {
-                    missing,
-                    columns,
-                    is_legacy,
-                },
-                own,
-            ));
+        if !missing.is_empty() {
+            let fields = missing.iter().map(|typed| typed.field.clone());
+            own = own.with_columns(own.columns().iter().cloned().chain(fields).collect())?;
         }
-        let fields = missing.iter().map(|typed| typed.field.clone());
-        let all = own.columns().iter().cloned().chain(fields).collect();
-        let mut schema = own.with_columns(all)?;
-        schema.notes.extend(modern);
+        own.notes.extend(modern);
         Ok((
             Self {
                 missing,
                 columns,
                 is_legacy,
             },
-            schema,
+            own,
         ))
     }
 
     /// The datum that each has in every row of the file at `path`.
-    pub fn datums(&mut self, path: &str) -> Result<Vec<Vec<u8>>> {
-        let datums = self.missing.iter_mut().map(|typed| {
+    pub fn datums(&self, path: &str) -> Result<Vec<Vec<u8>>> {
+        let datums = self.missing.iter().map(|typed| {
             let values = Values::in_path(path)?.with_nulls(&self.columns);
             let (name, value) = (typed.field.name(), values.get(typed.field.name()));
             let is_time = natural_type(Meaning::of(&typed.field)) == Some(KeyType::Timestamp);
@@ -432,7 +386,13 @@ impl Missing {
                     word!("{name}=text")
                 )));
             }
-            Ok(typed.datum(value)?)
+            let unfit = || {
+                format!(
+                    "the folder {name}={} does not fit its column's type",
+                    value.unwrap_or_default()
+                )
+            };
+            typed.datum(value).ok_or_else(|| Fault::Refused(unfit()))
         });
         datums.collect()
     }

@@ -40,7 +40,7 @@ mod write;
 pub(crate) use convert::{AMONG_TEXT, Converter};
 pub use file_statistics::{FileStatistics, LeafStatistics, Plain};
 pub use from_text::Profiler;
-pub(crate) use from_text::{is_spelt_as, pin_new_columns};
+pub(crate) use from_text::pin_new_columns;
 pub use julian::Calendar;
 pub use key_columns::key_columns;
 pub use lookup::Source;
@@ -50,10 +50,10 @@ pub(crate) use meaning::int96_nanos;
 pub(crate) use profile::spellings_of_text;
 pub use profile::{columns, merge_files, merge_profiles};
 pub(crate) use read::{
-    Decoder, align, bounding_seconds, infer, paths_in_samples, stored_types, wanted_tail_bytes,
+    Decoder, align, bounding_seconds, infer, paths_in_samples, wanted_tail_bytes,
 };
 pub use target::{Fitted, decimal_storage, named_as_partition, target};
-pub(crate) use target::{check_new_name, has_local_times, paths_in_target, type_in_target};
+pub(crate) use target::{check_new_name, column_in, paths_in_target, type_in_target};
 pub(crate) use twins::check_twins;
 pub use write::{BlockChecksums, Sought};
 pub(crate) use write::{Encoder, footer_of};

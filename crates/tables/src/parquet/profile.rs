@@ -6,7 +6,7 @@ use std::io;
 use arrow_schema::DataType;
 use parquet::basic::LogicalType;
 use serde::{Deserialize, Serialize};
-use skysort_core::table::{Column, FileProfile, Format, Profile, Table};
+use skysort_core::table::{Column, Description, FileProfile, Format, Profile, Table};
 
 use super::drift::Drift;
 use super::fault::{self, Fault};
@@ -53,7 +53,7 @@ pub(super) enum Seen {
 
 impl Seen {
     /// What `profile` holds. For no rows of `table`, that is the columns that it must have.
-    pub fn of(table: &Table, profile: &Profile) -> Result<Self, Error> {
+    pub fn of(table: &Description, profile: &Profile) -> Result<Self, Error> {
         Ok(Self::parse(profile)?
             .map(Self::without_hints)
             .unwrap_or_else(|| Self::Fields(from_text::least_fields(table))))
@@ -90,6 +90,13 @@ impl Seen {
             Self::Fields(fields) | Self::Renamed { fields, .. } => Some(fields),
             Self::Mixed { text, .. } => text.fields(),
             Self::Schemas(_) | Self::Hinted(_) | Self::Union { .. } => None,
+        }
+    }
+
+    fn fields_mut(&mut self) -> Option<&mut Fields> {
+        match self {
+            Self::Fields(fields) | Self::Renamed { fields, .. } => Some(fields),
+            _ => None,
         }
     }
 
@@ -229,24 +236,18 @@ fn merge_mixed_files(
     let (of_text, of_parquet) = profiles.into_iter().partition(is_text);
     let (mut telling, sum) = merge_text_files(table, of_text)?;
     let (mut text, mut kinds) = (Seen::of(table, &sum)?, Kind::all(of_parquet)?);
-    if let Seen::Fields(fields) | Seen::Renamed { fields, .. } = &mut text {
+    let (plain, _) = unmarked(table, &kinds).map_err(of_input)?;
+    let union = (!plain.is_empty()).then(|| Union::of(plain.iter().map(Kind::member)));
+    let union = union.transpose().map_err(of_input)?;
+    if let Some(fields) = text.fields_mut() {
         fields.join_table(table).map_err(of_input)?;
-    }
-    if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, false) =
-        (&mut text, kinds.is_empty())
-    {
-        let (plain, _) = unmarked(table, &kinds).map_err(of_input)?;
-        let union = Union::of(plain.iter().map(Kind::member)).map_err(of_input)?;
-        fields.conform(table, union.needed.get_fields());
-        fields.widen_keys(table, &union.schema);
-    }
-    if let (Seen::Fields(fields) | Seen::Renamed { fields, .. }, true) =
-        (&mut text, kinds.is_empty() && table.target.is_none())
-    {
-        fields.conform(table, &[]);
-    }
-    if let Seen::Fields(fields) | Seen::Renamed { fields, .. } = &mut text {
-        fields.take_lone_words(table);
+        fields.settle(
+            table,
+            union.as_ref().map_or(&[], |it| it.needed.get_fields()),
+        );
+        union
+            .iter()
+            .for_each(|it| fields.widen_keys(table, &it.schema));
     }
     kinds.push(Kind {
         file: (telling.last()).map_or("the files of text".to_owned(), |it| it.file.clone()),
@@ -292,8 +293,7 @@ fn merge_text_files(
     fields.join(alike, "", &mut joined);
     from_text::check_joined(table, &joined).map_err(of_input)?;
     if !table.has_parquet && table.target.is_none() {
-        fields.conform(table, &[]);
-        fields.take_lone_words(table);
+        fields.settle(table, &[]);
     }
     if fields != apart {
         sum = merge_profiles(
@@ -466,7 +466,7 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
         }
         other => other,
     });
-    if let Some(Seen::Fields(fields) | Seen::Renamed { fields, .. }) = &mut merged {
+    if let Some(fields) = merged.as_mut().and_then(Seen::fields_mut) {
         from_text::check_keys(table, fields).map_err(of_input)?;
     }
     let merged = merged.map(|seen| seen.into_profile_with(&all_causes));

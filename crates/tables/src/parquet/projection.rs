@@ -2,7 +2,7 @@
 
 use parquet::basic::LogicalType;
 use parquet::schema::types::TypePtr;
-use skysort_core::table::{Format, Table};
+use skysort_core::table::{Description, Format, Table};
 
 use super::by_id::is_dropped;
 use super::fault::{Fault, Result};
@@ -79,7 +79,7 @@ pub(super) fn arranged(fields: &[TypePtr], projection: &Projection) -> Result<Ve
 pub(super) fn check_parents(
     table: &Table,
     (schema, hints): (&Schema, &Hints),
-    earlier: Option<(&str, &Table)>,
+    earlier: Option<(&str, &Description)>,
     is_sample: bool,
 ) -> Result<()> {
     if table.paths.is_empty() {

@@ -65,11 +65,7 @@ pub fn target(
         columns,
         last_id,
         is_source,
-        dropped: Vec::new(),
-        root_folders: Vec::new(),
-        typed_folders: Vec::new(),
-        null_folders: Vec::new(),
-        partition_names: Vec::new(),
+        ..Target::default()
     })
 }
 
@@ -170,13 +166,10 @@ pub(crate) fn type_in_target(
     Ok(schema.and_then(|it| column_type(it.find(path)?.field)))
 }
 
-/// Whether the times in the column `name` of `target` lack a zone, if it has such a column.
-pub(crate) fn has_local_times(target: &Target, name: &str) -> Option<bool> {
-    let is_time = |it: &TypePtr| matches!(Meaning::of(it), Meaning::Timestamp { .. });
-    let mut columns = columns_of(target).into_iter().flatten();
-    columns
-        .find(|it| is_same_name(it.name(), name) && is_time(it))
-        .map(|it| !is_utc(&it))
+/// The column of `target` that is called `name`, if there is such a table and it has one.
+pub(crate) fn column_in(target: Option<&Target>, name: &str) -> Option<TypePtr> {
+    let mut columns = columns_of(target?).into_iter().flatten();
+    columns.find(|it| is_same_name(it.name(), name))
 }
 
 /// Refuses a column of the input called `name`, if it would be new to `target` and lock its readers out.
@@ -191,11 +184,7 @@ pub(crate) fn check_new_name(target: &Target, name: &str) -> std::result::Result
     } else {
         return Ok(());
     };
-    let mut columns = columns_of(target).into_iter().flatten();
-    match columns.any(|it| is_same_name(it.name(), name)) {
-        true => Ok(()),
-        false => Err(why),
-    }
+    column_in(Some(target), name).map(drop).ok_or(why)
 }
 
 /// The schema in which the rows of `union`, which are those of `table`, join `target`.

@@ -61,7 +61,6 @@ impl Duplicates {
         let mut spelt = Vec::from_iter(table.identifying_keys().iter().map(|key| {
             let source = table.pin(&key.name).map(|it| it.source);
             match source.is_some_and(|it| it.is_told() || it == Source::Table)
-                && !table.has_implied_type(&key.name)
                 || key.key_type == KeyType::Text
             {
                 true => Spellings::default(),

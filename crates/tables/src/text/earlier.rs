@@ -1,6 +1,8 @@
 //! Reading the earlier results among the input as their manifests say.
 
-use skysort_core::table::{Format, Parts, Quote, Request, Separator, Table, is_same_name};
+use skysort_core::table::{
+    Description, Format, Parts, Quote, Request, Separator, Table, is_same_name,
+};
 
 use super::csv::quoting;
 use super::fault::list;
@@ -12,7 +14,7 @@ use crate::{Error, Listing};
 
 /// Whether the keys of `request` are columns of a result of lines in `listing`.
 pub fn are_lines(request: &Request, listing: &Listing) -> bool {
-    let has_keys = |table: &Table| {
+    let has_keys = |table: &Description| {
         let names = lines::names(table);
         request.keys.iter().all(|key| {
             listing.folders.has(&key.name) || names.iter().any(|it| is_same_name(it, &key.name))
@@ -62,7 +64,7 @@ pub fn delimited_table(
         )));
     }
     let has_other_names = !dialect.names.starts_with(&request.names);
-    let was_rearranged = dialect.header.is_none() && model.table.input_dialect.is_some();
+    let was_rearranged = dialect.header.is_none() && model.table.edits.projects();
     let may_differ = was_rearranged && listing.has_new_files && request.names.is_empty();
     if has_other_names || may_differ {
         return Err(Error::Input(format!(
@@ -77,10 +79,8 @@ pub fn delimited_table(
     let known = known.filter(|&quote| quote == Quote::Standard || !listing.has_new_files);
     let quote = request.quote.or(known);
     let is_open = quote.is_none() && dialect.separator.is_ascii_control();
-    let mut table = Table {
-        dialect: Some(dialect),
-        ..Table::new(request.format.unwrap_or(model.table.format))
-    };
+    let mut table = Table::new(request.format.unwrap_or(model.table.format))
+        .with(|it| it.dialect = Some(dialect));
     let usual = if is_open {
         Quote::None
     } else {
@@ -158,7 +158,8 @@ fn widest<'a>(results: &[&'a Earlier]) -> Result<Option<&'a Earlier>, Error> {
     let Some(&widest) = widest else {
         return Ok(None);
     };
-    let form = |it: &Table| (it.dialect.as_ref()).map(|it| (it.separator, it.header.is_some()));
+    let form =
+        |it: &Description| (it.dialect.as_ref()).map(|it| (it.separator, it.header.is_some()));
     let all = names(&widest.table);
     let is_matched_by_name = matches!(form(&widest.table), Some((_, true)));
     for other in results {
@@ -184,11 +185,11 @@ fn widest<'a>(results: &[&'a Earlier]) -> Result<Option<&'a Earlier>, Error> {
 }
 
 /// The columns of `table`, which is not JSON.
-fn names(table: &Table) -> Vec<String> {
+fn names(table: &Description) -> Vec<String> {
     (table.dialect.as_ref()).map_or_else(|| lines::names(table), |it| it.names.clone())
 }
 
 /// The quoting of `table`, unless its rows could be read with or without.
-fn known_quote(table: &Table) -> Option<Quote> {
+fn known_quote(table: &Description) -> Option<Quote> {
     (!table.doubts.no_quoting).then(|| table.quote())
 }

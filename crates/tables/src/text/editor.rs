@@ -11,7 +11,7 @@ use super::csv::header::repeats_header;
 use super::csv::{Syntax, quoting};
 use super::json::{Found, Outline};
 use super::keys::{REPEATED_HEADER, Value};
-use super::own_values::OwnValues;
+
 use super::scanner::Record;
 use super::{json, lines};
 use crate::MAX_RECORD_BYTES;
@@ -34,7 +34,7 @@ pub struct Editor {
     /// Where each column with a given type is, unless the conversion checks those. A row that is set aside must
     /// leave no trace in the types of the others.
     typed: Vec<Place>,
-    own_values: Vec<OwnValues>,
+
     /// Each name to drop that delimited text may lack, and where it has a field that could hold that as JSON.
     outers: Vec<(String, Place)>,
     projection: Projection,
@@ -153,8 +153,8 @@ impl Editor {
         let is_asked =
             !table.edits.is_empty() || !table.schema.unseen.is_empty() || own_nulls.is_some();
         let may_have_half_pairs = converts && table.format == Format::Jsonl;
-        let own_values = OwnValues::of_file(table, own, path)?;
-        if !is_asked && !may_have_half_pairs && own_values.is_empty() {
+
+        if !is_asked && !may_have_half_pairs {
             return Ok(None);
         }
         let mut table = table.as_read().into_owned();
@@ -194,7 +194,6 @@ impl Editor {
         let mut editor = Self {
             outers: outers.collect(),
             width: 0,
-            own_values,
             own_quote: job_of(path).and_then(|job| table.parts.get(job)?.quote),
             compared: compared.collect(),
             filter,
@@ -251,7 +250,7 @@ impl Editor {
         }
         self.check_types(bytes)?;
         self.check_outers(bytes)?;
-        (self.own_values.iter()).try_for_each(|it| it.check(&self.table, bytes))?;
+
         let has_half_pair =
             is_json && self.table.output == Format::Parquet && json::has_half_pair(bytes);
         let nulled = self.nulled_columns();

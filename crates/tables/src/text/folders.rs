@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use skysort_core::table::{
-    ColumnType, Dialect, Format, Key, KeyRequest, KeyType, Table, find_columns, is_same_name, key,
+    ColumnType, Description, Dialect, Format, Key, KeyType, Table, find_columns, is_same_name, key,
 };
 
 use super::csv::Syntax;
@@ -20,11 +20,11 @@ use super::fault::{Stop, list};
 use super::head::Head;
 use super::scanner::Record;
 use super::{json, lines, source};
-use crate::folders::{ADVICE, Folders, Values, is_typed};
+use crate::folders::{ADVICE, Folders, Values, is_typed, unpadded};
 use crate::listing::job_of;
-use crate::parquet::folders::{Typed, column, column_of_type};
+use crate::parquet::folders::{Typed, column, field_of, has_values, is_text_key};
 use crate::transform::Projection;
-use crate::types::given;
+use crate::types::{given, value};
 use crate::{Error, Listing, MAX_RECORD_BYTES};
 
 /// `table`, whose files start with these `heads`, with the columns of `folders`.
@@ -50,32 +50,30 @@ pub fn with_columns(
         {
             (name, own_type) = (own, Some(found));
         }
-        let known = own_type.filter(|&it| folder.may_be(it));
-        let told = listing
-            .request
+        let request = &listing.request;
+        let is_it = |own: &String| is_same_name(own, &name);
+        let stays_text = table.output == Format::Parquet && is_text_key(request, &name);
+        let told = request
             .types
             .iter()
-            .find(|it| is_same_name(&it.name, &name));
-        // The table of the Parquet files has only the types that the user gave.
-        let has_implied_type =
-            told.is_some_and(|told| listing.beside.iter().any(|it| !it.types.contains(told)));
-        let is_text_key = |key: &KeyRequest| {
-            key.key_type == Some(KeyType::Text) && is_same_name(&key.name, &name)
+            .find(|it| is_it(&it.name))
+            .map(|it| it.column_type);
+        let told = told.or(stays_text.then_some(ColumnType::Text));
+        let mut beside = listing.beside.iter().flat_map(|it| &it.folders);
+        let own = match beside.find(|it| it.is_field && is_it(&it.name) && has_values(it)) {
+            Some(stored) => Some(Typed::new(stored)?.field),
+            None => own_type
+                .or(told.filter(|&it| (table.format, it) == (Format::Jsonl, ColumnType::Text)))
+                .map(field_of),
         };
-        let stays_text =
-            table.output == Format::Parquet && listing.request.keys.iter().any(is_text_key);
-        let told = (told.map(|it| it.column_type)).or(stays_text.then_some(ColumnType::Text));
-        let known = known
-            .or(folder.is_text.then_some(ColumnType::Text))
-            .or(told.filter(|&it| (table.format, it) == (Format::Jsonl, ColumnType::Text)));
-        let mut column = match told {
-            // The Parquet files take their values from this column too.
-            Some(_) if listing.is_mixed => column_of_type(&name, &folder.values, told)?,
-            _ => column(&name, &folder.values, known)?,
-        };
-        column.has_null_word = folder.has_null_word;
-        column.constant = folder.constant();
-        column.has_implied_type = has_implied_type;
+        // Text is held to a given type row by row, but any Parquet files take their values from this column too.
+        let mut column = column(
+            folder,
+            &name,
+            request,
+            told.filter(|_| listing.is_mixed),
+            own,
+        )?;
         let mut earlier = listing.results.iter().flat_map(|it| &it.table.folders);
         column.is_field = listing.request.names.contains(&name)
             || earlier.any(|it| it.is_field && it.name == name)
@@ -182,7 +180,7 @@ pub fn needs_start(table: &Table) -> bool {
 }
 
 /// How many fields a file of `table`, which is not JSON, may have.
-pub fn widths(table: &Table) -> RangeInclusive<usize> {
+pub fn widths(table: &Description) -> RangeInclusive<usize> {
     let Some(Dialect { names, header, .. }) = &table.dialect else {
         return 1..=1 + table.folders.len();
     };
@@ -214,10 +212,7 @@ fn own_width(table: &Table, path: &str) -> usize {
 pub fn own_table<'a>(table: &'a Table, path: &str, text: &[u8], is_last: bool) -> Cow<'a, Table> {
     if table.skip_lines.is_some() && job_of(path).is_some() {
         // A part of a result starts with its header or its rows.
-        let table = Table {
-            skip_lines: None,
-            ..table.clone()
-        };
+        let table = table.clone().with(|it| it.skip_lines = None);
         return Cow::Owned(own_table(&table, path, text, is_last).into_owned());
     }
     if table.input_dialect.is_some() {
@@ -278,9 +273,9 @@ pub fn top<'a>(
 /// `table` with only its first `width` fields, and the keys among those.
 fn narrowed(table: &Table, syntax: Syntax, width: usize) -> Table {
     let mut own = table.clone();
-    let dialect = own.dialect.as_mut().expect("it has a syntax");
+    let dialect = own.description.dialect.as_mut().expect("it has a syntax");
     for name in dialect.names.split_off(width) {
-        own.keys.retain(|key| key.name != name);
+        own.description.keys.retain(|key| key.name != name);
     }
     if let Some(header) = &mut dialect.header {
         header.truncate(syntax.fields_bytes(header.as_bytes(), width));
@@ -353,12 +348,12 @@ impl Completer {
                         header,
                         order: order.map(|it| (syntax, it)),
                     },
-                    fields(syntax, &names, &values),
+                    fields(table, syntax, &names, &values),
                 )
             }
             (_, None) => {
                 let present = own_width(table, path) - 1;
-                let added = fields(lines::SYNTAX, &names[present..], &values);
+                let added = fields(table, lines::SYNTAX, &names[present..], &values);
                 (Form::Lines { present }, added)
             }
         };
@@ -524,12 +519,23 @@ impl Added {
     }
 }
 
-/// The fields in `syntax` for the columns with these `names`.
-fn fields(syntax: Syntax, names: &[&String], values: &Values) -> Result<Vec<Added>, String> {
+/// The fields in `syntax` for the columns of `table` with these `names`.
+fn fields(
+    table: &Table,
+    syntax: Syntax,
+    names: &[&String],
+    values: &Values,
+) -> Result<Vec<Added>, String> {
     let added = names.iter().map(|name| {
+        let folder = table.folders.iter().find(|it| it.name == **name);
+        let is_declared =
+            folder.is_some_and(|it| Typed::new(it).is_ok_and(|it| it.declared().is_some()));
+        let value = values
+            .get(name)
+            .map(|it| if is_declared { unpadded(it) } else { it });
         Ok(Added {
             lead: char::from(syntax.separator).into(),
-            value: field(syntax, values.get(name))?,
+            value: field(syntax, value)?,
         })
     });
     added.collect()
@@ -559,6 +565,9 @@ fn members(table: &Table, values: &Values) -> Result<Vec<Added>, String> {
         let typed = Typed::new(folder).map_err(|error| error.to_string())?;
         let value = match (values.get(&folder.name), typed.is_integer()) {
             (Some(""), _) if is_typed(&table.types, &folder.name) => None,
+            (Some(value), _) if let Some(declared) = typed.declared() => {
+                declared_member(declared, value)
+            }
             (Some(value), true) => {
                 given::number(ColumnType::Int64, value.as_bytes()).map(|number| number.to_string())
             }
@@ -570,4 +579,24 @@ fn members(table: &Table, values: &Values) -> Result<Vec<Added>, String> {
         Ok(Added { lead, value })
     });
     added.collect()
+}
+
+/// The JSON for a folder's `value`, which fits the `declared` type, unless it is a null.
+fn declared_member(declared: ColumnType, value: &str) -> Option<String> {
+    let text = Some(value.trim_ascii())
+        .filter(|it| !it.is_empty() && !value::is_null_word(it.as_bytes()))?;
+    Some(match (declared, declared.key_type()) {
+        (ColumnType::Boolean, _) => text.to_lowercase(),
+        (_, Some(KeyType::Number)) => {
+            let mut encoded = Vec::new();
+            key::number(text.as_bytes(), false, &mut encoded).then_some(())?;
+            let key = Key {
+                name: String::new(),
+                key_type: KeyType::Number,
+                descending: false,
+            };
+            key::decode(&[key], &encoded).pop()??
+        }
+        _ => serde_json::Value::from(text).to_string(),
+    })
 }

@@ -3,6 +3,8 @@
 //! Every row is then held to the guess. A number or a timestamp must parse, and text must pass the
 //! [census](skysort_core::facts::Census).
 
+use std::collections::BTreeSet;
+
 use skysort_core::facts::Census;
 use skysort_core::table::key::Timestamp;
 use skysort_core::table::{
@@ -17,9 +19,10 @@ use super::keys::Value;
 use super::scanner::Record;
 use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::Typed;
+use crate::transform::Written;
 use crate::types::fractions::Fractions;
 use crate::types::{Type, Types, lookalike, value};
-use crate::{Error, Listing, doubt_about, schema};
+use crate::{Error, Listing, doubt_about, partitions, schema};
 
 /// What the values of one key have shown.
 #[derive(Clone, Default)]
@@ -29,8 +32,10 @@ struct Column {
     /// The types that could store them all, if there are any.
     stored: Option<Types>,
     fractions: Fractions,
-    /// Whether one is a [long double](value::long_double) in other than its shortest digits.
-    has_rounded: bool,
+    /// Whether one is a field such as `007`, whose spelling only strings keep.
+    has_code: bool,
+    /// Each that is no null, if the key is a partition.
+    values: Option<BTreeSet<String>>,
     has_placeholder: bool,
     has_null_word: bool,
     /// That of its timestamps, unless they are all dates.
@@ -45,6 +50,11 @@ impl Column {
             self.clock = self.clock.max(Some(
                 time.offset_seconds.map_or(Clock::Local, |_| Clock::Utc),
             ));
+        }
+        if let (Some(values), Value::Untyped(text) | Value::String(text)) =
+            (&mut self.values, value)
+        {
+            values.insert(String::from_utf8_lossy(text).into_owned());
         }
         self.add_stored(value);
         match value {
@@ -67,9 +77,11 @@ impl Column {
             Value::Untyped(text) => {
                 let text = text.trim_ascii();
                 let all = all.fitting_among(text, &mut self.fractions);
-                let is_respelt = all.has(Type::Double) && value::is_other_spelling(text);
-                let is_exact = is_respelt && value::long_double(text).is_none();
-                self.has_rounded |= is_respelt && !is_exact;
+                let is_exact = all.has(Type::Double)
+                    && value::is_other_spelling(text)
+                    && value::long_double(text).is_none();
+                self.has_code =
+                    self.has_code || all.best() == Type::Text && Written::Field(text).is_code();
                 Some(if is_exact {
                     all.without(Type::Double)
                 } else {
@@ -81,10 +93,18 @@ impl Column {
 
     /// The type of its values, if it has any. A placeholder does not make text of numbers. It is refused in whichever
     /// file it is. Words for a null are text if these are the `whole` input's values, and there is no other.
-    fn column_type(&self, is_whole: bool) -> Option<ColumnType> {
+    ///
+    /// An Iceberg table must store a key as it was sorted. It gives a column of such words no type, and codes are strings.
+    fn column_type(&self, table: &Table, is_whole: bool) -> Option<ColumnType> {
+        let joins_table = table.target.is_some();
         let Some(types) = self.types else {
-            return (self.has_placeholder || self.has_null_word && is_whole)
-                .then_some(ColumnType::Text);
+            let of_words = if joins_table {
+                ColumnType::Int64
+            } else {
+                ColumnType::Text
+            };
+            return (self.has_placeholder.then_some(ColumnType::Text))
+                .or((self.has_null_word && is_whole).then_some(of_words));
         };
         let stored = self.stored.unwrap_or(Types::OF_COLUMN);
         Some(match types.key_type() {
@@ -92,6 +112,9 @@ impl Column {
                 ColumnType::Boolean
             }
             KeyType::Text => ColumnType::Text,
+            KeyType::Number if self.has_code && joins_table && self.values.is_none() => {
+                ColumnType::Text
+            }
             KeyType::Timestamp => ColumnType::Timestamp,
             KeyType::Number if stored.has(Type::Signed) => ColumnType::Int64,
             KeyType::Number if stored.has(Type::Double) => ColumnType::Double,
@@ -116,7 +139,8 @@ pub fn guess_types(
             .zip(sample_keys(&unfiltered(table), heads)?)
         {
             if column.types.is_none() {
-                (column.types, column.stored) = (of_all.types, of_all.stored);
+                (column.types, column.stored, column.has_code) =
+                    (of_all.types, of_all.stored, of_all.has_code);
             }
         }
     }
@@ -142,12 +166,12 @@ pub fn guess_types(
             was_text |= may_have_values(earlier, table, index, listing, heads)?;
         }
         let shown = Evidence {
-            sampled: match column.column_type(is_whole(listing, heads)) {
+            sampled: match column.column_type(table, is_whole(listing, heads)) {
                 own @ Some(ColumnType::Boolean) => own,
                 own => was_text.then_some(ColumnType::Text).or(own),
             },
             assumed: Some(assumed(table, listing, &name)),
-            has_rounded: column.has_rounded,
+
             ..Evidence::default()
         };
         // The condition has been judged by its own pin.
@@ -157,13 +181,17 @@ pub fn guess_types(
         {
             schema::pin(table, request, listing, &name, shown)?;
         }
+        if let Some(mut values) = column.values {
+            values.extend(listing.folder_values(&name).cloned());
+            partitions::keep_spellings(table, &name, values)?;
+        }
         let pinned = table.pin(&name).expect("a type was assumed").key_type();
         table.keys[index].key_type = asked[index].key_type.unwrap_or(pinned);
     }
     for ((level, key), clock) in table
         .unsettled_partitions
         .iter_mut()
-        .zip(&table.keys)
+        .zip(&table.description.keys)
         .zip(clocks)
     {
         level.clock =
@@ -190,6 +218,9 @@ fn sample_keys<'a>(
     heads: impl IntoIterator<Item = &'a Head<'a>>,
 ) -> Result<Vec<Column>, Error> {
     let mut columns = vec![Column::default(); table.keys.len()];
+    for partition in columns.iter_mut().take(table.unsettled_partitions.len()) {
+        partition.values = Some(BTreeSet::new());
+    }
     for head in heads {
         head.scan(table, |record: Record<'_>| {
             // A header that is repeated is reported as that, and must not make text of its columns.

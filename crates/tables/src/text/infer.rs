@@ -64,10 +64,7 @@ pub fn infer(
             } else {
                 format
             };
-            let table = Table {
-                output,
-                ..Table::new(format)
-            };
+            let table = Table::new(format).with(|it| it.output = output);
             with_columns(table, &listing.folders, listing, heads)?
         }
     };
@@ -137,10 +134,7 @@ pub fn infer(
         table.leads = sample_leads(&table, heads);
     }
     table.doubts.is_header_told = request.header == Some(true);
-    let asked_table = Table {
-        edits: request.edits.clone(),
-        ..table.clone()
-    };
+    let asked_table = table.clone().with(|it| it.edits = request.edits.clone());
     (heads.iter()).try_for_each(|head| first_line::check_top(&asked_table, head))?;
     let mut counter = Counter::new(&table);
     let (mut rows, mut expansion) = sample_rows(&table, heads, &mut counter)?;
@@ -261,10 +255,8 @@ fn delimited_table(
         _ => Format::Csv,
     };
     let (header, is_one_column) = (dialect.header.clone(), dialect.names.len() == 1);
-    let mut table = Table {
-        dialect: Some(dialect),
-        ..Table::new(request.format.unwrap_or(format))
-    };
+    let mut table =
+        Table::new(request.format.unwrap_or(format)).with(|it| it.dialect = Some(dialect));
     quoting::set(&mut table, syntax.quote);
     let mut table = with_columns(table, &listing.folders, listing, heads)?;
     earlier::add_parts(&mut table, listing, &[]);

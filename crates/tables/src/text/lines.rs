@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::ops::Range;
 
-use skysort_core::table::{Quote, Request, Table};
+use skysort_core::table::{Description, Quote, Request};
 
 use super::csv::Syntax;
 use super::fault::Stop;
@@ -41,7 +41,7 @@ pub fn skipped_end(
 }
 
 /// The names of the columns of `table`, which is of lines.
-pub fn names(table: &Table) -> Vec<String> {
+pub fn names(table: &Description) -> Vec<String> {
     let folders = table.folders.iter().map(|folder| folder.name.clone());
     [Request::LINE.to_owned()]
         .into_iter()

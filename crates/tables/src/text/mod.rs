@@ -24,7 +24,7 @@ pub(crate) mod json;
 mod keys;
 pub(crate) mod lines;
 mod names;
-mod own_values;
+
 mod resume;
 mod scanner;
 mod shortcut;

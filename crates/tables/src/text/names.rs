@@ -151,8 +151,8 @@ pub fn name_edits(
 pub fn project_dialect(table: &mut Table) {
     let projection = Projection::of(table);
     if let Some((syntax, dialect)) = Syntax::of(table)
-        .zip(table.dialect.as_mut())
         .filter(|_| table.edits.projects())
+        .zip(table.dialect.as_mut())
     {
         let all = Box::new(dialect.clone());
         let order = projection.arrange(all.names.iter().map(String::as_str));

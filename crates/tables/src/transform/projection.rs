@@ -1,6 +1,6 @@
 //! Which fields `--select` and `--drop` leave.
 
-use skysort_core::table::Table;
+use skysort_core::table::Description;
 
 use crate::text::json::is_spelling_of;
 
@@ -24,7 +24,7 @@ impl Projection {
     }
 
     /// That of the rows of `table`.
-    pub fn of(table: &Table) -> Self {
+    pub fn of(table: &Description) -> Self {
         let mut root = Self::new(table.edits.select.is_empty());
         (table.edits.select.iter()).for_each(|name| root.select(table.path(name)));
         (table.edits.drop.iter()).for_each(|name| root.leave_out(table.path(name)));

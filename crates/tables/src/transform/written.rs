@@ -32,6 +32,19 @@ impl<'a> Written<'a> {
         matches!(self, Self::Field([])) || value::is_null_word(self.text())
     }
 
+    /// Whether it is a field of digits that no number would keep as they are written, such as `007`.
+    pub fn is_code(self) -> bool {
+        let is_numeral = || {
+            Types::OF_KEY
+                .fitting(self.text().trim_ascii())
+                .has(Type::Numeral)
+        };
+        matches!(self, Self::Field(_))
+            && !self.is_vacant()
+            && self.types().best() == Type::Text
+            && is_numeral()
+    }
+
     /// The types that could store it, if it is a single value.
     #[inline]
     pub fn types(self) -> Types {

@@ -79,13 +79,12 @@ fn typer_of_sample(records: impl Iterator<Item = String>) -> Typer {
 }
 
 pub fn csv_typer() -> Typer {
-    Typer::new(&Table {
-        dialect: Some(Dialect {
+    Typer::new(&Table::new(Format::Csv).with(|it| {
+        it.dialect = Some(Dialect {
             separator: ',',
             ..Dialect::default()
-        }),
-        ..Table::new(Format::Csv)
-    })
+        })
+    }))
 }
 
 #[test]

@@ -153,6 +153,16 @@ impl Types {
         self.shared_with(Self(!Self::when(one, true).0))
     }
 
+    /// These, but of times only those that have a zone if they are to be in UTC, and otherwise those that have none.
+    pub fn with_zone(self, is_utc: bool) -> Self {
+        let others = if is_utc {
+            [LocalMicros, LocalNanos]
+        } else {
+            [UtcMicros, UtcNanos]
+        };
+        Self(self.0 & !Self::of(&others).0)
+    }
+
     /// Whether `one` is among them.
     pub fn has(self, one: Type) -> bool {
         self.meets(Self::when(one, true))

@@ -327,10 +327,7 @@ fn a_compressed_file_that_is_cut_or_damaged_is_refused() {
     let text: String = (0..60).map(|row| format!("{}\n", row * row)).collect();
     let lines: Vec<&[u8]> = text.lines().map(str::as_bytes).collect();
     for compression in [Compression::Gzip, Compression::Zstd] {
-        let table = skysort_core::table::Table {
-            compression,
-            ..table.clone()
-        };
+        let table = table.clone().with(|it| it.compression = compression);
         let stored = crate::reading::encode(&table, &lines);
         for cut in 4..stored.len() {
             let expected = format!("f, line …the {compression} stream is cut short");

@@ -1,7 +1,7 @@
 //! Bytes that must not change. A resumed job mixes keys and files from before and after an upgrade,
 //! and two attempts at one file must agree, so these also pin the codecs' versions.
 
-use skysort_core::table::{Compression, Format, Table, key};
+use skysort_core::table::{Compression, Format, key};
 
 use crate::reading::{encode, table};
 
@@ -44,10 +44,7 @@ fn files_keep_their_bytes() {
     let rows: Vec<&[u8]> = rows.iter().map(String::as_bytes).collect();
     let found = [Compression::None, Compression::Gzip, Compression::Zstd].map(|compression| {
         let stored = encode(
-            &Table {
-                compression,
-                ..table(Format::Csv, "")
-            },
+            &table(Format::Csv, "").with(|it| it.compression = compression),
             &rows,
         );
         (stored.len(), crc32fast::hash(&stored))

@@ -7,7 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skysort_core::table::key::{self, Timestamp};
-use skysort_core::table::{Compression, Format, KeyRequest, Request, Table};
+use skysort_core::table::{Compression, Format, KeyRequest, Request};
 
 use crate::reading::{request, table};
 use crate::{oracles, seeded};
@@ -95,7 +95,7 @@ proptest! {
         let nanoseconds = i128::from(seconds) * 1_000_000_000 + i128::from(nanos);
         let expected = encoded(|out| key::instant(nanoseconds, true, out));
         let local = instant.with_timezone(&FixedOffset::east_opt(offset_minutes * 60).unwrap());
-        let keys = table(Format::Csv, "a:timestamp:desc").keys;
+        let keys = table(Format::Csv, "a:timestamp:desc").description.keys;
         for written in [
             local.to_rfc3339(),
             local.format("%Y/%-m/%-d %-H:%M:%S%.f %z").to_string(),
@@ -170,7 +170,9 @@ fn impossible_timestamps_are_refused() {
 
 #[test]
 fn a_key_is_shown_column_by_column_even_if_it_is_cut() {
-    let keys = table(Format::Csv, "a:number:desc,b:timestamp,c:text:desc").keys;
+    let keys = table(Format::Csv, "a:number:desc,b:timestamp,c:text:desc")
+        .description
+        .keys;
     let whole = key::encode(&keys, &[Some("-1.50"), None, Some("a\0b")]).unwrap();
     let shown = |last: &str| [Some("-1.5".to_owned()), None, Some(last.to_owned())];
     assert_eq!(key::decode(&keys, &whole), shown("a\0b"));
@@ -219,11 +221,10 @@ fn a_request_names_the_tables_that_it_could_give() {
         ..request("a,b:desc")
     };
     assert!(!to_parquet.names(&table));
-    let table = Table {
-        output: Format::Parquet,
-        compression: Compression::Zstd,
-        ..table
-    };
+    let table = table.with(|it| {
+        it.output = Format::Parquet;
+        it.compression = Compression::Zstd;
+    });
     assert!(to_parquet.names(&table));
     assert_eq!(
         table.to_string(),

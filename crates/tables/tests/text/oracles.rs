@@ -21,10 +21,7 @@ pub fn decode_everywhere(table: &Table, bytes: &[u8]) -> Result<Vec<OwnedRow>, S
     }
     if let Ok(rows) = &whole {
         // A result has no lines to leave out.
-        let table = &Table {
-            skip_lines: None,
-            ..table.clone()
-        };
+        let table = &table.clone().with(|it| it.skip_lines = None);
         assert_eq!(decode(table, &encode(table, &payloads(rows)), &[]), whole);
     }
     whole
@@ -177,7 +174,7 @@ pub fn keys(bytes: &[u8]) {
         assert_eq!(left.1.cmp(&right.1), order);
     }
     for by in ["a:number", "a:number:desc", "a:timestamp:desc", "a:text"] {
-        let keys = table(Format::Csv, by).keys;
+        let keys = table(Format::Csv, by).description.keys;
         key::decode(&keys, bytes);
         if let Ok(written) = str::from_utf8(bytes)
             && let Ok(encoded) = key::encode(&keys, &[Some(written)])

@@ -36,16 +36,15 @@ pub fn table(format: Format, by: &str) -> Table {
         key_type: key.key_type.unwrap(),
         descending: key.descending,
     });
-    Table {
-        dialect: separator.map(|separator| Dialect {
+    Table::new(format).with(|it| {
+        it.dialect = separator.map(|separator| Dialect {
             separator,
             header: Some(names.join(&separator.to_string())),
             names: names.to_vec(),
             ..Dialect::default()
-        }),
-        keys: keys.collect(),
-        ..Table::new(format)
-    }
+        });
+        it.keys = keys.collect();
+    })
 }
 
 /// What `files`, each a name and all its bytes, show.

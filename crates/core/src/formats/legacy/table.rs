@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use crate::table::{ColumnType, Doubts, Evidence, KeyType, Schema, Table};
+use crate::table::{ColumnType, Description, Doubts, Evidence, KeyType, Schema};
 
 /// The notes of those releases that can still stop a merge. The others changed values, and are ignored.
 #[derive(Deserialize)]
@@ -24,7 +24,7 @@ pub struct Notes {
 
 impl Notes {
     /// Gives `table` the schema and the doubts that these notes on it stand for.
-    pub fn add_to(self, table: &mut Table) {
+    pub fn add_to(self, table: &mut Description) {
         (*table.schema, *table.doubts) = (self.schema, self.doubts);
         table.schema.is_declared = self.has_all_strings && self.strings.is_empty();
         for key in table

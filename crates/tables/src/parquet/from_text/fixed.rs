@@ -5,45 +5,39 @@ use parquet::schema::types::{Type as Field, TypePtr};
 use skysort_core::table::ColumnType;
 
 use super::shape::Shape;
+use crate::folders::unpadded;
 use crate::parquet::cast::{Cast, is_utc};
 use crate::parquet::datum::Leaf;
-use crate::parquet::meaning::{Meaning, logical};
+use crate::parquet::meaning::{Meaning, column_type, logical};
 use crate::parquet::schema::physical;
 use crate::transform::Written;
 use crate::types::{Type, Types, given, value};
 
 /// The type of one of a table's leaves.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Fixed {
+pub(in crate::parquet) struct Fixed {
     pub column_type: ColumnType,
     /// Whether its numbers have 32 bits.
     pub is_narrow: bool,
     /// Whether its times have a zone.
-    is_utc: bool,
+    pub is_utc: bool,
 }
 
 impl Fixed {
     /// The type of `field`, if text can be converted to it.
     pub fn of(field: &Field) -> Option<Self> {
-        let physical = physical(field)?;
-        let column_type = match (logical(field), physical) {
-            (Some(LogicalType::String), _) => ColumnType::Text,
-            (Some(LogicalType::Json), _) => ColumnType::Json,
-            (Some(LogicalType::Date), _) => ColumnType::Date,
-            (Some(LogicalType::Timestamp(_)), _) => ColumnType::TimestampMicros,
-            (Some(LogicalType::Decimal(it)), _) => ColumnType::Decimal {
-                precision: it.precision.try_into().ok()?,
-                scale: it.scale.try_into().ok()?,
-            },
-            (None, Physical::BOOLEAN) => ColumnType::Boolean,
-            (None, Physical::INT32 | Physical::INT64) => ColumnType::Int64,
-            (None, Physical::FLOAT | Physical::DOUBLE) => ColumnType::Double,
-            _ => return None,
+        let column_type = match column_type(field)
+            .filter(|_| !matches!(logical(field), Some(LogicalType::Time(_))))?
+        {
+            ColumnType::Float => ColumnType::Double,
+            ColumnType::Timestamp => ColumnType::TimestampMicros,
+            other => other,
         };
+        let is_narrow = logical(field).is_none()
+            && matches!(physical(field), Some(Physical::INT32 | Physical::FLOAT));
         Some(Self {
             column_type,
-            is_narrow: logical(field).is_none()
-                && matches!(physical, Physical::INT32 | Physical::FLOAT),
+            is_narrow,
             is_utc: is_utc(field),
         })
     }
@@ -89,6 +83,34 @@ impl Fixed {
         }
     }
 
+    /// Whether the type keeps a field that has this `text`, if it has the digits for that.
+    pub fn fits_field(self, text: &[u8]) -> bool {
+        let column_type = match self.column_type {
+            ColumnType::Int64 => ColumnType::widest_decimal(0),
+            other => other,
+        };
+        Self {
+            column_type,
+            ..self
+        }
+        .fits(Written::Field(text))
+    }
+
+    /// Whether the type keeps the value of a folder that has this `text`. The zero of a month such as `01` is only
+    /// padding, and Spark names a folder of instants without their zone.
+    pub fn fits_folder(self, text: &[u8]) -> bool {
+        let text = str::from_utf8(text).map_or(text, |it| unpadded(it).as_bytes());
+        [
+            self,
+            Self {
+                is_utc: false,
+                ..self
+            },
+        ]
+        .iter()
+        .any(|it| it.fits(Written::Field(text)))
+    }
+
     /// Whether the type has the digits for the number that is written as `text`.
     pub fn has_room(self, text: &[u8]) -> bool {
         given::number(self.column_type, text).is_some_and(|number| match self.column_type {
@@ -116,19 +138,6 @@ impl std::fmt::Display for Fixed {
             (other, _) => return other.fmt(f),
         })
     }
-}
-
-/// Whether a table's column of this `column_type` keeps the value of a folder that is named by `text`.
-pub(crate) fn is_spelt_as(column_type: ColumnType, text: &str) -> bool {
-    // Spark names a folder of instants without their zone.
-    [false, true].into_iter().any(|is_utc| {
-        let fixed = Fixed {
-            column_type,
-            is_narrow: false,
-            is_utc,
-        };
-        fixed.fits(Written::Field(text.as_bytes()))
-    })
 }
 
 /// The field of the elements of `list`, if it is a list.

@@ -205,7 +205,12 @@ impl Gate {
             (true, _) => Written::Bare(&text),
         };
         let (own, sign) = (&self.nodes[node], Sign::of(written));
-        if !own.takes(written, sign) {
+        // Rows may repeat the values of their folders.
+        let is_like_folder = || {
+            matches!((rule, written), (Rule::Fixed(fixed), Written::Field(text) | Written::String(text)) if fixed.fits_folder(text))
+                && self.table.folders.iter().any(|it| it.name == own.path)
+        };
+        if !own.takes(written, sign) && !is_like_folder() {
             return Err(own.misfit(written, whole));
         }
         // Whether every value of the token's class would have the same verdict and the same sign.

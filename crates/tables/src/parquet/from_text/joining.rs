@@ -7,7 +7,7 @@ use skysort_core::word;
 
 use super::fixed::{Fixed, element_of};
 use super::gate::plural;
-use super::mixing::take_zone;
+
 use super::shape::{ELEMENT, Fields, Shape};
 use super::signs::{KINDS, Sign, Signs};
 use super::{takes_null_words, usage};
@@ -70,7 +70,7 @@ fn join(
 ) -> Result<()> {
     let (fixed, is_nested) = (stored.and_then(Fixed::of), shape.scalar().is_none());
     match (&mut *shape, fixed) {
-        (Shape::Given(..), _) => stored.into_iter().for_each(|it| take_zone(shape, it)),
+        (Shape::Given(..), _) => stored.into_iter().for_each(|it| shape.take_zone(it)),
         // Among strings, `""` is a value.
         (Shape::Null, Some(it)) if it.column_type == ColumnType::Text => {}
         (_, Some(it)) if it.column_type == ColumnType::Json => *shape = Shape::JSON,

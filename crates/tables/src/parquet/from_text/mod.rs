@@ -18,16 +18,18 @@ mod shape;
 mod shredder;
 mod signs;
 
-use skysort_core::table::{ColumnType, Format, GivenType, Key, KeyType, Pin, Table, is_same_name};
+use skysort_core::table::{
+    ColumnType, Description, Format, GivenType, Key, KeyType, Pin, Table, is_same_name,
+};
 use skysort_core::word;
 
 pub(super) use self::causes::Causes;
-pub(crate) use self::fixed::is_spelt_as;
+pub(super) use self::fixed::Fixed;
 pub(super) use self::names::check_joined;
 pub(crate) use self::pinning::pin_new_columns;
 pub use self::profiler::Profiler;
-pub(super) use self::shape::Fields;
-use self::shape::Shape;
+pub(super) use self::scalar::Scalar;
+pub(super) use self::shape::{Fields, Shape};
 pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
@@ -39,11 +41,8 @@ use crate::types::Types;
 /// Each leaf costs a writer memory whether or not it has values.
 const MAX_LEAVES: usize = 10_000;
 
-/// What a key has, if it is not known which of its values doubles do not keep.
-const OTHER_NUMBERS: &str = "other numbers";
-
 /// The columns that the result of `table` has before any record is seen.
-pub(super) fn least_fields(table: &Table) -> Fields {
+pub(super) fn least_fields(table: &Description) -> Fields {
     let names = match &table.dialect {
         Some(dialect) => names::distinct(&dialect.names, &table.keys),
         None if table.format == Format::Lines => lines::names(table),
@@ -60,7 +59,7 @@ pub(super) fn least_fields(table: &Table) -> Fields {
 }
 
 /// The keys that the text of `table` can have. Delimited text may lack one that other files or a table have.
-fn own_keys(table: &Table) -> impl Iterator<Item = &Key> {
+fn own_keys(table: &Description) -> impl Iterator<Item = &Key> {
     let is_own = |key: &&Key| table.dialect.iter().all(|it| it.names.contains(&key.name));
     table.keys.iter().filter(is_own)
 }
@@ -95,7 +94,7 @@ fn takes_null_words(table: &Table, path: &str) -> bool {
 
 /// Makes sure that `fields` has the columns that the user named, with the types that were given.
 /// Keys that sort as text stay text, unless they are booleans.
-fn add_named(table: &Table, fields: &mut Fields) {
+fn add_named(table: &Description, fields: &mut Fields) {
     let kept = Projection::of(table);
     let is_column = |given: &&GivenType| {
         !table.schema.nested_types.contains(&given.name)
@@ -136,25 +135,15 @@ pub(super) fn schema(fields: &Fields) -> Result<Schema> {
     Ok(schema)
 }
 
-/// Refuses `fields` if a key of `table` would not read back as it was sorted: it is sorted as doubles and
-/// cannot be stored as those, or lies in an object that stays JSON.
+/// Refuses `fields` if a key of `table` lies in an object that stays JSON.
 pub(super) fn check_keys(table: &Table, fields: &mut Fields) -> Result<()> {
-    for name in own_keys(table).map(|key| &key.name) {
-        match fields.reach(table.path(name)) {
-            Some(shape) if shape.is_wrongly_rounded() => {
-                return Err(Fault::Refused(no_doubles(table, name, OTHER_NUMBERS)));
-            }
-            Some(_) => {}
-            None => {
-                return Err(Fault::Refused(format!(
-                    "the key `{name}` lies in a column that Parquet would keep as JSON, since its values are \
-                     of mixed kinds or have too many names. Name the fields to keep in --select, or sort \
-                     without --to parquet"
-                )));
-            }
-        }
+    match own_keys(table).find(|key| fields.reach(table.path(&key.name)).is_none()) {
+        Some(Key { name, .. }) => Err(Fault::Refused(format!(
+            "the key `{name}` lies in a column that Parquet would keep as JSON, since its values are of mixed kinds or \
+             have too many names. Name the fields to keep in --select, or sort without --to parquet"
+        ))),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// Refuses `fields`, which are those of all the records of `table`, if a nested `--type` names none.
@@ -177,18 +166,6 @@ pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
         ))),
         None => Ok(()),
     }
-}
-
-/// The fault of the key `name`, which is sorted as doubles and has `what`.
-#[cold]
-fn no_doubles(table: &Table, name: &str, what: &str) -> String {
-    let index = table.keys.iter().position(|key| key.name == name);
-    let by = table.option_with(index.expect("it is a key"), KeyType::Number);
-    format!(
-        "`{name}` was taken for doubles, but it has {what}, which doubles would not keep as written. \
-         To keep every digit, pass {by}. For doubles, pass --type {value}",
-        value = word!("{name}=double")
-    )
 }
 
 fn no_common_unit(name: &str) -> String {

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use skysort_core::table::{ColumnType, Evidence, Format, KeyType, Table, ValueKind, is_same_name};
+use skysort_core::table::{Format, KeyType, Table, ValueKind, is_same_name};
 
 use super::gate::{Gate, Node, Rule};
-use super::signs::{KINDS, Sign, Signs};
+use super::signs::{KINDS, Sign};
 use super::{is_at, is_declared_key, usage};
 use crate::Listing;
 use crate::text::{Head, Record};
@@ -39,9 +39,6 @@ pub(crate) fn pin_new_columns(table: &mut Table, listing: &Listing, heads: &[Hea
             // All the folders, or the Parquet files beside the text, say more than this sample.
             let is_known = table.folders.iter().any(|it| is_it(&it.name))
                 || listing.stored_paths.iter().any(|it| is_it(&it.join(".")));
-            if !is_known || node.counts[Sign::Code.index()] > 0 {
-                correct_key(table, node);
-            }
             let Some(kind) = is_known.then_some(None).or_else(|| kind_of(table, node)) else {
                 continue;
             };
@@ -56,34 +53,6 @@ pub(crate) fn pin_new_columns(table: &mut Table, listing: &Listing, heads: &[Hea
         waiting.extend(inner.map(|it| &gate.nodes[it]));
     }
     table.schema.kinds = kinds;
-}
-
-/// Corrects the guessed type of any key at `node`, so that the key is sorted as it will be stored. Only strings keep
-/// codes, and a column of only `""` or `NULL` gets no type, so those are nulls.
-fn correct_key(table: &mut Table, node: &Node) {
-    let signs = Signs::of(&node.counts);
-    for index in table.unsettled_partitions.len()..table.keys.len() {
-        let key = &table.keys[index];
-        if is_at(table, &key.name, &node.path) && !is_declared_key(table, &node.path) {
-            let sampled = Some(match key.key_type {
-                KeyType::Number if signs.has(Sign::Code) => ColumnType::Text,
-                // The rows that the condition leaves out may have shown that it is text.
-                KeyType::Text if table.compared().any(|it| is_at(table, it.0, &node.path)) => {
-                    continue;
-                }
-                KeyType::Text if signs.are_one_null() => ColumnType::Int64,
-                _ => continue,
-            });
-            let pin = Evidence {
-                sampled,
-                ..Evidence::default()
-            }
-            .resolve(table.path(&key.name));
-            let pin = pin.expect("it has a sampled type");
-            table.keys[index].key_type = pin.key_type();
-            table.schema.insert(pin);
-        }
-    }
 }
 
 /// The kind that the values at `node` must have, if any. It gives nothing if the sample does not tell.

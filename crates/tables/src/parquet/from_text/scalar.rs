@@ -21,7 +21,7 @@ const MAX_SHORT_PRECISION: u8 = 18;
 
 /// The type of a leaf.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Scalar {
+pub(in crate::parquet) struct Scalar {
     pub stored_as: Type,
     /// What the user asked for, if it was not inferred.
     pub given: Option<ColumnType>,

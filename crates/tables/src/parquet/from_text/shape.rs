@@ -12,8 +12,10 @@ use skysort_core::table::{ColumnType, Table, ValueKind};
 use super::scalar::Scalar;
 use super::signs::{Sign, Signs};
 use super::takes_null_words;
+use crate::parquet::cast::is_utc;
+use crate::parquet::meaning::logical;
 use crate::spellings::Spellings;
-use crate::types::Type::{Boolean, Double, Text};
+use crate::types::Type::{Boolean, LocalMicros, LocalNanos, Text, UtcMicros, UtcNanos};
 use crate::types::fractions::Fractions;
 use crate::types::{Types, given};
 
@@ -41,7 +43,7 @@ pub(in crate::parquet) enum Shape {
     Scalar(Types),
     /// Fields that all fit these types, and those of them that may yet turn out to be versions.
     Fractions(Types, Fractions),
-    /// Those of a key that has a value which was sorted as its double, and not as it is written.
+    /// The shape inside. Only manifests up to format 8 have this, and reading one unwraps it.
     Rounded(Box<Shape>),
     /// Values of the type that the user gave, which all fit these ways to store it.
     Given(ColumnType, Types),
@@ -62,7 +64,7 @@ pub(in crate::parquet) enum Breadth {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredFields", into = "StoredFields")]
 pub(in crate::parquet) struct Fields(
-    pub(super) Vec<(String, Shape)>,
+    pub Vec<(String, Shape)>,
     /// The signs of each whose type only all the rows can settle.
     pub(super) BTreeMap<String, Signs>,
 );
@@ -81,7 +83,12 @@ enum StoredFields {
 impl From<StoredFields> for Fields {
     fn from(stored: StoredFields) -> Self {
         match stored {
-            StoredFields::Plain(shapes) => Self::from_iter(shapes),
+            StoredFields::Plain(shapes) => {
+                Self::from_iter(shapes.into_iter().map(|field| match field {
+                    (name, Shape::Rounded(shape)) => (name, *shape),
+                    other => other,
+                }))
+            }
             StoredFields::Signed { shapes, signs } => Self(shapes, signs),
         }
     }
@@ -117,8 +124,20 @@ impl Shape {
     pub(super) const JSON: Self = Self::Scalar(Types::NONE);
 
     /// That of a column of the `given` type, before any value.
-    pub(super) fn given(given: ColumnType) -> Self {
+    pub fn given(given: ColumnType) -> Self {
         Self::Given(given, given::types(given))
+    }
+
+    /// Has times of a given type be stored with a zone just if the `stored` ones are. One without an offset is then in UTC.
+    pub fn take_zone(&mut self, stored: &Type) {
+        if let (Self::Given(given, types), Some(LogicalType::Timestamp(_))) =
+            (self, logical(stored))
+            && matches!(given, ColumnType::Timestamp | ColumnType::TimestampMicros)
+        {
+            let units = [[LocalMicros, UtcMicros], [LocalNanos, UtcNanos]].into_iter();
+            let fitting = units.filter(|unit| unit.iter().any(|&it| types.has(it)));
+            *types = Types::of(&Vec::from_iter(fitting.flatten())).with_zone(is_utc(stored));
+        }
     }
 
     /// How much has been given up so far.
@@ -132,35 +151,10 @@ impl Shape {
         }
     }
 
-    /// Whether doubles keep all its values, and keep them apart.
-    #[inline]
-    pub(super) fn may_be_double(&self) -> bool {
-        match self {
-            Self::Null => true,
-            Self::Scalar(types) | Self::Fractions(types, _) => types.has(Double),
-            Self::Rounded(shape) => shape.may_be_double(),
-            _ => false,
-        }
-    }
-
-    /// Whether it has a value that was sorted as its double, and one that doubles do not keep.
-    #[inline]
-    pub(super) fn is_wrongly_rounded(&self) -> bool {
-        matches!(self, Self::Rounded(shape) if !shape.may_be_double())
-    }
-
-    /// Notes that one of its values was sorted as its double.
-    pub(super) fn round(&mut self) {
-        if !matches!(self, Self::Rounded(_)) {
-            *self = Self::Rounded(Box::new(std::mem::take(self)));
-        }
-    }
-
     /// Takes in a field that is `written` so.
     #[inline]
-    pub(super) fn add_field(&mut self, written: &[u8]) {
+    pub fn add_field(&mut self, written: &[u8]) {
         match self {
-            Self::Rounded(shape) => shape.add_field(written),
             Self::Fractions(types, fractions) => {
                 *types = types.fitting_among(written, fractions);
                 self.forget_fractions_of_text();
@@ -197,18 +191,18 @@ impl Shape {
 
     /// Becomes a single value of those `types` that it was so far, of which `narrow` may drop more.
     #[inline]
-    pub(super) fn narrow(&mut self, narrow: impl FnOnce(Types) -> Types) {
+    pub fn narrow(&mut self, narrow: impl FnOnce(Types) -> Types) {
         match self {
             Self::Scalar(types) | Self::Given(_, types) => *types = narrow(*types),
             Self::Fractions(types, _) => {
                 *types = narrow(*types);
                 self.forget_fractions_of_text();
             }
-            Self::Rounded(shape) => shape.narrow(narrow),
+
             Self::Null | Self::Untyped | Self::Word => {
                 *self = Self::Scalar(narrow(Types::OF_COLUMN))
             }
-            Self::List(_) | Self::Struct(_) => *self = Self::JSON,
+            _ => *self = Self::JSON,
         }
     }
 
@@ -216,11 +210,6 @@ impl Shape {
         match (&mut *self, other) {
             (_, Self::Null) => {}
             (Self::Null, other) => *self = other,
-            (_, Self::Rounded(other)) => {
-                self.merge(*other);
-                self.round();
-            }
-            (Self::Rounded(shape), other) => shape.merge(other),
             (_, Self::Fractions(more, fractions)) => {
                 self.narrow(|types| types.shared_with(more));
                 self.add_fractions(fractions);
@@ -238,22 +227,6 @@ impl Shape {
         }
     }
 
-    /// Whether it is stored as strings that keep every spelling.
-    pub(super) fn is_text(&self) -> bool {
-        match self {
-            Self::Rounded(shape) => shape.is_text(),
-            other => other.breadth() == Breadth::Text,
-        }
-    }
-
-    fn fractions(&self) -> Option<&Fractions> {
-        match self {
-            Self::Rounded(shape) => shape.fractions(),
-            Self::Fractions(_, fractions) => Some(fractions),
-            _ => None,
-        }
-    }
-
     fn leaf_count(&self) -> usize {
         match self {
             Self::List(element) => element.leaf_count(),
@@ -263,14 +236,14 @@ impl Shape {
     }
 
     /// The type of the one leaf that holds it, unless it is nested in the result.
-    pub(super) fn scalar(&self) -> Option<Scalar> {
+    pub fn scalar(&self) -> Option<Scalar> {
         let json = Scalar::new(Types::NONE, None);
         match *self {
             Self::Null => Some(Scalar::new(Types::TEXT, None)),
             // Any type but text makes nulls of all its values.
             Self::Untyped | Self::Word => Some(Scalar::new(Types::of(&[Boolean]), None)),
             Self::Scalar(types) | Self::Fractions(types, _) => Some(Scalar::new(types, None)),
-            Self::Rounded(ref shape) => shape.scalar(),
+
             Self::Given(given, types) => Some(Scalar::new(types, Some(given))),
             // Parquet has no struct without fields.
             Self::Struct(ref fields) if fields.0.is_empty() => Some(json),
@@ -340,7 +313,7 @@ impl Fields {
 
     /// How each column that is not stored as text was spelt, by its name in lower case.
     pub fn spellings(&self) -> impl Iterator<Item = (String, Spellings)> {
-        let typed = self.0.iter().filter(|it| !it.1.is_text());
+        let typed = self.0.iter().filter(|it| it.1.breadth() != Breadth::Text);
         typed.map(|(name, shape)| {
             let nulls = self
                 .1
@@ -348,7 +321,10 @@ impl Fields {
                 .copied()
                 .unwrap_or_default()
                 .null_spellings();
-            let spelt = Spellings::new(shape.fractions().unwrap_or(&Fractions::default()), nulls);
+            let spelt = match shape {
+                Shape::Fractions(_, fractions) => Spellings::new(fractions, nulls),
+                _ => Spellings::new(&Fractions::default(), nulls),
+            };
             (name.to_lowercase(), spelt)
         })
     }

@@ -5,7 +5,7 @@ use skysort_core::table::ValueKind;
 
 use crate::transform::Written;
 use crate::types::value::{NULL_WORDS, null_word};
-use crate::types::{Type, Types, lookalike};
+use crate::types::{Type, lookalike};
 
 /// All the kinds, in the order of their numbers.
 pub(super) const KINDS: [ValueKind; 7] = {
@@ -48,9 +48,7 @@ impl Sign {
             (_, Type::Signed | Type::Unsigned | Type::Double | Type::Decimal) => ValueKind::Number,
             (_, Type::Date | Type::LocalMicros | Type::LocalNanos) => ValueKind::LocalTime,
             (_, Type::UtcMicros | Type::UtcNanos) => ValueKind::UtcTime,
-            (Written::Field(_), _) if Types::OF_KEY.fitting(text).has(Type::Numeral) => {
-                return Self::Code;
-            }
+            _ if written.is_code() => return Self::Code,
             (Written::Nested, _) => ValueKind::Object,
             _ if text.is_empty() || lookalike::is_placeholder(text) => return Self::Placeholder,
             _ => ValueKind::String,

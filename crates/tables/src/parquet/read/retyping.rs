@@ -15,7 +15,7 @@ use crate::parquet::cast::{Cast, is_utc};
 use crate::parquet::datum::{Entry, Leaf, NULL_DATUM};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::field_ids::field_id;
-use crate::parquet::folders::{Typed, column_of_type};
+use crate::parquet::folders::Typed;
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::meaning::{Meaning, column_type, logical};
 use crate::parquet::notes::{has_noted_unit, is_rebased};
@@ -32,8 +32,7 @@ pub(super) struct Retyped {
     stored: TypePtr,
     /// What gives the text of a number, a time or a boolean.
     as_key: KeyColumn,
-    /// A value of the new type, which tells whether its times have a zone.
-    example: &'static str,
+    typed: Typed,
     /// The words of `--null`.
     nulls: Vec<String>,
 }
@@ -102,13 +101,13 @@ impl Retyped {
                 given: given.clone(),
                 stored: column.clone(),
                 nulls: table.edits.nulls.clone(),
-                example: match given.column_type.key_type() {
-                    Some(KeyType::Timestamp) if is_local(table, &given.name) => "2000-01-01",
-                    Some(KeyType::Timestamp) => "2000-01-01T00:00:00Z",
-                    _ => "0",
-                },
+                typed: Typed::given(
+                    given.column_type,
+                    &given.name,
+                    !is_local(table, &given.name),
+                ),
             };
-            let field = retyped.typed()?.field;
+            let field = retyped.typed.field.clone();
             *column = rebuild_as(
                 column.name(),
                 &field,
@@ -129,15 +128,6 @@ impl Retyped {
             false => stored.with_columns(others)?.with_columns(columns)?,
         };
         Ok((all, schema))
-    }
-
-    fn typed(&self) -> Result<Typed> {
-        let example = [self.example.to_owned()].into();
-        Ok(Typed::new(&column_of_type(
-            &self.given.name,
-            &example,
-            Some(self.given.column_type),
-        )?)?)
     }
 
     /// The text of the `stored` value in this `datum`, unless it is a null in the new type.
@@ -180,7 +170,7 @@ impl Retyped {
         leaf: Leaf,
         misfits: &mut BTreeMap<(usize, usize), Fault>,
     ) -> Result<Pieces> {
-        let (mut typed, mut datums) = (self.typed()?, Pieces::default());
+        let (typed, mut datums) = (&self.typed, Pieces::default());
         let GivenType {
             name,
             column_type: given,
@@ -200,7 +190,7 @@ impl Retyped {
                 {
                     let fits = given::fitting(*given, &text, false) != Types::NONE;
                     let text = String::from_utf8_lossy(&text);
-                    let datum = fits.then(|| typed.datum(Some(&text)).ok()).flatten();
+                    let datum = fits.then(|| typed.datum(Some(&text))).flatten();
                     datum
                         .map(|it| out.extend(it))
                         .ok_or_else(|| text.into_owned())

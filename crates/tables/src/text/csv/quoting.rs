@@ -85,8 +85,9 @@ pub fn fits(table: &Table, heads: &[Head<'_>], mut visit: impl FnMut(&[u8])) -> 
 
 /// Gives the dialect of `table` this way to `quote`.
 pub fn set(table: &mut Table, quote: Quote) {
+    let usual = Quote::usual(table.format);
     if let Some(dialect) = &mut table.dialect {
-        dialect.quote = Some(quote).filter(|&quote| quote != Quote::usual(table.format));
+        dialect.quote = Some(quote).filter(|&quote| quote != usual);
     }
 }
 
