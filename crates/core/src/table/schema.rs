@@ -74,6 +74,9 @@ pub struct Pin {
     /// Whether the same name in another case is another column.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_twin: bool,
+    /// Whether a sampled value has been [rounded](Self::rounds), so that no later one can widen the column to decimals.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rounded: bool,
 }
 
 /// What has decided a column's type.
@@ -114,6 +117,8 @@ pub struct Evidence {
     pub assumed: Option<ColumnType>,
     /// See [`Pin::has_twin`].
     pub has_twin: bool,
+    /// See [`Pin::has_rounded`].
+    pub has_rounded: bool,
 }
 
 impl Evidence {
@@ -147,6 +152,7 @@ impl Evidence {
             column_type,
             source,
             has_twin: self.has_twin,
+            has_rounded: self.has_rounded,
         })
     }
 }

@@ -1,7 +1,6 @@
 //! Holding the keys that a result stores to the ones that its rows were sorted by.
 
-use skysort_core::table::{Key, KeyType, Table, key};
-use skysort_core::word;
+use skysort_core::table::{Table, key};
 
 use super::datum::{ID_BYTES, Leaf, NULL_DATUM};
 use super::fault::{Fault, Result};
@@ -14,8 +13,6 @@ use super::target::json_ids;
 pub(super) struct StoredKeys {
     /// Each key, and whether it must read back as it was sorted.
     columns: Vec<(KeyColumn, bool)>,
-    /// The way on for each key, if it does not.
-    advice: Vec<String>,
     /// The leaves up to the last key's, and where each starts in the row in hand.
     leaves: Vec<(Leaf, usize)>,
     key: Vec<u8>,
@@ -39,15 +36,7 @@ impl StoredKeys {
         }));
         let count = columns.iter().filter_map(|it| Some(it.0.index? + 1)).max();
         let leaves = result.leaves().into_iter().take(count.unwrap_or(0));
-        let advice = table.keys.iter().enumerate().map(|(index, Key { name, .. })| match table.is_double_key(name) && table.is_guessed(name) {
-    true => format!(
-        "It was taken for doubles, and has other numbers. To keep every digit, pass {}. For doubles, pass --type {}",
-        table.option_with(index, KeyType::Number), word!("{name}=double")
-    ),
-    false => "Sort by another column, or turn the Parquet into text with `skysort cat`, and sort all as text".to_owned(),
-});
         Self {
-            advice: advice.collect(),
             columns,
             leaves: leaves.map(|leaf| (leaf, 0)).collect(),
             key: Vec::new(),
@@ -67,7 +56,7 @@ impl StoredKeys {
     #[inline]
     pub fn check(&mut self, row: &[u8], mut sorted: &[u8]) -> Result<()> {
         self.divide(row);
-        for ((column, is_checked), advice) in self.columns.iter().zip(&self.advice) {
+        for (column, is_checked) in &self.columns {
             let own;
             (own, sorted) = sorted.split_at(key::first_column_bytes(&column.key, sorted));
             if *is_checked {
@@ -77,7 +66,7 @@ impl StoredKeys {
                     .map_or(NULL_DATUM, |leaf| &row[self.leaves[leaf].1..]);
                 column.encode(datum, &mut self.key)?;
                 if self.key != own {
-                    return Err(changed(column, [own, &self.key], advice));
+                    return Err(changed(column, own, &self.key));
                 }
             }
         }
@@ -96,8 +85,8 @@ impl StoredKeys {
 }
 
 #[cold]
-fn changed(column: &KeyColumn, keys: [&[u8]; 2], advice: &str) -> Fault {
-    let [sorted, stored] = keys.map(|it| {
+fn changed(column: &KeyColumn, sorted: &[u8], stored: &[u8]) -> Fault {
+    let [sorted, stored] = [sorted, stored].map(|it| {
         let value = key::decode(std::slice::from_ref(&column.key), it)
             .pop()
             .flatten();
@@ -105,7 +94,7 @@ fn changed(column: &KeyColumn, keys: [&[u8]; 2], advice: &str) -> Fault {
     });
     Fault::Refused(format!(
         "the key `{}` was sorted as {sorted}, but its column's type makes {stored} of it, so the result would be \
-         out of order. {advice}",
+         out of order. Sort by another column, or turn the Parquet into text with `skysort cat`, and sort all as text",
         column.key.name
     ))
 }

@@ -32,9 +32,11 @@ struct Column {
     /// The types that could store them all, if there are any.
     stored: Option<Types>,
     fractions: Fractions,
+    /// Whether one is a [long double](value::long_double) in other than its shortest digits.
+    has_rounded: bool,
     /// Whether one is a field such as `007`, whose spelling only strings keep.
     has_code: bool,
-    /// Each that is no null, if the key is a partition.
+    /// All of them, if the key is a partition.
     values: Option<BTreeSet<String>>,
     has_placeholder: bool,
     has_null_word: bool,
@@ -77,9 +79,9 @@ impl Column {
             Value::Untyped(text) => {
                 let text = text.trim_ascii();
                 let all = all.fitting_among(text, &mut self.fractions);
-                let is_exact = all.has(Type::Double)
-                    && value::is_other_spelling(text)
-                    && value::long_double(text).is_none();
+                let is_respelt = all.has(Type::Double) && value::is_other_spelling(text);
+                let is_exact = is_respelt && value::long_double(text).is_none();
+                self.has_rounded |= is_respelt && !is_exact;
                 self.has_code =
                     self.has_code || all.best() == Type::Text && Written::Field(text).is_code();
                 Some(if is_exact {
@@ -171,7 +173,7 @@ pub fn guess_types(
                 own => was_text.then_some(ColumnType::Text).or(own),
             },
             assumed: Some(assumed(table, listing, &name)),
-
+            has_rounded: column.has_rounded,
             ..Evidence::default()
         };
         // The condition has been judged by its own pin.

@@ -5,7 +5,7 @@ use parquet::schema::types::{Type as Field, TypePtr};
 use skysort_core::table::{ColumnType, Pin, Table, find_columns};
 
 use super::fixed::element_of;
-use super::shape::{Breadth, Fields, Shape};
+use super::shape::{Fields, Shape};
 use super::takes_null_words;
 use crate::parquet::cast::is_utc;
 use crate::parquet::hints::{Hint, Hints};
@@ -32,7 +32,7 @@ impl Fields {
                 }
                 _ => {}
             }
-            if shape.breadth() == Breadth::Text {
+            if shape.is_text() {
                 self.1.remove(name);
             }
         }
@@ -72,11 +72,11 @@ impl Fields {
 fn conform(table: &Table, shape: &mut Shape, stored: &Field) {
     match (&mut *shape, logical(stored)) {
         (Shape::Given(..), _) => shape.take_zone(stored),
-
+        (Shape::Rounded(_), _) => {}
         // Even a column with no values may have `""`.
         (_, Some(LogicalType::Json)) => *shape = Shape::JSON,
         (Shape::Untyped, Some(LogicalType::String)) => *shape = Shape::Null,
-
+        (Shape::Null | Shape::Untyped | Shape::Word, _) => {}
         (Shape::Struct(fields), _) => fields.settle(table, members(stored).unwrap_or_default()),
         (Shape::List(own), _) => element_of(stored)
             .into_iter()

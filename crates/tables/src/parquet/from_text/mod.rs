@@ -41,6 +41,9 @@ use crate::types::Types;
 /// Each leaf costs a writer memory whether or not it has values.
 const MAX_LEAVES: usize = 10_000;
 
+/// What a key has, if it is not known which of its values doubles do not keep.
+const OTHER_NUMBERS: &str = "other numbers";
+
 /// The columns that the result of `table` has before any record is seen.
 pub(super) fn least_fields(table: &Description) -> Fields {
     let names = match &table.dialect {
@@ -135,15 +138,25 @@ pub(super) fn schema(fields: &Fields) -> Result<Schema> {
     Ok(schema)
 }
 
-/// Refuses `fields` if a key of `table` lies in an object that stays JSON.
+/// Refuses `fields` if a key of `table` would not read back as it was sorted: it is sorted as doubles and
+/// cannot be stored as those, or lies in an object that stays JSON.
 pub(super) fn check_keys(table: &Table, fields: &mut Fields) -> Result<()> {
-    match own_keys(table).find(|key| fields.reach(table.path(&key.name)).is_none()) {
-        Some(Key { name, .. }) => Err(Fault::Refused(format!(
-            "the key `{name}` lies in a column that Parquet would keep as JSON, since its values are of mixed kinds or \
-             have too many names. Name the fields to keep in --select, or sort without --to parquet"
-        ))),
-        None => Ok(()),
+    for name in own_keys(table).map(|key| &key.name) {
+        match fields.reach(table.path(name)) {
+            Some(shape) if shape.is_wrongly_rounded() => {
+                return Err(Fault::Refused(no_doubles(table, name, OTHER_NUMBERS)));
+            }
+            Some(_) => {}
+            None => {
+                return Err(Fault::Refused(format!(
+                    "the key `{name}` lies in a column that Parquet would keep as JSON, since its values are \
+                     of mixed kinds or have too many names. Name the fields to keep in --select, or sort \
+                     without --to parquet"
+                )));
+            }
+        }
     }
+    Ok(())
 }
 
 /// Refuses `fields`, which are those of all the records of `table`, if a nested `--type` names none.
@@ -166,6 +179,18 @@ pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
         ))),
         None => Ok(()),
     }
+}
+
+/// The fault of the key `name`, which is sorted as doubles and has `what`.
+#[cold]
+fn no_doubles(table: &Table, name: &str, what: &str) -> String {
+    let index = table.keys.iter().position(|key| key.name == name);
+    let by = table.option_with(index.expect("it is a key"), KeyType::Number);
+    format!(
+        "`{name}` was taken for doubles, but it has {what}, which doubles would not keep as written. \
+         To keep every digit, pass {by}. For doubles, pass --type {value}",
+        value = word!("{name}=double")
+    )
 }
 
 fn no_common_unit(name: &str) -> String {

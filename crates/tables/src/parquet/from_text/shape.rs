@@ -15,7 +15,7 @@ use super::takes_null_words;
 use crate::parquet::cast::is_utc;
 use crate::parquet::meaning::logical;
 use crate::spellings::Spellings;
-use crate::types::Type::{Boolean, LocalMicros, LocalNanos, Text, UtcMicros, UtcNanos};
+use crate::types::Type::{Boolean, Double, LocalMicros, LocalNanos, Text, UtcMicros, UtcNanos};
 use crate::types::fractions::Fractions;
 use crate::types::{Types, given};
 
@@ -43,7 +43,7 @@ pub(in crate::parquet) enum Shape {
     Scalar(Types),
     /// Fields that all fit these types, and those of them that may yet turn out to be versions.
     Fractions(Types, Fractions),
-    /// The shape inside. Only manifests up to format 8 have this, and reading one unwraps it.
+    /// Those of a key that has a value which was sorted as its double, and not as it is written.
     Rounded(Box<Shape>),
     /// Values of the type that the user gave, which all fit these ways to store it.
     Given(ColumnType, Types),
@@ -83,12 +83,7 @@ enum StoredFields {
 impl From<StoredFields> for Fields {
     fn from(stored: StoredFields) -> Self {
         match stored {
-            StoredFields::Plain(shapes) => {
-                Self::from_iter(shapes.into_iter().map(|field| match field {
-                    (name, Shape::Rounded(shape)) => (name, *shape),
-                    other => other,
-                }))
-            }
+            StoredFields::Plain(shapes) => Self::from_iter(shapes),
             StoredFields::Signed { shapes, signs } => Self(shapes, signs),
         }
     }
@@ -151,10 +146,35 @@ impl Shape {
         }
     }
 
+    /// Whether doubles keep all its values, and keep them apart.
+    #[inline]
+    pub(super) fn may_be_double(&self) -> bool {
+        match self {
+            Self::Null => true,
+            Self::Scalar(types) | Self::Fractions(types, _) => types.has(Double),
+            Self::Rounded(shape) => shape.may_be_double(),
+            _ => false,
+        }
+    }
+
+    /// Whether it has a value that was sorted as its double, and one that doubles do not keep.
+    #[inline]
+    pub(super) fn is_wrongly_rounded(&self) -> bool {
+        matches!(self, Self::Rounded(shape) if !shape.may_be_double())
+    }
+
+    /// Notes that one of its values was sorted as its double.
+    pub(super) fn round(&mut self) {
+        if !matches!(self, Self::Rounded(_)) {
+            *self = Self::Rounded(Box::new(std::mem::take(self)));
+        }
+    }
+
     /// Takes in a field that is `written` so.
     #[inline]
     pub fn add_field(&mut self, written: &[u8]) {
         match self {
+            Self::Rounded(shape) => shape.add_field(written),
             Self::Fractions(types, fractions) => {
                 *types = types.fitting_among(written, fractions);
                 self.forget_fractions_of_text();
@@ -198,11 +218,11 @@ impl Shape {
                 *types = narrow(*types);
                 self.forget_fractions_of_text();
             }
-
+            Self::Rounded(shape) => shape.narrow(narrow),
             Self::Null | Self::Untyped | Self::Word => {
                 *self = Self::Scalar(narrow(Types::OF_COLUMN))
             }
-            _ => *self = Self::JSON,
+            Self::List(_) | Self::Struct(_) => *self = Self::JSON,
         }
     }
 
@@ -210,6 +230,11 @@ impl Shape {
         match (&mut *self, other) {
             (_, Self::Null) => {}
             (Self::Null, other) => *self = other,
+            (_, Self::Rounded(other)) => {
+                self.merge(*other);
+                self.round();
+            }
+            (Self::Rounded(shape), other) => shape.merge(other),
             (_, Self::Fractions(more, fractions)) => {
                 self.narrow(|types| types.shared_with(more));
                 self.add_fractions(fractions);
@@ -224,6 +249,22 @@ impl Shape {
                 }
             }
             _ => *self = Self::JSON,
+        }
+    }
+
+    /// Whether it is stored as strings that keep every spelling.
+    pub(super) fn is_text(&self) -> bool {
+        match self {
+            Self::Rounded(shape) => shape.is_text(),
+            other => other.breadth() == Breadth::Text,
+        }
+    }
+
+    fn fractions(&self) -> Option<&Fractions> {
+        match self {
+            Self::Rounded(shape) => shape.fractions(),
+            Self::Fractions(_, fractions) => Some(fractions),
+            _ => None,
         }
     }
 
@@ -243,7 +284,7 @@ impl Shape {
             // Any type but text makes nulls of all its values.
             Self::Untyped | Self::Word => Some(Scalar::new(Types::of(&[Boolean]), None)),
             Self::Scalar(types) | Self::Fractions(types, _) => Some(Scalar::new(types, None)),
-
+            Self::Rounded(ref shape) => shape.scalar(),
             Self::Given(given, types) => Some(Scalar::new(types, Some(given))),
             // Parquet has no struct without fields.
             Self::Struct(ref fields) if fields.0.is_empty() => Some(json),
@@ -313,7 +354,7 @@ impl Fields {
 
     /// How each column that is not stored as text was spelt, by its name in lower case.
     pub fn spellings(&self) -> impl Iterator<Item = (String, Spellings)> {
-        let typed = self.0.iter().filter(|it| it.1.breadth() != Breadth::Text);
+        let typed = self.0.iter().filter(|it| !it.1.is_text());
         typed.map(|(name, shape)| {
             let nulls = self
                 .1
@@ -321,10 +362,7 @@ impl Fields {
                 .copied()
                 .unwrap_or_default()
                 .null_spellings();
-            let spelt = match shape {
-                Shape::Fractions(_, fractions) => Spellings::new(fractions, nulls),
-                _ => Spellings::new(&Fractions::default(), nulls),
-            };
+            let spelt = Spellings::new(shape.fractions().unwrap_or(&Fractions::default()), nulls);
             (name.to_lowercase(), spelt)
         })
     }
