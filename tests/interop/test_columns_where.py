@@ -244,7 +244,7 @@ def test_a_late_word_for_null_contradicts_no_guess(place):
 
 
 def test_a_partition_does_not_make_text_of_compared_numbers_unasked(place):
-    place.put("a.csv", column("5.0", "100.5", "NA"))
+    place.put("a.csv", column("5.0", "100.0", "NA"))
     assert "x:number" in place.refusal("--by id --partition-by x --where", "x > '20'")
     assert place.ids("--by id --partition-by x:number --where", "x > '20' OR x IS NULL") == [2, 3]
 

@@ -1,7 +1,6 @@
 """The folders of text take the type that the Parquet beside it has, but nobody has given a --type for that."""
 
 from datetime import datetime
-from pathlib import Path
 
 import places
 import pytest
@@ -17,11 +16,10 @@ def test_the_texts_own_code_keeps_its_spelling(place, kind, folder, stored):
     assert [it["zip"] for it in place.rows("--by id --to parquet", output="sound")] == [10115, stored]
     place.put(f"2.{kind}", "id,v,zip\n3,a,00501\n" if kind == "csv" else [{"id": 3, "zip": "00501"}])
     said = place.refusal("--by id --to parquet")
-    assert "`zip`" in said and ("by itself first, with --type" in said or stored is None)
-    Path("in/0.parquet").rename("0.parquet")
-    place.sort("--by id --to parquet --type zip=int64", output="text")
-    merged = place.rows("--by id", inputs=["0.parquet", "text"], output="merged")
-    assert [it["zip"] for it in merged] == [10115, stored, 501]
+    assert "`zip`" in said and "zip=int64" in said and "zip=text" in said
+    numbers, strings = (place.rows(f"--by id --to parquet --type zip={it}", output=it) for it in ("int64", "text"))
+    assert [it["zip"] for it in numbers] == [10115, stored, 501]
+    assert [it["zip"] for it in strings] == ["10115", stored and folder, "00501"]
 
 
 @pytest.mark.parametrize("folder", ["__HIVE_DEFAULT_PARTITION__", ""])

@@ -8,7 +8,6 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from lakes import Lake
-from support import expect, known_issue
 
 KINDS = pytest.mark.parametrize("kind", ["parquet", "jsonl", "csv"])
 
@@ -94,10 +93,11 @@ def test_a_folder_that_is_ruled_out_need_not_fit_the_column(lake, kind):
 
 
 @KINDS
-def test_a_folder_that_is_ruled_out_gets_no_key_refused(lake, kind):
+def test_a_folder_that_is_ruled_out_makes_text_of_a_key_as_any_does(lake, kind):
     for number, store in enumerate(["12345", "unknown", "7"]):
         put(lake, kind, store, id=number)
-    assert lake.append("--where", "k <> 'unknown'", by="k,id")["records"] == 2
+    assert "k:text" in lake.refusal("--where", "k <> 'unknown'", by="k,id")
+    assert lake.append("--where", "k <> 'unknown'", by="k:text,id")["records"] == 2
     lake.append(by="k,id")
     assert values(lake) == ["12345", "unknown", "7"]
 
@@ -357,7 +357,7 @@ NULLS = ["1", "NA", "NULL", ""]
 @pytest.mark.parametrize("kind", ["jsonl", "csv"])
 @pytest.mark.parametrize("form", ["{}", "m = 0 and ({} or id < 0)"], ids=["by folders", "by rows"])
 @pytest.mark.parametrize(
-    ("folders", "condition", "ids"), [(TIMES, "k <= '2026-09-09 12:00:00'", [0, 1, 2]), (NULLS, "k is null", [2])]
+    ("folders", "condition", "ids"), [(TIMES, "k <= '2026-09-09 12:00:00'", [0, 1, 2]), (NULLS, "k = 'NULL'", [2])]
 )
 def test_a_first_week_compares_folders_as_a_sort_does(lake, kind, form, folders, condition, ids):
     for number, folder in enumerate(folders):
@@ -371,12 +371,14 @@ def test_a_first_week_compares_folders_as_a_sort_does(lake, kind, form, folders,
 
 
 @pytest.mark.parametrize(("folders", "condition"), [(TIMES, "k >= '2026-09-09 11:00:00'"), (NULLS, "k is not null")])
-def test_it_is_refused_if_the_tables_strings_would_let_other_folders_pass(lake, folders, condition):
+def test_no_folder_is_ruled_out_that_the_tables_strings_would_let_pass(lake, folders, condition):
     for number, folder in enumerate(folders):
         put(lake, "csv", folder, id=number)
-    assert "--type 'k=text'" in lake.refusal("--where", condition)
-    lake.append("--where", condition, "--type=k=text")
+    if folders == TIMES:
+        assert "--type 'k=text'" in lake.refusal("--where", condition)
+    lake.append("--where", condition, *["--type=k=text"] * (folders == TIMES))
     assert values(lake) == (folders[1:] if folders == TIMES else folders)
+    assert lake.append("--where", condition)["records"] == 0
 
 
 @pytest.mark.parametrize("kind", ["jsonl", "csv"])
@@ -399,19 +401,19 @@ def test_a_folder_that_needs_its_type_may_stand_beside_any_sound_values(lake, ki
     assert values(lake) == [own, own, stored]
 
 
-@known_issue
 def test_so_it_may_in_parquet_beside_times_in_utc(lake):
     put(lake, "parquet", "2026-01-01T09:00:00Z", id=1)
     lake.append()
     lake.put("own.parquet", pa.table({"id": [2], "k": [datetime(2026, 1, 3, 9, tzinfo=UTC)]}))
     put(lake, "parquet", "__HIVE_DEFAULT_PARTITION__", id=3)
-    expect("separately" not in lake.start_append().communicate()[1])
+    lake.append()
+    assert values(lake) == [datetime(2026, 1, 1, 9, tzinfo=UTC), datetime(2026, 1, 3, 9, tzinfo=UTC), None]
 
 
-@known_issue
 def test_so_may_a_null_folder_of_strings_beside_booleans_that_are_all_null(lake):
     put(lake, "parquet", "a", id=1)
     lake.append()
     lake.put("own.parquet", pa.table({"id": [2], "k": pa.array([None], pa.bool_())}))
     put(lake, "parquet", "__HIVE_DEFAULT_PARTITION__", id=3)
-    expect("error" not in lake.start_append().communicate()[0])
+    lake.append()
+    assert values(lake) == ["a", None, None]

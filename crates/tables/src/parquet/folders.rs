@@ -210,15 +210,6 @@ pub(super) fn columns<'a>(
         if types.next().is_some() {
             return Err(Error::Input(typed_twice(&name)));
         }
-        if request.target.is_none()
-            && given
-                .zip(own.as_deref())
-                .is_some_and(|it| column_type(it.1) != Some(it.0))
-        {
-            return Err(Error::Input(format!(
-                "the files have a column `{name}`, which keeps its type. Leave out its --type"
-            )));
-        }
         let is_field = files.clone().any(|it| find(it.0, &name).is_some());
         let earlier = listing
             .results

@@ -587,6 +587,11 @@ fn declared_member(declared: ColumnType, value: &str) -> Option<String> {
         .filter(|it| !it.is_empty() && !value::is_null_word(it.as_bytes()))?;
     Some(match (declared, declared.key_type()) {
         (ColumnType::Boolean, _) => text.to_lowercase(),
+        (ColumnType::Float | ColumnType::Double, _)
+            if text.parse::<serde_json::Number>().is_ok() =>
+        {
+            text.to_owned()
+        }
         (_, Some(KeyType::Number)) => {
             let mut encoded = Vec::new();
             key::number(text.as_bytes(), false, &mut encoded).then_some(())?;

@@ -6,7 +6,6 @@
 use skysort_core::table::{self, ColumnType, Pin, Source, Table};
 use skysort_core::word;
 
-use super::written::figure;
 use super::{Cell, Condition, Kind, Usage, Written};
 use crate::text::fault::excerpt;
 use crate::types::{lookalike, value};
@@ -88,10 +87,20 @@ impl Filter {
     pub fn set(&mut self, index: usize, written: Written<'_>) {
         let column = &mut self.columns[index];
         let cell = &mut self.condition.values.cells[column.cell];
-        let kind;
-        (kind, column.doubt) = column.read(written);
-        cell.set_field(kind, written.text());
-        cell.is_word = kind == Kind::Null && written.is_vacant();
+        // A comparison needs a time's key anyway, so reading that tells whether it is one.
+        let is_time = Kind::of(column.pin.column_type) == Kind::Instant
+            && matches!(written, Written::Field(_) | Written::String(_))
+            && {
+                cell.set_field(Kind::Instant, written.text());
+                cell.read_as(Kind::Instant)
+            };
+        column.doubt = None;
+        if !is_time {
+            let kind;
+            (kind, column.doubt) = column.read(written);
+            cell.set_field(kind, written.text());
+            cell.is_word = kind == Kind::Null && written.is_vacant();
+        }
         cell.may_be_version = column.pin.source.is_guess() && matches!(written, Written::Field(_));
         if column.pin.source == Source::Option {
             cell.store_as(column.pin.column_type);
@@ -176,7 +185,8 @@ impl Column {
                 (pinned, None)
             }
             _ if is_declared => (
-                figure(written.types())
+                written
+                    .figure()
                     .filter(|it| it.family() == pinned.family())
                     .unwrap_or(pinned),
                 None,
@@ -194,7 +204,9 @@ impl Column {
         let other = match is_vacant {
             _ if !is_unseen && !meets_time => None,
             true => Some(Kind::Null).filter(|_| !self.usage.leaves_out_words()),
-            false => figure(written.types()).filter(|&it| is_unseen || it == Kind::Instant),
+            false => written
+                .figure()
+                .filter(|&it| is_unseen || it == Kind::Instant),
         };
         let kind = match written {
             Written::Bare(_) => Kind::Untyped,
@@ -218,7 +230,7 @@ impl Column {
             let may_be_text = usage.is_only_matched || usage.leaves_out_words() && !is_demanded;
             return (Kind::Null, may_be_text.then_some(Doubt::MayBe(Kind::Text)));
         }
-        match figure(written.types()).filter(|it| it.family() == pinned.family()) {
+        match written.figure().filter(|it| it.family() == pinned.family()) {
             Some(Kind::Double) if self.is_exact() => {
                 let may_round = usage.meets_long_literal || !value::is_short(written.text());
                 (

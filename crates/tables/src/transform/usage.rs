@@ -3,7 +3,6 @@
 use skysort_core::table::{ColumnType, Evidence, Table};
 use skysort_core::word;
 
-use super::written::figure;
 use super::{Condition, Kind, Written};
 use crate::Error;
 use crate::text::fault::excerpt;
@@ -55,7 +54,7 @@ impl Usage {
         for comparison in comparisons {
             let other = &condition.values.cells[comparison.other];
             let (text, field) = (&other.text, Written::Field(&other.text));
-            let looks = figure(field.types()).map(Kind::family);
+            let looks = field.figure().map(Kind::family);
             let is_word = looks.is_none() && !lookalike::is_figure(text.trim_ascii());
             usage.meets_long_literal |= !value::is_short(text);
             usage.meets_quotes |= other.kind == Kind::Untyped;
@@ -105,7 +104,7 @@ impl Usage {
         let kind = match written {
             Written::Null | Written::Nested => return,
             _ if written.is_vacant() || self.leaves_out(written.text()) => return,
-            _ => figure(written.types()).unwrap_or(Kind::Text),
+            _ => written.figure().unwrap_or(Kind::Text),
         };
         kinds.has_wide |= kind.family() == Kind::Number && !written.types().has(Type::Signed);
         kinds.has_bare |= matches!(written, Written::Bare(_));

@@ -55,16 +55,23 @@ impl<'a> Written<'a> {
             Self::String(text) => Types::OF_COLUMN.fitting_string(text),
         }
     }
-}
 
-/// The kind of the values that fit these `types`, unless they are text.
-#[inline]
-pub fn figure(types: Types) -> Option<Kind> {
-    match types.best() {
-        Type::Text | Type::Json => None,
-        Type::Boolean => Some(Kind::Boolean),
-        _ if types.has(Type::Double) => Some(Kind::Double),
-        Type::Signed | Type::Unsigned | Type::Decimal => Some(Kind::Number),
-        _ => Some(Kind::Instant),
+    /// The kind of figure that it is, unless it is text.
+    #[inline]
+    pub fn figure(self) -> Option<Kind> {
+        let is_digits =
+            |it: &[u8]| matches!(it, [b'1'..=b'9', ..]) && it.iter().all(u8::is_ascii_digit);
+        if matches!(self, Self::Field(text) | Self::Bare(text) if text.len() <= f64::DIGITS as usize && is_digits(text))
+        {
+            return Some(Kind::Double);
+        }
+        let types = self.types();
+        match types.best() {
+            Type::Text | Type::Json => None,
+            Type::Boolean => Some(Kind::Boolean),
+            _ if types.has(Type::Double) => Some(Kind::Double),
+            Type::Signed | Type::Unsigned | Type::Decimal => Some(Kind::Number),
+            _ => Some(Kind::Instant),
+        }
     }
 }

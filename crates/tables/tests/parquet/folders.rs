@@ -63,7 +63,7 @@ fn folder_values_take_the_type_of_the_files() {
             "Decimal128(5, 2)",
             "0.07 2.25",
         ),
-        (boolean, &["0"], "Boolean", "true false"),
+        (boolean, &["False"], "Boolean", "true false"),
         (double(), &["2", "1e-07"], "Float64", "7.5 2.0 1.0e-7"),
     ] {
         assert_eq!(
@@ -88,7 +88,7 @@ fn a_folder_value_that_the_files_type_cannot_hold_widens_it() {
             Ok((column_type.to_owned(), values.to_owned()))
         );
     }
-    assert_eq!(column(single(), &["inf"]).unwrap().0, "Float64");
+    assert_eq!(column(single(), &["inf"]).unwrap().0, "Float32");
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_folders_value_joins_floats_of_32_bits_if_it_reads_back() {
     let own = || Some(write_column::<FloatType>("float x", &[1.5]));
     let joined = column(own(), &["2.50", "0.1", "-3"]).unwrap();
     assert_eq!(joined, ("Float32".into(), "1.5 2.5 0.1 -3.0".into()));
-    for folders in [&["1e3"][..], &["4.1", "4.10"], &["0", "-0"]] {
+    for folders in [&["12E3"][..], &["4.1", "4.10"], &["0", "-0"]] {
         assert!(column(own(), folders).is_err(), "{folders:?}");
     }
 }

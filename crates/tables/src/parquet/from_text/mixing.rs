@@ -107,7 +107,6 @@ fn conform(table: &Table, shape: &mut Shape, stored: &Field) {
                 shape.narrow(|types| types & alike);
             }
         }
-        _ => {}
     }
 }
 

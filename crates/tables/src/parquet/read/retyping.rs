@@ -70,12 +70,7 @@ impl Retyped {
     /// The columns of the `stored` schema that `table` retypes, and the schema that they then have.
     pub fn all(table: &Table, stored: &Schema) -> Result<(Vec<Self>, Schema)> {
         let (mut all, mut columns) = (Vec::new(), stored.columns().to_vec());
-        let is_folder = |name| table.folders.iter().any(|it| is_same_name(&it.name, name));
-        for given in table
-            .types
-            .iter()
-            .filter(|it| !table.is_result && !is_folder(&it.name))
-        {
+        for given in table.types.iter().filter(|_| !table.is_result) {
             let found = stored.find(std::slice::from_ref(&given.name));
             let Some(found) =
                 found.filter(|it| is_retyped(table, stored, it.field, given.column_type))
