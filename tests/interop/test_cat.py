@@ -99,6 +99,17 @@ def test_a_bisection_of_csv_takes_no_quoted_line_for_a_row(skysort, isolated, tm
         assert skysort(isolated, "cat", tmp_path / "out", f"--key={key}").stdout == f"k,v\n{rows[key]}"
 
 
+@pytest.mark.parametrize("verb", ["sort", "append"])
+def test_threads_divide_a_row_group_of_many_columns(skysort, isolated, tmp_path, verb):
+    columns = {f"c{number}": [row % (number + 2) for row in range(45_000)] for number in range(40)}
+    # Its pages are full before they have as many rows as the others.
+    columns["long"] = [[f"{row:0100}"] * (row % 3) for row in range(45_000)]
+    table = pa.table({"k": range(45_000)} | columns)
+    pq.write_table(table, tmp_path / "in.parquet")
+    skysort(isolated, verb, tmp_path / "in.parquet", tmp_path / "out", "--by=k", "--file-size=1GB", *SMALL)
+    assert list(map(json.loads, skysort(isolated, "cat", tmp_path / "out").stdout.splitlines())) == table.to_pylist()
+
+
 def write_noise(path, rows):
     rng = random.Random(1)
     pq.write_table(pa.table({"k": range(rows), "v": [rng.randbytes(24).hex() for _ in range(rows)]}), path)

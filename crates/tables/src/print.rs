@@ -41,11 +41,11 @@ pub fn printers(
     }
     let of_folders = folder_values(result, schema, file.name());
     let json = Arc::new(Json::new(Lookup::new(result, file, &bounds)?, of_folders)?);
-    let printer = |group| {
+    let printer = |share| {
         let json = Arc::clone(&json);
-        Box::new(move |out: &mut dyn Write| json.print(group, out)) as Printer
+        Box::new(move |out: &mut dyn Write| json.print(share, out)) as Printer
     };
-    Ok(json.lookup.groups().into_iter().map(printer).collect())
+    Ok(json.lookup.shares().into_iter().map(printer).collect())
 }
 
 /// The name and the JSON of each column that the folders of the file called `name` give.

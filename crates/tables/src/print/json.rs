@@ -19,7 +19,7 @@ use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 use serde_json::Value;
 
 use super::values::{Encoders, INT96_ID, INTERVAL_ID, TEXT};
-use crate::parquet::{Lookup, Stretch};
+use crate::parquet::{Lookup, Share, Stretch};
 use crate::{Calendar, Error};
 
 /// A batch has about so many bytes. A dictionary hides the size of its rows, so it has few rows in any case.
@@ -61,9 +61,9 @@ impl Json {
         })
     }
 
-    /// Writes the wanted rows of the row group with this number.
-    pub fn print(&self, group: usize, out: &mut dyn Write) -> Result<(), Error> {
-        let Some(stretch) = self.lookup.stretch(group)? else {
+    /// Writes the wanted rows of `share`.
+    pub fn print(&self, share: Share, out: &mut dyn Write) -> Result<(), Error> {
+        let Some(stretch) = self.lookup.stretch(share)? else {
             return Ok(());
         };
         self.write(stretch, out)

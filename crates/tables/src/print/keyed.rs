@@ -9,7 +9,7 @@ use skysort_core::table::{Compression, FileProfile, Table};
 
 use super::json::Json;
 use super::{CHUNK_BYTES, DECODER_BYTES, Reader};
-use crate::parquet::Lookup;
+use crate::parquet::{Lookup, Share};
 use crate::{Converter, Decoder, Encoder, Error, File, Rows, Source, merge_files};
 
 /// A row's key, and its line of JSON with the end of that line.
@@ -37,14 +37,14 @@ impl TableFile {
         })
     }
 
-    /// The numbers of the row groups that can have a wanted row.
-    pub fn groups(&self) -> Vec<usize> {
-        self.lookup.groups()
+    /// The shares that can have a wanted row, in order.
+    pub fn shares(&self) -> Vec<Share> {
+        self.lookup.shares()
     }
 
-    /// The wanted rows of the row group with this number.
-    pub fn lines(&self, group: usize) -> Result<Vec<KeyedLine>, Error> {
-        match self.lookup.stretch(group)? {
+    /// The wanted rows of `share`.
+    pub fn lines(&self, share: Share) -> Result<Vec<KeyedLine>, Error> {
+        match self.lookup.stretch(share)? {
             Some(rows) => keyed_lines(&self.table, &self.lookup.excerpt(&rows)?, &self.bounds),
             None => Ok(Vec::new()),
         }
@@ -92,8 +92,8 @@ fn keyed_lines(
         Vec::new(),
     )?;
     let mut text = Vec::new();
-    for group in json.lookup.groups() {
-        json.print(group, &mut text)?;
+    for share in json.lookup.shares() {
+        json.print(share, &mut text)?;
     }
     let (text, mut start) = (Bytes::from(text), 0);
     let lines = memchr::memchr_iter(b'\n', &text)

@@ -9,7 +9,7 @@ use futures::executor::block_on;
 use futures::{StreamExt, stream};
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::table::Table;
-use skysort_tables::{KeyedLine, TableFile};
+use skysort_tables::{KeyedLine, Share, TableFile};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -99,9 +99,9 @@ impl Client {
 /// Writes the rows of all the `runs` by their keys. Equal keys keep the order of the runs.
 fn merge(mut runs: Vec<Cursor>, out: &mut impl Write) -> Result<()> {
     let (mut heads, count) = (BinaryHeap::new(), runs.len());
-    let groups_at_once = in_turn::threads().div_ceil(count);
+    let shares_at_once = in_turn::threads().div_ceil(count);
     let mut next = |at: usize| {
-        runs[at].fill(groups_at_once)?;
+        runs[at].fill(shares_at_once)?;
         Result::<_>::Ok(
             runs[at]
                 .lines
@@ -125,9 +125,9 @@ struct Cursor {
     table: Arc<Table>,
     bounds: KeyBounds,
     lines: std::vec::IntoIter<KeyedLine>,
-    /// The row groups that are being read, and the others of the same file.
+    /// The shares that are being read, and the others of the same file.
     begun: VecDeque<JoinHandle<Result<Vec<KeyedLine>, skysort_tables::Error>>>,
-    groups: VecDeque<(Arc<TableFile>, usize)>,
+    shares: VecDeque<(Arc<TableFile>, Share)>,
     files: VecDeque<DataFile>,
 }
 
@@ -139,22 +139,22 @@ impl Cursor {
             bounds: bounds.clone(),
             lines: Default::default(),
             begun: VecDeque::new(),
-            groups: VecDeque::new(),
+            shares: VecDeque::new(),
             files: run.files.iter().cloned().collect(),
         }
     }
 
     /// Reads on until it has a line, or the run has no more.
-    fn fill(&mut self, groups_at_once: usize) -> Result<()> {
+    fn fill(&mut self, shares_at_once: usize) -> Result<()> {
         while self.lines.len() == 0 {
-            while self.begun.len() < groups_at_once
-                && let Some((file, group)) = self.groups.pop_front()
+            while self.begun.len() < shares_at_once
+                && let Some((file, share)) = self.shares.pop_front()
             {
                 self.begun
-                    .push_back(spawn_blocking(move || file.lines(group)));
+                    .push_back(spawn_blocking(move || file.lines(share)));
             }
-            if let Some(group) = self.begun.pop_front() {
-                let lines = block_on(group).map_err(|panic| ErrorKind::Io.error(panic))?;
+            if let Some(share) = self.begun.pop_front() {
+                let lines = block_on(share).map_err(|panic| ErrorKind::Io.error(panic))?;
                 self.lines = lines
                     .map_err(|it| of_printing(it, ErrorKind::Input))?
                     .into_iter();
@@ -179,7 +179,7 @@ impl Cursor {
         let remote = joined(block_on(opened))?;
         let file = TableFile::open(self.table.clone(), Arc::new(remote), self.bounds.clone());
         let file = Arc::new(file.map_err(|it| of_printing(it, ErrorKind::Input))?);
-        self.groups = (file.groups().into_iter().map(|it| (file.clone(), it))).collect();
+        self.shares = (file.shares().into_iter().map(|it| (file.clone(), it))).collect();
         Ok(())
     }
 }

@@ -17,6 +17,8 @@ use crate::store::{READS_AT_ONCE, Rereads, Store, StoreError};
 
 /// How much of a file's end is read in the hope that it holds the page indexes, the checksums and the footer.
 const FIRST_TAIL_BYTES: u64 = 128 << 10;
+/// A file of up to this size is read at once, which is quicker than a second round of requests.
+const SMALL_BYTES: u64 = 1 << 20;
 /// Ranges that are no further apart than this take one request.
 const GAP_BYTES: u64 = 8 << 10;
 /// A file that is checked whole is read in steps of this size.
@@ -115,7 +117,12 @@ async fn read_tail(
     store: &Store,
     file: &DataFile,
 ) -> Result<(Bytes, Result<(usize, Option<BlockChecksums>), Damage>)> {
-    let (size, mut wanted, mut end) = (file.pin.bytes, FIRST_TAIL_BYTES, Vec::new());
+    let (size, mut end) = (file.pin.bytes, Vec::new());
+    let mut wanted = if size <= SMALL_BYTES {
+        size
+    } else {
+        FIRST_TAIL_BYTES
+    };
     let outcome = loop {
         let range = size.saturating_sub(wanted)..size - end.len() as u64;
         let more = store

@@ -23,10 +23,20 @@ pub use self::fetched::Source;
 use self::keys::Keys;
 use super::fault::{Fault, Result, guarded};
 use super::read::footer_bytes;
+use super::write::PAGE_ROWS;
 use crate::Error;
 
 /// Pages that come to no more than this are fetched with those of the keys, which saves a round of requests.
 const EAGER_BYTES: u64 = 1 << 20;
+
+/// The text of about so many values fits in what a thread may print ahead of its turn.
+const SHARE_VALUES: usize = 1_300_000;
+
+/// What one thread prints: a row group, or some pages' worth of rows if it has many columns.
+pub struct Share {
+    group: usize,
+    rows: Range<usize>,
+}
 
 /// A file whose footer has been read, and the keys that are wanted of it.
 pub(crate) struct Lookup {
@@ -63,38 +73,61 @@ impl Lookup {
         Ok(Self { file, footer, keys })
     }
 
-    /// The numbers of the row groups that can have a wanted row.
-    pub fn groups(&self) -> Vec<usize> {
-        let may_hold = |&number: &usize| {
-            let group = self.footer.row_group(number);
-            group.num_rows() > 0 && self.keys.as_ref().is_none_or(|it| it.may_be_in(group))
-        };
-        (0..self.footer.num_row_groups()).filter(may_hold).collect()
+    /// The shares of the row groups that can have a wanted row, in order.
+    pub fn shares(&self) -> Vec<Share> {
+        let may_hold =
+            |group: &RowGroupMetaData| self.keys.as_ref().is_none_or(|it| it.may_be_in(group));
+        let groups = self.footer.row_groups().iter().enumerate();
+        let shares = groups
+            .filter(|it| may_hold(it.1))
+            .flat_map(|(group, stored)| {
+                let (rows, chunks) = (stored.num_rows() as usize, stored.columns());
+                // Each share would fetch the indexes again for a look-up, and all the pages if there is no index.
+                let step = match self.keys.is_none()
+                    && chunks.iter().all(|it| it.offset_index_range().is_some())
+                {
+                    true => (SHARE_VALUES / chunks.len().max(1) / PAGE_ROWS).max(1) * PAGE_ROWS,
+                    false => usize::MAX,
+                };
+                let share = move |start: usize| Share {
+                    group,
+                    rows: start..rows.min(start.saturating_add(step)),
+                };
+                (0..rows).step_by(step).map(share)
+            });
+        shares.collect()
     }
 
-    /// The rows of a row group from its first wanted one to its last, if it has any. If the file is sorted, all of
-    /// them are wanted.
-    pub fn stretch(&self, number: usize) -> std::result::Result<Option<Stretch<'_>>, Error> {
-        self.find(self.footer.row_group(number))
+    /// The rows of `share` from its first wanted one to its last, if it has any. If the file is sorted, all of them are
+    /// wanted.
+    pub fn stretch(&self, share: Share) -> std::result::Result<Option<Stretch<'_>>, Error> {
+        self.find(share)
             .map_err(|fault| fault.of_file(self.file.name()))
     }
 
-    fn find<'a>(&self, group: &'a RowGroupMetaData) -> Result<Option<Stretch<'a>>> {
+    fn find(&self, Share { group, rows }: Share) -> Result<Option<Stretch<'_>>> {
+        let group = self.footer.row_group(group);
+        let (chunks, is_whole) = (group.columns(), rows.len() as i64 == group.num_rows());
         let mut stretch = Stretch {
             group,
-            rows: 0..group.num_rows() as usize,
-            offsets: vec![None; group.num_columns()],
+            rows,
+            offsets: vec![None; chunks.len()],
             pages: Fetched::new(&self.file),
         };
-        if let Some(keys) = &self.keys {
-            let chunks = group.columns();
+        if self.keys.is_some() || !is_whole {
             let of_offsets = chunks.iter().map(|it| it.offset_index_range());
-            let of_bounds = keys.leaves().map(|it| chunks[it].column_index_range());
+            let of_bounds = self
+                .keys
+                .iter()
+                .flat_map(Keys::leaves)
+                .map(|it| chunks[it].column_index_range());
             stretch.pages.add(of_offsets.chain(of_bounds).flatten())?;
             for (offsets, chunk) in stretch.offsets.iter_mut().zip(chunks) {
                 let stored = chunk.offset_index_range().map(|it| stretch.pages.get(it));
                 *offsets = guarded(|| stored.map(|it| decode_offset_index(&it?)).transpose())?;
             }
+        }
+        if let Some(keys) = &self.keys {
             stretch.rows = keys.rows_by_index(&stretch)?;
             if !stretch.rows.is_empty() {
                 let all = stretch.ranges(0..group.num_columns())?;

@@ -48,7 +48,7 @@ const GROUP_ROWS: usize = 120_000;
 const MAX_GROUP_BYTES: usize = 128 << 20;
 
 /// The usual limits of a page, as in parquet-java.
-const PAGE_ROWS: usize = 20_000;
+pub(super) const PAGE_ROWS: usize = 20_000;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 /// Smaller pages would be mostly header and index.
 const MIN_PAGE_BYTES: usize = 1 << 10;
