@@ -48,6 +48,7 @@ Decoding once and writing values straight to the buffer took the processor's tim
 ## Wrong guesses
 
 - **That a row group is a good share for a thread.** 120,000 wide rows make 180 MB of text, and a thread may be only 48 MiB ahead. So the threads waited, and Polars won with 1,260 ms. Wide groups are now divided by pages.
+  That was timed only on a busy machine, for 0.5 GB and three turns each: 1.59 to 2.05 s before, 1.13 to 1.28 after, and 1.39 to 1.93 for Polars.
 - **That fewer bytes from S3 are fewer seconds.** On a fast link with a round trip of 80 ms, a look-up fell only from 1,100 ms to 1,000, and for wide rows it rose from 1,150 to 1,450.
   A file of 1 MB went from 720 to 980, and is now read at once. About 700 ms pass for any look-up, in handshakes and the manifest, and each further connection needs its own handshake.
   The gain is on slow links and in large files: 21 MB take 8 s at 20 Mbit/s.
