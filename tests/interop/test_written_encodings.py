@@ -52,6 +52,6 @@ def test_every_engine_reads_deltas(skysort, isolated, tmp_path, count):
 
 def test_a_table_has_no_deltas_and_no_dictionary_of_a_rising_key(skysort, isolated, tmp_path):
     write_input(tmp_path / "in.parquet", 120_000, {"rising": "i // 5"})
-    skysort(isolated, "append", tmp_path / "in.parquet", tmp_path / "table", "--by=rising", "--workers=2")
+    skysort(isolated, "append", tmp_path / "in.parquet", tmp_path / "table", "--by=rising", "--file-size=1GB")
     (path,) = (tmp_path / "table").rglob("part-*.parquet")
     assert not {DELTAS, DICTIONARY} & set(encodings(path)["rising"])
