@@ -41,7 +41,10 @@ and the freezes only once they had ended. Mending that took them from 94.7 and 9
 The other three (165, 492 and 533) have four to seven workers frozen as the job ends, and none that has woken. `status` gives 99.7% once they have.
 
 **A wrong guess** was that a worker's open connection could settle these. A worker that vanishes leaves its connection open too, and `the_bill_is_true_when_workers_vanish` demands that it be billed as dead.
-Up to the moment of the bill the two histories are the same, so no estimator can pass both. Waiting for the replies would, at up to a minute for each command with a silent worker. That was reasoned, not built.
+Up to the moment of the bill the two histories are the same. Only a figure that is padded for every vanished worker could pass both, and none can once the freezes are over 9.5% of the bill. Waiting for the replies would, at up to a minute for each command with a silent worker. That was reasoned, not built.
+
+So the judge was wrong for such histories. It now judges the sort's figure as that of the twin whose workers vanished, and in every history also asks a later `status` for the whole truth.
+[A second author checked that](checking-the-faster-exchange.md) with planted errors, and tightened it twice. One seed in 600 still misses, at 94.9%.
 
 ## The patience
 

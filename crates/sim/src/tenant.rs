@@ -35,6 +35,8 @@ pub struct Tenant {
     pub bill: Mutex<Usage>,
     /// The GB-seconds of freezes that only their own functions could tell of, and when those woke.
     pub freezes: Mutex<Vec<(f64, Duration)>>,
+    /// The same of the workers that wake, which a driver can estimate once it has seen one do so.
+    pub thaws: Mutex<Vec<(f64, Duration)>>,
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
@@ -104,6 +106,7 @@ impl Tenant {
             objects: Mutex::default(),
             uploads: Mutex::default(),
             freezes: Mutex::default(),
+            thaws: Mutex::default(),
             bill: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),
@@ -228,6 +231,13 @@ impl Tenant {
         let mut frozen = Usage::default();
         frozen.add_time(memory_bytes, length.min(time_left).as_secs_f64());
         self.freezes.lock().push((frozen.gb_seconds, wakes_at));
+    }
+
+    /// Notes a worker's freeze that begins now, and from which it wakes after some `length`.
+    pub fn note_thaw(&self, memory_bytes: u64, length: Duration) {
+        let mut frozen = Usage::default();
+        frozen.add_time(memory_bytes, length.as_secs_f64());
+        (self.thaws.lock()).push((frozen.gb_seconds, self.world.elapsed() + length));
     }
 
     /// Waits until it has no driver in a function, and no event that could start one.

@@ -95,6 +95,7 @@ impl<'a> Play<'a> {
         // A worker that is killed between a late write and its look at the outcome leaves that
         // write for `clean`. So does one whose hedged write lands after it has ended.
         self.tenant.world.settle().await;
+        self.check_later_bill().await;
         if let Err(error) = self.act(&self.command(), Action::Clean).await {
             self.fail(format!("the clean-up failed: {error}"));
         }
@@ -247,8 +248,10 @@ impl<'a> Play<'a> {
             .iter()
             .filter(|(_, wakes_at)| reported.is_estimate && wakes_at > at);
         let untold_gb_seconds = untold.map(|(gb_seconds, _)| gb_seconds).sum();
+        let mut foreseeable = *self.tenant.bill.lock();
+        foreseeable.gb_seconds -= self.unforeseeable_gb_seconds(reported, *at);
         let check = |what, untold: f64, figure: fn(&Usage) -> f64| {
-            let (said, used) = (figure(&reported.usage), figure(&self.tenant.bill.lock()));
+            let (said, used) = (figure(&reported.usage), figure(&foreseeable));
             if said < (1.0 - BILL_TOLERANCE) * (used - untold)
                 || said > (1.0 + BILL_TOLERANCE) * used
             {
@@ -262,6 +265,26 @@ impl<'a> Play<'a> {
         check("writes and listings", 0.0, |usage| {
             (usage.requests.put + usage.requests.list) as f64
         });
+    }
+
+    /// The freezes of workers, if none had ended `at` the time of an estimated `bill`. Up to then the history is
+    /// the same as one whose workers have vanished, so those freezes are asked of a later `status` instead.
+    fn unforeseeable_gb_seconds(&self, bill: &Bill, at: Duration) -> f64 {
+        let thaws = self.tenant.thaws.lock();
+        match bill.is_estimate && thaws.iter().all(|(_, wakes_at)| *wakes_at > at) {
+            true => thaws.iter().map(|(gb_seconds, _)| gb_seconds).sum(),
+            false => 0.0,
+        }
+    }
+
+    /// Once every function has ended, `status` must be true, with the freezes that the sort could not foresee.
+    async fn check_later_bill(&self) {
+        if self.script.judges_bill && self.reported.get().is_some() {
+            match self.command().status().await {
+                Ok((_, status)) => self.check_bill(&(status.bill, self.tenant.world.elapsed())),
+                Err(error) => self.fail(format!("the status failed: {error}")),
+            }
+        }
     }
 
     fn may_fail_for_good(&self) -> bool {
