@@ -172,7 +172,7 @@ pub fn input_passes(plan: &Plan, input_bytes: u64, form: &Form) -> Vec<String> {
 /// What each pass of `plan` does to `bytes` of records.
 pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
     let made = |count: u32, noun| {
-        let each = human::bytes((bytes - plan.ready.bytes()) / u64::from(count.max(1)));
+        let each = human::bytes(bytes.saturating_sub(plan.ready.bytes()) / u64::from(count.max(1)));
         format!("{} of {each}", human::count(count, noun))
     };
     let mut runs = plan.runs;

@@ -23,7 +23,7 @@ pub const MOST_PIECES: u32 = 10_000;
 /// A file with more pieces is not streamed, since a fault would cost too many.
 pub const MOST_STREAMED_PIECES: u32 = 16;
 /// How much of a piece's first key a manifest has.
-const KEY_BYTES: usize = 48;
+pub(crate) const KEY_BYTES: usize = 48;
 /// S3 keeps 2 KB of metadata with an object, and a label has a little more than its summary.
 const MOST_SUMMARY_CHARACTERS: usize = 1900;
 

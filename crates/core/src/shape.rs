@@ -107,10 +107,17 @@ impl Shape {
         } else {
             Contour::EVEN
         };
-        let splits = self.input.splits_within(weights, layout, runs, contour);
+        let is_by_files = matches!(layout, Layout::Rows { rows } if rows.whole_files);
+        let files = self.input.files().saturating_sub(plan.ready.files());
+        let most = if is_by_files && !plan.ready.runs.is_empty() {
+            files.min(runs.into()) as u32
+        } else {
+            runs
+        };
+        let splits = self.input.splits_within(weights, layout, most, contour);
         let count = splits.count();
         let mut batch_size = plan.merges.first().map_or(1, |merge| merge.fan_in);
-        if matches!(layout, Layout::Rows { rows } if rows.whole_files) {
+        if is_by_files {
             // A split can be many runs, and a batch should have as many as one merge takes.
             let splits = (u64::from(batch_size) * u64::from(count)).div_ceil(runs.into());
             batch_size = splits.max(1) as u32;
@@ -231,7 +238,7 @@ impl Shape {
         let merges = self.plan.merges.iter().zip(1..).map(|(merge, pass)| {
             let (bytes, opens) = match pass == self.plan.merges.len() {
                 true => (bytes, merge.fan_in + ready.runs.len() as u32),
-                false => (bytes - ready.bytes(), merge.fan_in),
+                false => (bytes.saturating_sub(ready.bytes()), merge.fan_in),
             };
             PassOutlook {
                 bytes,
@@ -468,8 +475,11 @@ impl Shape {
             false => Ready::default(),
         };
         let runs = ready.runs.len() as u32;
-        let index_bytes =
-            Index::size_hint(&self.layout, group.bytes - ready.bytes(), group.block_bytes);
+        let index_bytes = Index::size_hint(
+            &self.layout,
+            group.bytes - ready.merged_bytes(&self.layout),
+            group.block_bytes,
+        );
         // Every shard reads the indexes of runs whole, or the digests of merged groups.
         let common_bytes = u64::from(group.shards())
             * (u64::from(group.sources.count()) * group.source_index_bytes + pin_bytes(&ready));

@@ -73,8 +73,8 @@ pub fn stretches(files: &[InputFile], number: u32) -> impl Iterator<Item = Stret
 }
 
 /// The cut for each of the ascending `ranks`, among `sources` that are in the order of equal keys. In each source, its
-/// straddle holds the place of the rank, and the record of that rank too.
-pub fn place(sources: &[Known<'_>], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
+/// straddle holds the place of the rank, and the records that start up to `beyond` it.
+pub fn place(sources: &[Known<'_>], ranks: impl Iterator<Item = u64>, beyond: u64) -> Vec<Cut> {
     let sweep = || Sweep::new(sources.iter().map(|it| it.track()));
     let (mut before, mut after) = (sweep(), sweep());
     let fingerprint = |source: &Known<'_>| match source {
@@ -83,7 +83,7 @@ pub fn place(sources: &[Known<'_>], ranks: impl Iterator<Item = u64>) -> Vec<Cut
     };
     let cut = |rank| {
         before.advance_while(|_, most| most <= rank);
-        after.advance_while(|least, _| least <= rank);
+        after.advance_while(|least, _| least <= rank + beyond);
         let ends = before.tracks.iter().zip(&after.tracks);
         let own = (ends.clone().zip(sources)).filter(|(_, it)| matches!(it, Known::Own(_)));
         Cut {
@@ -314,7 +314,7 @@ mod tests {
         merged.sort_unstable();
         let sources = Vec::from_iter(runs.iter().map(|it| Known::Ready(&it.1)));
         let counts = Vec::from_iter((0..=100).map(|step| merged.len() * step / 100));
-        let cuts = place(&sources, counts.iter().map(|&it| 8 * it as u64));
+        let cuts = place(&sources, counts.iter().map(|&it| 8 * it as u64), 0);
         let mut sum = 0;
         for (&count, cut) in counts.iter().zip(cuts) {
             let offset = |run: usize, place: Place| -> u64 {

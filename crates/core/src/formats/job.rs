@@ -206,7 +206,11 @@ impl Job {
             && plan.memory_bytes >= Budget::MIN_MEMORY_BYTES
             && plan.passes() <= MAX_PASSES.into()
             && u64::from(plan.runs) <= weight.max(1)
-            && plan.ready.fits(files.count(), self.bytes(), weight)
+            && plan.ready.fits(
+                files.count(),
+                self.form.layout().decoded_bytes(self.bytes()),
+                weight,
+            )
             && (plan.ready.runs.is_empty() || !plan.merges.is_empty())
             && plan.merges.iter().all(sized)
             && plan

@@ -10,6 +10,7 @@ use crate::form::Form;
 use crate::formats::manifest::{File, Manifest};
 use crate::names::{JobId, Series};
 use crate::records::Layout;
+use crate::table::Format;
 
 /// One input file, pinned to the version that the job began with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,8 +82,23 @@ impl InputFile {
         if own.is_fixed() && layout.is_fixed() {
             self.expand(manifest, listed);
         }
-        if own.is_fixed() && own == *layout && !is_renamed {
+        let is_text = manifest
+            .form
+            .table()
+            .is_some_and(|it| it.output != Format::Parquet);
+        if (own.is_fixed() && own == *layout || is_text && !layout.is_fixed()) && !is_renamed {
             self.marks = Mark::all(manifest, listed);
+        }
+    }
+
+    /// Makes a file of a ready run of rows stand for so many records of the usual size, as a merger counts them.
+    pub fn weigh_rows(&mut self, layout: &Layout) {
+        if !layout.is_fixed() {
+            for mark in &mut self.marks {
+                mark.record_offset *= layout.record_size() as u64;
+            }
+            self.zstd_bytes = Some(self.bytes);
+            self.bytes = self.marks.last().map_or(0, |it| it.record_offset);
         }
     }
 

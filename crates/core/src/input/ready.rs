@@ -11,25 +11,29 @@ use serde::{Deserialize, Serialize};
 
 use super::file::split_name;
 use super::sequence::weight;
-use super::{InputFile, Roster, StorageClass, job_of_part};
-use crate::formats::manifest::{File, Manifest};
+use super::{InputFile, Results, Roster, Sample, StorageClass, job_of_part};
+use crate::formats::manifest::{File, KEY_BYTES, Manifest};
 use crate::names::split_partition;
+use crate::pieces;
 use crate::records::{Layout, Totals};
+use crate::table::{Edits, Format, KeyType, Table};
 
 /// A survey reports no more results than this, so that its reply stays small. The others are sorted.
 const MOST_FOUND: usize = 2000;
 /// What zstd holds to expand a file of a result: its window, and three of its blocks.
 const ZSTD_BYTES: u64 = 1 << 20;
+/// What a decoder of text holds besides: its window on the text, and a few long rows.
+const TEXT_BYTES: u64 = 4 << 20;
 /// Handing a larger block to the thread that merges gains nothing.
 const MOST_BLOCK_BYTES: u64 = 256 << 10;
 
 /// A place in a file of a ready run whose key is known, and from which the file can be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// The key of the record that starts there. At the end of the run it is the last record's.
+    /// The key of the record that starts there. At the end of a file it is the last record's.
     #[serde(with = "hex")]
     pub key: Vec<u8>,
-    /// The size of the records before it in the file.
+    /// The size of the records before it in the file, or the number of rows.
     pub record_offset: u64,
     /// Where it lies among the file's stored bytes.
     pub offset: u64,
@@ -44,12 +48,12 @@ pub struct ReadyRun {
     pub files: Range<u64>,
     /// Where they lie in the [weight](super::Input::weight) of the input.
     pub weights: Range<u64>,
-    /// The size of their records.
+    /// The size of their records. Of rows it is an estimate, from the sample's expansion.
     pub bytes: u64,
-    /// Their size in the store, if they are in zstd.
+    /// Their size in the store, unless they are plain fixed-width records.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub zstd_bytes: Option<u64>,
-    /// How many [`Mark`]s they have.
+    pub encoded_bytes: Option<u64>,
+    /// How many [`Mark`]s they have that records start at.
     pub marks: u64,
     /// What their manifest says that they add up to.
     pub totals: Totals,
@@ -59,10 +63,18 @@ pub struct ReadyRun {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Unready {
-    /// It is a table, or the job's records are rows.
-    Rows,
-    /// Its key has another place or size.
+    /// It is Parquet or has partitions, or the job's result does.
+    Unsupported,
+    /// The job reads or writes its records otherwise than they are stored.
+    OtherForm,
+    /// It has other keys, or their types differ.
     OtherKey,
+    /// It has an earlier [version](Table::ORDER_VERSION) of the order.
+    OldOrder,
+    /// A key is only guessed to be text, and all its values must bear that out.
+    GuessedKey,
+    /// Its manifest has only the start of some key.
+    LongKeys,
     /// The input lacks some of its files, or has them apart or in another order.
     Incomplete,
     /// Reading it costs a retrieval fee, and mergers read some bytes twice.
@@ -77,7 +89,7 @@ pub struct FoundResult {
     /// Its files.
     pub run: ReadyRun,
     obstacle: Option<Unready>,
-    /// The size of the records that its manifest lists.
+    /// The size that its manifest lists, as its files are pinned.
     listed_bytes: u64,
     /// The name of its first file, and of its last.
     names: [String; 2],
@@ -105,24 +117,31 @@ pub struct Ready {
 }
 
 impl Mark {
-    /// The marks of the `listed` file of a `manifest` of fixed-width records.
+    /// The marks of the `listed` file of a `manifest`. It has none if its keys may be cut short there.
     pub(super) fn all(manifest: &Manifest, listed: &File) -> Box<[Self]> {
         let mark = |key: &[u8], record_offset, offset| Self {
             key: key.to_vec(),
             record_offset,
             offset,
         };
+        let is_text = manifest.form.table().is_some();
+        if is_text && listed.first_key.len().max(listed.last_key.len()) >= KEY_BYTES {
+            return Box::default();
+        }
         let mut marks = vec![mark(&listed.first_key, 0, 0)];
-        let (unit, mut offset) = (manifest.form.layout().unit(), 0);
+        let (unit, mut records, mut offset) = (manifest.form.layout().unit(), 0, 0);
         for (before, piece) in listed.pieces.iter().zip(listed.pieces.iter().skip(1)) {
-            offset += before.bytes;
+            (records, offset) = (records + before.records, offset + before.bytes);
             // A manifest may have only the start of a piece's key.
-            if manifest.form.is_plain() && piece.first_key.len() == listed.first_key.len() {
-                marks.push(mark(&piece.first_key, offset, offset));
+            if piece.first_key.len() < pieces::KEY_BYTES
+                || !is_text && piece.first_key.len() == listed.first_key.len()
+            {
+                marks.push(mark(&piece.first_key, records * unit, offset));
             }
         }
         // Without this mark, the last file could hold any later key, and every later merger would read it.
-        if manifest.files.last() == Some(listed) {
+        // In a file of text it also gives the number of rows.
+        if is_text || manifest.files.last() == Some(listed) {
             marks.push(mark(&listed.last_key, listed.records * unit, listed.bytes));
         }
         marks.into()
@@ -132,8 +151,7 @@ impl Mark {
 impl FoundResult {
     /// Why it cannot be merged, if it cannot.
     pub fn obstacle(&self) -> Option<Unready> {
-        let is_whole = self.run.bytes == self.listed_bytes;
-        (self.obstacle).or((!is_whole).then_some(Unready::Incomplete))
+        self.obstacle
     }
 
     /// The one `file`, which is the part at `url` of the result that has `manifest`.
@@ -146,10 +164,14 @@ impl FoundResult {
                 .filter(|it| split_partition(&url[it.len()..]).1 == name)
                 .unwrap_or(folder);
         }
-        let own = manifest.form.layout();
+        let (own, stored_bytes) = (
+            manifest.form.layout(),
+            file.zstd_bytes.unwrap_or(file.bytes),
+        );
         let obstacles = [
-            (!own.is_fixed() || !layout.is_fixed(), Unready::Rows),
-            (own != *layout, Unready::OtherKey),
+            (own.is_fixed() != layout.is_fixed(), Unready::OtherForm),
+            (own.is_fixed() && own != *layout, Unready::OtherKey),
+            (file.marks.is_empty() && !own.is_fixed(), Unready::LongKeys),
             (file.marks.is_empty(), Unready::Incomplete),
             (file.class != StorageClass::Standard, Unready::Fee),
         ];
@@ -159,12 +181,15 @@ impl FoundResult {
                 files: 0..1,
                 weights: 0..weight(file),
                 bytes: file.bytes,
-                zstd_bytes: file.zstd_bytes,
-                marks: file.marks.len() as u64,
+                encoded_bytes: file.zstd_bytes.or((!own.is_fixed()).then_some(file.bytes)),
+                marks: (file.marks.iter().filter(|it| it.offset < stored_bytes)).count() as u64,
                 totals: manifest.totals(),
             },
             obstacle: obstacles.into_iter().find(|it| it.0).map(|it| it.1),
-            listed_bytes: manifest.records.saturating_mul(own.unit()),
+            listed_bytes: match own.is_fixed() {
+                true => manifest.records.saturating_mul(own.unit()),
+                false => manifest.bytes,
+            },
             names: [name.to_owned(), name.to_owned()],
         }
     }
@@ -195,6 +220,22 @@ impl FoundResults {
         found
     }
 
+    /// Those of a whole input, judged by its `sample` and by the `manifests` of its results.
+    #[must_use]
+    pub fn judged(mut self, manifests: &Results, sample: &Sample) -> Self {
+        for result in &mut self.results {
+            let manifest = manifests.of(&InputFile::new(&result.names[0], 0, ""));
+            let old = manifest.and_then(|it| it.form.table());
+            let of_rows = (sample.table.as_ref().zip(old))
+                .and_then(|(new, old)| obstacle_of_rows(new, old, &result.run.folder));
+            let is_whole = result.run.bytes == result.listed_bytes;
+            result.obstacle =
+                (of_rows.or(result.obstacle)).or((!is_whole).then_some(Unready::Incomplete));
+            result.run.bytes = sample.layout.decoded_bytes(result.run.bytes);
+        }
+        self
+    }
+
     /// Takes in those of the `next` stretch.
     pub fn append(&mut self, next: Self) {
         let shifted = |range: &Range<u64>, by: u64| range.start + by..range.end + by;
@@ -205,7 +246,10 @@ impl FoundResults {
                 let (run, more) = (&mut last.run, result.run);
                 (run.files.end, run.weights.end) = (more.files.end, more.weights.end);
                 (run.bytes, run.marks) = (run.bytes + more.bytes, run.marks + more.marks);
-                run.zstd_bytes = run.zstd_bytes.zip(more.zstd_bytes).map(|(a, b)| a + b);
+                run.encoded_bytes = run
+                    .encoded_bytes
+                    .zip(more.encoded_bytes)
+                    .map(|(a, b)| a + b);
                 last.obstacle = last.obstacle.or(result.obstacle);
                 [_, last.names[1]] = result.names;
             } else if self.results.len() < MOST_FOUND {
@@ -217,6 +261,43 @@ impl FoundResults {
     }
 }
 
+/// Why a job that sorts the table `new` would not just pass on the rows of the result of `old` in `folder`, in their order.
+fn obstacle_of_rows(new: &Table, old: &Table, folder: &str) -> Option<Unready> {
+    let is_plain_text = |it: &Table| it.output != Format::Parquet && it.partitions.is_empty();
+    let has_header = new.dialect.as_ref().is_some_and(|it| it.header.is_some());
+    let kept = Edits {
+        nulls: old.edits.nulls.clone(),
+        sets_aside: new.edits.sets_aside,
+        allows_cut_files: new.edits.allows_cut_files,
+        ..Edits::default()
+    };
+    let keeps_rows = (new.format, new.output, &new.dialect) == (old.output, old.output, &old.dialect)
+        && *new.edits == kept
+        && !new.has_parquet
+        && new.input_dialect.is_none()
+        // Under a header that names them, the old rows have the folders' columns already, unless they lie in such a folder.
+        && (has_header && !folder.contains('=') || new.folders.is_empty() && old.folders.is_empty())
+        && new.parts.is_empty()
+        && new.schema.unseen.is_empty();
+    let is_guessed =
+        (new.keys.iter()).any(|it| it.key_type == KeyType::Text && new.is_guessed(&it.name));
+    let obstacles = [
+        (
+            !is_plain_text(new) || !is_plain_text(old),
+            Unready::Unsupported,
+        ),
+        (
+            new.keys != old.keys
+                || (new.keys.iter()).any(|it| new.path(&it.name) != old.path(&it.name)),
+            Unready::OtherKey,
+        ),
+        (new.order_version != old.order_version, Unready::OldOrder),
+        (!keeps_rows, Unready::OtherForm),
+        (is_guessed, Unready::GuessedKey),
+    ];
+    obstacles.into_iter().find(|it| it.0).map(|it| it.1)
+}
+
 impl Ready {
     /// Whether no INPUT is a result.
     pub fn is_empty(&self) -> bool {
@@ -226,6 +307,13 @@ impl Ready {
     /// The size of the runs' records.
     pub fn bytes(&self) -> u64 {
         self.runs.iter().map(|it| it.bytes).sum()
+    }
+
+    /// What they count for in a merge of records of `layout`.
+    pub fn merged_bytes(&self, layout: &Layout) -> u64 {
+        self.totals()
+            .records
+            .saturating_mul(layout.record_size() as u64)
     }
 
     /// How many files the runs have.
@@ -255,6 +343,8 @@ impl Ready {
             let bounds = self.runs.iter().map(of).flat_map(|it| [it.start, it.end]);
             bounds.chain([end]).is_sorted()
         };
+        // The size of each run of rows has been rounded up.
+        let bytes = bytes.saturating_add(self.runs.len() as u64);
         are_within(|it| &it.files, files)
             && are_within(|it| &it.weights, weight)
             && (self.runs.iter())
@@ -268,13 +358,14 @@ impl Ready {
         layout.fit(share.min(MOST_BLOCK_BYTES))
     }
 
-    /// How much of its memory that takes: two blocks for each run, and what expands those in zstd.
+    /// How much of its memory that takes: two blocks for each run, and what expands or decodes it.
     pub fn reserved_bytes(&self, layout: &Layout, memory_bytes: u64) -> u64 {
         let block_bytes = self.block_bytes(layout, memory_bytes);
         let of_run = |run: &ReadyRun| {
-            2 * block_bytes + run.zstd_bytes.map_or(0, |_| ZSTD_BYTES + block_bytes)
+            2 * block_bytes + run.encoded_bytes.map_or(0, |_| ZSTD_BYTES + block_bytes)
         };
-        self.runs.iter().map(of_run).sum()
+        let text_bytes = u64::from(!layout.is_fixed()) * (TEXT_BYTES + 2 * block_bytes);
+        self.runs.iter().map(|run| of_run(run) + text_bytes).sum()
     }
 
     /// About how many bytes of records a merger reads before its first cell, in a merge of so many `bytes`.
@@ -282,8 +373,8 @@ impl Ready {
     /// All that it knows of a run is a key at each mark, so it must start about that far back in each. Probes
     /// shorten that in plain runs, and in a lone plain run it can count its way to the place.
     pub fn lead_bytes(&self, bytes: u64) -> u64 {
-        let spacing = |run: &ReadyRun| run.bytes as f64 / run.marks.saturating_sub(1).max(1) as f64;
-        let unseen_share = |run: &ReadyRun| match (run.zstd_bytes, self.runs.len()) {
+        let spacing = |run: &ReadyRun| run.bytes as f64 / run.marks.max(1) as f64;
+        let unseen_share = |run: &ReadyRun| match (run.encoded_bytes, self.runs.len()) {
             (None, 1) => 0.0,
             (Some(_), 1) => 0.5,
             (None, _) => crate::cuts::PROBED_SHARE.powi(self.probes.into()),
@@ -299,8 +390,14 @@ impl Ready {
 impl fmt::Display for Unready {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Rows => "only results of fixed-width records are merged",
+            Self::Unsupported => "Parquet and partitions are not merged in one pass",
+            Self::OtherForm => "this sort changes its rows, its columns or its format",
             Self::OtherKey => "it was sorted by another key",
+            Self::OldOrder => "an earlier release made it, whose order may differ",
+            Self::GuessedKey => {
+                "a key is only guessed to be text; to merge it, write NAME:text in --by"
+            }
+            Self::LongKeys => "its keys are longer than its manifest keeps",
             Self::Incomplete => "the input does not have all its files together and in order",
             Self::Fee => "its storage class has a retrieval fee",
             Self::Quicker => "that is quicker than merging it, with these workers and options",

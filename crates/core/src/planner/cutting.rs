@@ -47,7 +47,7 @@ impl<'a> Cutting<'a> {
             layout: problem.layout,
             merge: plan.merges[pass - 1],
             groups,
-            group_bytes: (problem.bytes - plan.ready.bytes()) / u64::from(groups),
+            group_bytes: problem.without(&plan.ready).bytes / u64::from(groups),
             ready_bytes: is_last * plan.ready.bytes(),
             pin_bytes: is_last * super::pin_bytes(&plan.ready),
             source_cell_bytes: plan.merges[..pass - 1].last().map(|it| it.cell_bytes),

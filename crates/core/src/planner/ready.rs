@@ -13,16 +13,28 @@ use crate::records::Ties;
 
 /// The processor seconds that a merge with ready runs takes more for a GB, to check their order and to count.
 pub const COUNT_S: f64 = 0.15;
+/// A result is sorted again only if that is this much better, which is more than the error of a forecast.
+const MERGING_BONUS: f64 = 0.1;
 /// How many results a plan names that it sorts again.
 const MOST_OTHERS: usize = 20;
 
 impl Problem {
     /// What is left to sort beside the `ready` runs.
     pub(super) fn without(&self, ready: &Ready) -> Self {
-        let weight = |run: &ReadyRun| run.weights.end - run.weights.start;
+        if ready.runs.is_empty() {
+            return *self;
+        }
+        let gaps = ready.gaps(self.input_weight);
+        let input_weight: u64 = gaps.map(|(_, it)| it.end - it.start).sum();
+        // The size of rows is only an estimate, which must not make some of none, or none of some.
+        let bytes = (self.bytes.saturating_sub(ready.bytes()).max(1)) * input_weight.min(1);
         Self {
-            bytes: self.bytes - ready.bytes(),
-            weight: self.weight - ready.runs.iter().map(weight).sum::<u64>(),
+            bytes,
+            weight: match self.layout.is_fixed() {
+                true => input_weight,
+                false => bytes.max(input_weight),
+            },
+            input_weight,
             files: self.files - ready.files(),
             ..*self
         }
@@ -30,14 +42,18 @@ impl Problem {
 
     /// How the sources of the last merge cross a link on average, if those beside the `ready` runs are stored as `own`.
     pub(super) fn blend(&self, own: Encoding, ready: &Ready) -> Encoding {
-        let own_bytes = (self.bytes - ready.bytes()) as f64;
+        let own_bytes = self.without(ready).bytes as f64;
         let mut stored_bytes = own_bytes / own.ratio;
         let mut work = own_bytes * (own.decode_s + own.packing_s(Encoding::PLAIN));
+        let decode_s = match self.layout.is_fixed() {
+            true => blocks_s(Codec::Zstd).1,
+            false => self.input.decode_s,
+        };
         for run in &ready.runs {
-            stored_bytes += run.zstd_bytes.unwrap_or(run.bytes) as f64;
+            stored_bytes += run.encoded_bytes.unwrap_or(run.bytes) as f64;
             work += run
-                .zstd_bytes
-                .map_or(0.0, |_| run.bytes as f64 * blocks_s(Codec::Zstd).1);
+                .encoded_bytes
+                .map_or(0.0, |_| run.bytes as f64 * decode_s);
         }
         Encoding {
             ratio: self.bytes as f64 / stored_bytes,
@@ -63,7 +79,9 @@ pub(super) fn best(problem: &Problem, platform: &Platform, found: &FoundResults)
         }));
         runs.sort_by_key(|run| run.files.start);
         let plan = search::best_with(problem, platform, &runs)?;
-        Some((search::rank(problem, platform, &plan), plan))
+        let merged_share = plan.ready.bytes() as f64 / problem.bytes.max(1) as f64;
+        let rank = search::rank(problem, platform, &plan) * (1.0 - MERGING_BONUS * merged_share);
+        Some((rank, plan))
     });
     let mut plan = plans.min_by(|a, b| a.0.total_cmp(&b.0))?.1;
     let Ready { runs, others, .. } = &mut plan.ready;
@@ -98,7 +116,7 @@ pub(super) fn plan(
     };
     let rest = problem.without(&ready);
     // No run and no group may span the place of a ready run, and runs of several batches take a middle pass.
-    let gaps = ready.gaps(problem.weight).count() as u32;
+    let gaps = ready.gaps(problem.input_weight).count() as u32;
     if choice.has_backups || gaps == 0 && choice.passes > 2 || gaps > 1 && choice.passes == 2 {
         return None;
     }

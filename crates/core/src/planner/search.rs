@@ -121,7 +121,7 @@ fn best_that(
         joins,
         worker_counts: worker_counts(problem, platform),
     };
-    let sorts = problem.bytes > ready.iter().map(|it| it.bytes).sum();
+    let sorts = problem.files > ready.iter().map(|it| it.files.end - it.files.start).sum();
     let idle_passes = u8::from(!sorts && !ready.is_empty());
     let allows =
         |passes: &u8| (problem.passes).is_none_or(|forced| forced == *passes - idle_passes);

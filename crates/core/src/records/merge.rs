@@ -132,6 +132,11 @@ where
         Ok(merger)
     }
 
+    /// The number of the source that has the next record, unless all have run out.
+    pub fn next_source(&self) -> Option<usize> {
+        (self.tree[0] != SPENT).then_some(self.tree[0] as u32 as usize)
+    }
+
     /// Copies the next records that come before `until` into `out`, and returns how many bytes that
     /// was. It stops only there, at the end, or at a record that does not fit. It may write over the rest of `out`.
     pub fn fill(&mut self, out: &mut [u8], until: Option<Point>) -> Result<usize, E> {

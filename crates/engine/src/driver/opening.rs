@@ -284,7 +284,8 @@ impl Client {
             _ => {
                 // What one pass reads is deleted only once the next has written it all.
                 let bytes = job.form.layout().decoded_bytes(job.bytes());
-                let held_bytes = bytes * job.plan.passes().min(2) as u64 - job.plan.ready.bytes();
+                let held_bytes = (bytes * job.plan.passes().min(2) as u64)
+                    .saturating_sub(job.plan.ready.bytes());
                 check_disk(&request.output, held_bytes)?;
                 // This write is billed too, and so are the listings that check the claim.
                 let requests = &mut job.first_usage.insert(ledger.recorder.usage()).requests;

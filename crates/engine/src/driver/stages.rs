@@ -100,7 +100,8 @@ impl<'a> Stages<'a> {
     fn account(&self) -> (u64, Sifted) {
         let splits = (0..self.shape.split_count()).filter_map(|split| self.facts_of(split));
         (
-            splits.clone().map(|it| it.totals.records).sum(),
+            self.job.plan.ready.totals().records
+                + splits.clone().map(|it| it.totals.records).sum::<u64>(),
             splits.map(|it| it.sifted).sum(),
         )
     }

@@ -48,8 +48,8 @@ pub(super) async fn run(
         let (windows, mut intake) = if let Sources::Runs { .. } = group.sources {
             runs(invocation, group, group.totals.without(ready_totals)).await?
         } else {
-            // The straddles of a rank hold its record too.
-            let last = rank(numbers.end - 1) + u64::from(group.has_ready_runs());
+            let last =
+                rank(numbers.end - 1) + u64::from(group.has_ready_runs()) * (1 + beyond(group));
             groups(
                 invocation,
                 group,
@@ -79,6 +79,11 @@ pub(super) async fn run(
     Ok(())
 }
 
+/// How far past a rank of `group` the next record can start. No record counts for more than a block.
+fn beyond(group: &Group) -> u64 {
+    group.block_bytes
+}
+
 /// The cuts of `group` at these `ranks`, from the `windows` on its own sources and the files of its `ready` runs.
 fn place_ranked(
     group: &Group,
@@ -88,7 +93,7 @@ fn place_ranked(
 ) -> Vec<Cut> {
     let ready = ready.runs.iter().map(|(_, files)| Known::Ready(files));
     let known = Vec::from_iter(windows.iter().map(Known::Own).chain(ready));
-    let mut cuts = cuts::place_ranked(&group.in_input_order(known), ranks);
+    let mut cuts = cuts::place_ranked(&group.in_input_order(known), ranks, beyond(group));
     for cut in &mut cuts {
         cut.straddles = group.by_number(std::mem::take(&mut cut.straddles));
         cut.fingerprints = group.by_number(std::mem::take(&mut cut.fingerprints));

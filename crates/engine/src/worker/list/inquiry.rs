@@ -206,6 +206,7 @@ impl Inquiry {
         let (layout, table) = (&self.task.layout, self.task.table.as_ref());
         let sample = sample::examine(&origin, &roster, layout, table, waivers).await?;
         let difference = self.difference.flatten();
+        let results = results.judged(&roster.results, &sample);
         Ok(Survey {
             largest: roster.largest().cloned(),
             folder: roster.folder,

@@ -190,7 +190,8 @@ impl Examined {
         keep: bool,
     ) -> Result<Survey, StoreError> {
         let largest = self.roster.largest().cloned();
-        let results = FoundResults::among(&self.roster, &self.sample.layout);
+        let results = FoundResults::among(&self.roster, &self.sample.layout)
+            .judged(&self.roster.results, &self.sample);
         let Roster {
             folder,
             files: found,

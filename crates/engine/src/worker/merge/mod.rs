@@ -3,8 +3,10 @@
 //! The streams stay open from one cell to the next, so a span costs one request for each source,
 //! however long it is. On a very slow link it can cost [two](legs).
 
+mod counted;
 mod legs;
 mod old_files;
+mod old_rows;
 mod pins;
 mod ready;
 mod source;
@@ -13,11 +15,12 @@ mod stream;
 
 use std::sync::Arc;
 
+use counted::Counted;
 use futures::future::OptionFuture;
 pub use old_files::OldFile;
 pub use pins::pins_of_job;
+use ready::Reading;
 pub use ready::is_checked;
-use ready::{Counted, Reading};
 use skysort_core::budget::Budget;
 use skysort_core::formats::compression::{Expander, Unpacking};
 use skysort_core::records::{Merger, Packed};
@@ -117,20 +120,17 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
         streams.push(blocks);
     }
 
-    let lead_bytes = reading.as_ref().map(|it| it.lead_bytes);
-    if let Some(reading) = reading {
-        streams.extend(reading.start(invocation, &sources, &mut downloads));
-    }
-    let streams = group.in_input_order(streams);
-    let ranks =
-        Vec::from_iter((cells.start..=last_cut).map(|cell| group.exact_rank(&layout, cell)));
+    let ready = reading.map(|it| {
+        let lead_bytes = it.lead_bytes;
+        let runs = it.start(invocation, &sources, &mut downloads);
+        (group.clone(), runs, lead_bytes)
+    });
 
     let mut points = Vec::from_iter(cuts.iter().map(|cut| cut.point));
     let Group {
         target,
         pieces,
         longest_bytes,
-        bytes,
         ..
     } = *group;
     let mut writer = (target.blocks).map(|blocks| BlockWriter::new(layout, blocks, pool.clone()));
@@ -139,9 +139,11 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
     let mut unpacker = packer.map(|packer| Unpacker::new(packer, &pool, &outbox));
     compute(move || {
-        let streams: Vec<Box<dyn Iterator<Item = _>>> = match lead_bytes {
-            Some(lead_bytes) => {
-                let counted = Counted::new(layout, streams, lead_bytes, ranks, bytes)?;
+        let streams: Vec<Box<dyn Iterator<Item = _>>> = match ready {
+            Some((group, runs, lead_bytes)) => {
+                let sources = streams.into_iter().map(ready::shared).chain(runs).collect();
+                let counted =
+                    Counted::new(layout, &group, cells.start..=last_cut, sources, lead_bytes)?;
                 points = counted.points();
                 vec![Box::new(counted)]
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use skysort_core::budget::should_open_next;
 use skysort_core::input::{InputFile, Prover};
-use skysort_core::records::{Block, Place};
+use skysort_core::records::{Block, Layout, Place};
 use skysort_core::task::Stop;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ use zstd::stream::raw::{Decoder, Operation};
 use super::source::{Blocks, Message, Sources};
 use super::stream::Stream;
 use crate::store::{Location, Reader, Rereads, Store, StoreError, Stores};
-use crate::worker::pool::{Page, Pool};
+use crate::worker::pool::Pool;
 use crate::worker::stop::input_stop;
 
 /// A file of a ready run, and the store that has it.
@@ -33,11 +33,12 @@ pub struct OldFile {
 }
 
 /// Some whole records of an [`OldFile`].
+#[derive(Clone)]
 pub(super) struct Excerpt {
     pub file: OldFile,
     /// Where they are stored.
     pub bytes: Range<u64>,
-    /// Their size.
+    /// Their size. A row counts as [one of the usual size](Layout::record_size).
     pub record_bytes: u64,
 }
 
@@ -59,7 +60,12 @@ struct Download {
     /// When the first stream was opened.
     opened: Option<Instant>,
     read_bytes: u64,
-    /// The key of the last record that has been sent.
+    order: Order,
+}
+
+/// Checks that the keys of a run never fall.
+pub(super) struct Order {
+    layout: Layout,
     last_key: Vec<u8>,
 }
 
@@ -102,8 +108,12 @@ impl OldFile {
         (self.store.open(&self.name, range, Some(&self.pin.etag))).await
     }
 
-    fn damaged(&self, symptom: &str) -> StoreError {
-        StoreError::Damaged(self.store.url(&self.name), symptom.to_owned())
+    pub(super) fn url(&self) -> String {
+        self.store.url(&self.name)
+    }
+
+    pub(super) fn damaged(&self, symptom: &str) -> StoreError {
+        StoreError::Damaged(self.url(), symptom.to_owned())
     }
 }
 
@@ -132,7 +142,7 @@ impl Excerpt {
                 return Ok(crcs);
             } else if !rereads.may_mend(crc32) {
                 let damage = file.damaged("it does not match the checksum in its manifest");
-                return Err(rereads.blame(&file.store.url(&file.name), damage));
+                return Err(rereads.blame(&file.url(), damage));
             }
         }
     }
@@ -167,6 +177,7 @@ pub(super) fn download(
     }
     let (sender, receiver) = mpsc::channel(1);
     let mut download = Download {
+        order: Order::new(sources.layout),
         sources,
         source,
         excerpts: excerpts.into(),
@@ -177,14 +188,9 @@ pub(super) fn download(
         next: None,
         opened: None,
         read_bytes: 0,
-        last_key: Vec::new(),
     };
     let run = async move {
-        let end = download.send_all().await.map_err(|error| match error {
-            // The bytes may have changed on their way. The next try will tell.
-            StoreError::Damaged(..) if !is_checked => Stop::Retry(error.to_string()),
-            error => input_stop(error),
-        });
+        let end = (download.send_all().await).map_err(|error| damage_stop(error, is_checked));
         let _ = download.sender.send(end.map(|()| None)).await;
     };
     (run, Blocks(receiver))
@@ -204,13 +210,24 @@ impl Download {
 
     async fn send(&mut self, excerpt: &Excerpt) -> Result<(), StoreError> {
         let mut chunks = self.open(excerpt).await?;
-        let mut expansion = excerpt.file.pin.zstd_bytes.map(|_| Expansion {
-            decoder: Decoder::new().expect("zstd has the memory for a decoder"),
-            chunk: vec![0; self.block_bytes as usize],
-            unread: 0..0,
-        });
+        // Text is sent as it is stored, to a thread that decodes it.
+        let is_text = !self.sources.layout.is_fixed();
+        let mut expansion = excerpt
+            .file
+            .pin
+            .zstd_bytes
+            .filter(|_| !is_text)
+            .map(|_| Expansion {
+                decoder: Decoder::new().expect("zstd has the memory for a decoder"),
+                chunk: vec![0; self.block_bytes as usize],
+                unread: 0..0,
+            });
         let sender = self.sender.clone();
-        let mut left_bytes = excerpt.record_bytes;
+        let mut left_bytes = if is_text {
+            excerpt.bytes.end - excerpt.bytes.start
+        } else {
+            excerpt.record_bytes
+        };
         while left_bytes > 0 {
             let Ok(slot) = chunks.stream.keep_open_until(sender.reserve()).await? else {
                 return Ok(());
@@ -224,8 +241,8 @@ impl Download {
             }
             records.advance(bytes);
             left_bytes -= bytes as u64;
-            if !self.follows(&records) {
-                return Err(excerpt.file.damaged("its records are out of order"));
+            if !is_text {
+                (self.order.count(records.as_ref())).map_err(|it| excerpt.file.damaged(it))?;
             }
             let place = Place::default();
             slot.send(Ok(Some(Block { place, records })));
@@ -254,18 +271,6 @@ impl Download {
         })
     }
 
-    /// Whether the keys of `records` are in order, after all that have been sent.
-    fn follows(&mut self, records: &Page) -> bool {
-        let layout = self.sources.layout;
-        let (mut before, mut are_in_order) = (&self.last_key[..], true);
-        for key in layout.records(records.as_ref()).map(|it| layout.key(it)) {
-            are_in_order &= before <= key;
-            before = key;
-        }
-        self.last_key = before.to_vec();
-        are_in_order
-    }
-
     /// Starts any stripes that `stream` should have, and opens the next file if this one is about to end. The
     /// last block was read from `start` on.
     fn read_ahead(&mut self, stream: &mut Stream, start: u64) {
@@ -284,6 +289,35 @@ impl Download {
             let opening = tokio::spawn(next.open(next.bytes.start, &self.sources));
             self.next = Some((AbortOnDropHandle::new(opening), permit));
         }
+    }
+}
+
+/// What to do about a failure to read an old file, whose bytes have been proved if it `is_checked`.
+pub(super) fn damage_stop(error: StoreError, is_checked: bool) -> Stop {
+    match error {
+        // The bytes may have changed on their way. The next try will tell.
+        StoreError::Damaged(..) if !is_checked => Stop::Retry(error.to_string()),
+        error => input_stop(error),
+    }
+}
+
+impl Order {
+    pub fn new(layout: Layout) -> Self {
+        let last_key = Vec::new();
+        Self { layout, last_key }
+    }
+
+    /// How many the run's next `records` are, unless they are out of order.
+    pub fn count(&mut self, records: &[u8]) -> Result<u64, &'static str> {
+        let (mut before, mut are_in_order, mut count) = (&self.last_key[..], true, 0);
+        for key in self.layout.records(records).map(|it| self.layout.key(it)) {
+            are_in_order &= before <= key;
+            (before, count) = (key, count + 1);
+        }
+        self.last_key = before.to_vec();
+        are_in_order
+            .then_some(count)
+            .ok_or("its records are out of order")
     }
 }
 

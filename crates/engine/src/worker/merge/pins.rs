@@ -33,7 +33,11 @@ pub async fn pins_of_job(invocation: &Invocation, group: &Group) -> Result<(Pins
     let job = (store.fetch(&generation.job(), 0..END, parse).await).map_err(store_stop)?;
     let files = async |run: &ReadyRun| {
         let files = read_pinned(store, "", &job.files.window(run.files.clone())).await;
-        Ok::<_, Stop>((0, files.map_err(store_stop)?))
+        let mut files = files.map_err(store_stop)?;
+        files
+            .iter_mut()
+            .for_each(|it| it.weigh_rows(&invocation.layout));
+        Ok::<_, Stop>((0, files))
     };
     let runs = try_join_all(job.plan.ready.runs.iter().map(files)).await?;
     let folder = job.input;

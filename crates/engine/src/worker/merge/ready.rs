@@ -1,23 +1,21 @@
-//! A merge that has [ready runs](skysort_core::input::ReadyRun): where it starts to read each, and how it finds its
-//! cells by [counting](skysort_core::cuts::place_ranked).
+//! A merge that has [ready runs](skysort_core::input::ReadyRun): where it starts to read each.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use skysort_core::cuts::{Cut, Seek, Stretch, stretches};
 use skysort_core::formats::pins::Pins;
-use skysort_core::records::{Block, Layout, Merger, Place, Point};
+use skysort_core::records::Block;
 use skysort_core::task::{Group, Stop};
 use tokio::task::JoinSet;
 
-use super::old_files::{Excerpt, OldFile};
+use super::old_files::{Excerpt, OldFile, download};
+use super::old_rows::Decoding;
 use super::source::{Blocks, Sources};
 use crate::worker::invocation::Invocation;
-use crate::worker::pool::{Page, Pool};
+use crate::worker::pool::Pool;
 use crate::worker::stop::input_stop;
-
-/// The merged records are handed on in blocks of this size, which stay in the cache.
-const COUNTED_BLOCK_BYTES: u64 = 32 << 10;
 
 /// Whether the merge of `group` proves each old file before it uses any of it. A first try does not, since its
 /// span seldom has a whole file, and the commit's proof covers them all.
@@ -86,32 +84,48 @@ impl Reading {
         })
     }
 
-    /// Adds the download of each run to `downloads`, and gives their other ends.
+    /// Adds the download of each run to `downloads`, and gives their records.
     pub fn start(
         self,
         invocation: &Invocation,
         sources: &Arc<Sources>,
         downloads: &mut JoinSet<()>,
-    ) -> Vec<Blocks> {
+    ) -> Vec<Records> {
         let group = &sources.group;
-        let is_checked = is_checked(invocation, group);
-        let block_bytes = group.ready.block_bytes;
+        let (is_checked, block_bytes) = (is_checked(invocation, group), group.ready.block_bytes);
         let pool = Pool::new(block_bytes, 2 * self.excerpts.len() as u64);
-        let start = |(excerpts, source)| {
-            let run = super::old_files::download(
-                sources.clone(),
-                source,
-                excerpts,
-                (pool.clone(), block_bytes),
+        let start = |(excerpts, source): (Vec<Excerpt>, u32)| -> Records {
+            let pages = (pool.clone(), block_bytes);
+            let (run, blocks) =
+                download(sources.clone(), source, excerpts.clone(), pages, is_checked);
+            downloads.spawn(run);
+            let Some(table) = invocation.task.context.form.table() else {
+                return shared(blocks);
+            };
+            let decoding = Decoding {
+                table: table.clone(),
+                layout: invocation.layout,
+                decoder_bytes: invocation.budget.decoder_bytes(),
+                block_bytes: block_bytes as usize,
                 is_checked,
-            );
-            downloads.spawn(run.0);
-            run.1
+            };
+            Box::new(decoding.start(excerpts, blocks))
         };
-        (self.excerpts.into_iter().zip(group.sources.count()..))
-            .map(start)
-            .collect()
+        let numbered = self.excerpts.into_iter().zip(group.sources.count()..);
+        numbered.map(start).collect()
     }
+}
+
+/// The blocks of a source of any kind.
+pub(super) type Records = Box<dyn Iterator<Item = Result<Block<Bytes>, Stop>> + Send>;
+
+pub(super) fn shared(blocks: Blocks) -> Records {
+    Box::new(blocks.map(|block| {
+        block.map(|Block { place, records }| {
+            let records = Bytes::from_owner(records);
+            Block { place, records }
+        })
+    }))
 }
 
 /// What to read of each file, for the consecutive `stretches` without their first `skipped_bytes` of records.
@@ -143,75 +157,4 @@ fn excerpts(
         }
     }
     Ok(excerpts)
-}
-
-/// The records of a merge from a span's first rank on, as one source in which a block starts at each of its ranks.
-pub(super) struct Counted {
-    merger: Merger<Blocks, Page>,
-    pool: Pool,
-    /// The rank of the next record.
-    rank: u64,
-    /// The span's ranks, and where the source ends.
-    ranks: Vec<u64>,
-    end: u64,
-}
-
-impl Counted {
-    /// From `streams` that start `lead_bytes` before the first of the `ranks`, in a merge of `all_bytes`.
-    pub fn new(
-        layout: Layout,
-        streams: Vec<Blocks>,
-        lead_bytes: u64,
-        ranks: Vec<u64>,
-        all_bytes: u64,
-    ) -> Result<Self, Stop> {
-        let mut merger = Merger::new(layout, streams)?;
-        let mut left_bytes = lead_bytes;
-        merger.take_while(None, |record| {
-            let rest = left_bytes.checked_sub(record.len() as u64);
-            Ok(rest.inspect(|&rest| left_bytes = rest).is_some())
-        })?;
-        Ok(Self {
-            merger,
-            pool: Pool::new(layout.fit(COUNTED_BLOCK_BYTES), 1),
-            rank: ranks[0],
-            // A cell that looks at equal keys also takes the first record after its cut.
-            end: all_bytes.min(ranks[ranks.len() - 1] + layout.unit()),
-            ranks,
-        })
-    }
-
-    /// The point at each of its ranks. The end of the whole merge has none.
-    pub fn points(&self) -> Vec<Option<Point>> {
-        let point = |(&rank, object): (&u64, u32)| {
-            let place = Place { object, offset: 0 };
-            (rank < self.end).then_some(Point { source: 0, place })
-        };
-        self.ranks.iter().zip(0..).map(point).collect()
-    }
-}
-
-impl Iterator for Counted {
-    type Item = Result<Block<Page>, Stop>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let passed = self.ranks.partition_point(|&it| it <= self.rank);
-        let left_bytes = self.ranks.get(passed).unwrap_or(&self.end) - self.rank;
-        if left_bytes == 0 {
-            return None;
-        }
-        let place = Place {
-            object: passed as u32 - 1,
-            offset: (self.rank - self.ranks[passed - 1]) as u32,
-        };
-        let mut records = self.pool.blocking_page();
-        let room = records.room();
-        let bytes = left_bytes.min(room.len() as u64) as usize;
-        Some(self.merger.fill(&mut room[..bytes], None).map(|filled| {
-            assert_eq!(filled, bytes, "the straddles of a cut hold its rank");
-            records.advance(bytes);
-            self.rank += bytes as u64;
-            Block { place, records }
-        }))
-    }
 }
