@@ -252,6 +252,41 @@ fn a_damaged_old_file_fails_the_job_by_name() {
 }
 
 #[test]
+fn so_does_one_in_which_records_of_one_key_have_changed_places() {
+    for world in World::both() {
+        result(&world, "old", &records(1, 20_000), "");
+        let files = world.manifest("old").files;
+        let of_one_key = files.iter().filter(|it| it.first_key == it.last_key);
+        // Cells of another size, so that spans begin inside some of these files.
+        for (number, file) in of_one_key.enumerate() {
+            let part = format!("old/{}", file.path);
+            let sound = world.get(&part);
+            world.edit(&part, |bytes| bytes[..200].rotate_left(100));
+            let line = format!("sort @old/ @out{number}/ {SMALL_CELLS} --file-size 70kB");
+            world.run(&line).fails(1, &[IS_MERGED, &part]);
+            world.put(&part, &sound);
+        }
+        assert!(
+            world.names("out4/_job").len() > 1,
+            "too few files have only one key"
+        );
+    }
+}
+
+#[test]
+fn a_job_that_has_failed_so_can_be_restarted() {
+    let world = World::local();
+    let expected = old_and_new(&world, "");
+    let part = world.names("old/part-").remove(3);
+    let sound = world.get(&part);
+    world.edit(&part, |bytes| bytes.copy_within(..100, 100));
+    world.run(&merge()).fails(1, &[&part, "--restart"]);
+    world.put(&part, &sound);
+    run_merging(&world, &format!("{} --restart", merge()), 1);
+    world.assert_result("out", &expected);
+}
+
+#[test]
 fn a_merge_gets_past_misread_old_files() {
     for options in ["", "--compress zstd"] {
         let world = World::cloud("");

@@ -22,7 +22,8 @@ fn rows(seed: u64, count: usize) -> Vec<(u32, String)> {
         } else {
             random.random_range(0..150)
         };
-        (key, format!("s{seed}n{number}{}", "x".repeat(bytes)))
+        let letters = String::from_iter((0..bytes).map(|_| random.random_range('a'..='z')));
+        (key, format!("s{seed}n{number}{letters}"))
     };
     (0..count).map(row).collect()
 }

@@ -294,6 +294,7 @@ mod tests {
                     key: keys[0].to_be_bytes().to_vec(),
                     record_offset: 0,
                     offset: 0,
+                    crc32: 0,
                 }]),
                 ..InputFile::new("", 8 * keys.len() as u64, "")
             };

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file::split_name;
 use super::sequence::weight;
-use super::{InputFile, Results, Roster, Sample, StorageClass, job_of_part};
+use super::{CrcKind, InputFile, Proof, Results, Roster, Sample, StorageClass, job_of_part};
 use crate::formats::manifest::{File, KEY_BYTES, Manifest};
 use crate::names::split_partition;
 use crate::pieces;
@@ -37,6 +37,8 @@ pub struct Mark {
     pub record_offset: u64,
     /// Where it lies among the file's stored bytes.
     pub offset: u64,
+    /// The CRC-32 of those bytes, from there to the next mark or the file's end.
+    pub crc32: u32,
 }
 
 /// Consecutive pinned files that are all of one result.
@@ -69,8 +71,8 @@ pub enum Unready {
     OtherForm,
     /// It has other keys, or their types differ.
     OtherKey,
-    /// It has an earlier [version](Table::ORDER_VERSION) of the order.
-    OldOrder,
+    /// It has an earlier [version](Table::ORDER_VERSION) of the order, or its manifest has no CRCs.
+    OldRelease,
     /// A key is only guessed to be text, and all its values must bear that out.
     GuessedKey,
     /// Its manifest has only the start of some key.
@@ -117,32 +119,41 @@ pub struct Ready {
 }
 
 impl Mark {
-    /// The marks of the `listed` file of a `manifest`. It has none if its keys may be cut short there.
+    /// The marks of the `listed` file of a `manifest`. It has none if its keys may be cut short there, or it has no CRC.
     pub(super) fn all(manifest: &Manifest, listed: &File) -> Box<[Self]> {
-        let mark = |key: &[u8], record_offset, offset| Self {
-            key: key.to_vec(),
-            record_offset,
-            offset,
-        };
         let is_text = manifest.form.table().is_some();
-        if is_text && listed.first_key.len().max(listed.last_key.len()) >= KEY_BYTES {
+        let is_cut = is_text && listed.first_key.len().max(listed.last_key.len()) >= KEY_BYTES;
+        let Some(file_crc32) = listed.crc32.filter(|_| !is_cut) else {
             return Box::default();
-        }
-        let mut marks = vec![mark(&listed.first_key, 0, 0)];
-        let (unit, mut records, mut offset) = (manifest.form.layout().unit(), 0, 0);
+        };
+        let unit = manifest.form.layout().unit();
+        let mark = |key: &[u8], records: u64, offset, crc32| Self {
+            key: key.to_vec(),
+            record_offset: records * unit,
+            offset,
+            crc32,
+        };
+        let first_crc32 = listed.pieces.first().map_or(file_crc32, |it| it.crc32);
+        let mut marks = vec![mark(&listed.first_key, 0, 0, first_crc32)];
+        let (mut records, mut offset) = (0, 0);
         for (before, piece) in listed.pieces.iter().zip(listed.pieces.iter().skip(1)) {
             (records, offset) = (records + before.records, offset + before.bytes);
-            // A manifest may have only the start of a piece's key.
-            if piece.first_key.len() < pieces::KEY_BYTES
-                || !is_text && piece.first_key.len() == listed.first_key.len()
-            {
-                marks.push(mark(&piece.first_key, records * unit, offset));
+            // A manifest may have only the start of a piece's key. That piece then goes on the stretch before it.
+            let key = &piece.first_key;
+            if key.len() < pieces::KEY_BYTES || !is_text && key.len() == listed.first_key.len() {
+                marks.push(mark(key, records, offset, piece.crc32));
+            } else if let Some(last) = marks.last_mut() {
+                let crcs = [
+                    (last.crc32.into(), offset - last.offset),
+                    (piece.crc32.into(), piece.bytes),
+                ];
+                last.crc32 = CrcKind::Crc32.join(crcs) as u32;
             }
         }
         // Without this mark, the last file could hold any later key, and every later merger would read it.
         // In a file of text it also gives the number of rows.
         if is_text || manifest.files.last() == Some(listed) {
-            marks.push(mark(&listed.last_key, listed.records * unit, listed.bytes));
+            marks.push(mark(&listed.last_key, listed.records, listed.bytes, 0));
         }
         marks.into()
     }
@@ -171,6 +182,13 @@ impl FoundResult {
         let obstacles = [
             (own.is_fixed() != layout.is_fixed(), Unready::OtherForm),
             (own.is_fixed() && own != *layout, Unready::OtherKey),
+            (
+                !matches!(
+                    file.proof.as_deref(),
+                    Some(Proof::Crc32(_) | Proof::Linked(..))
+                ),
+                Unready::OldRelease,
+            ),
             (file.marks.is_empty() && !own.is_fixed(), Unready::LongKeys),
             (file.marks.is_empty(), Unready::Incomplete),
             (file.class != StorageClass::Standard, Unready::Fee),
@@ -291,7 +309,7 @@ fn obstacle_of_rows(new: &Table, old: &Table, folder: &str) -> Option<Unready> {
                 || (new.keys.iter()).any(|it| new.path(&it.name) != old.path(&it.name)),
             Unready::OtherKey,
         ),
-        (new.order_version != old.order_version, Unready::OldOrder),
+        (new.order_version != old.order_version, Unready::OldRelease),
         (!keeps_rows, Unready::OtherForm),
         (is_guessed, Unready::GuessedKey),
     ];
@@ -393,7 +411,7 @@ impl fmt::Display for Unready {
             Self::Unsupported => "Parquet and partitions are not merged in one pass",
             Self::OtherForm => "this sort changes its rows, its columns or its format",
             Self::OtherKey => "it was sorted by another key",
-            Self::OldOrder => "an earlier release made it, whose order may differ",
+            Self::OldRelease => "an earlier release made it, with another order or without CRCs",
             Self::GuessedKey => {
                 "a key is only guessed to be text; to merge it, write NAME:text in --by"
             }

@@ -268,6 +268,8 @@ impl<'a> Committer<'a> {
     async fn after_work(&self, ran: Result<(), Stop>) -> Result<Phase> {
         match ran {
             Ok(()) => Ok(Phase::Decide),
+            // Parts that have failed the proof are no result to keep.
+            Err(Stop::Abort(error)) if self.rereadings > 0 => self.fail(Cause::Input, error).await,
             Err(Stop::Abort(error)) => match self.output.is_complete(self.stored).await? {
                 true => Err(ErrorKind::Input.error(error)),
                 false => self.fail(Cause::Input, error).await,

@@ -3,6 +3,7 @@
 //! The streams stay open from one cell to the next, so a span costs one request for each source,
 //! however long it is. On a very slow link it can cost [two](legs).
 
+mod chunks;
 mod counted;
 mod legs;
 mod old_files;
@@ -15,9 +16,9 @@ mod stream;
 
 use std::sync::Arc;
 
+pub use chunks::OldFile;
 use counted::Counted;
 use futures::future::OptionFuture;
-pub use old_files::OldFile;
 pub use pins::pins_of_job;
 use ready::Reading;
 pub use ready::is_checked;

@@ -1,15 +1,10 @@
 //! Downloading a range of a ready run, as blocks whose order has been checked.
-//!
-//! A manifest has a checksum only of each whole file, and a span begins and ends inside files. So a first try trusts
-//! what it reads, and the commit's proof shows whether all have read right. A [second](super::ready::is_checked) reads
-//! each file twice: whole, to prove it, and then block by block against the CRCs of that reading.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use skysort_core::budget::should_open_next;
-use skysort_core::input::{InputFile, Prover};
 use skysort_core::records::{Block, Layout, Place};
 use skysort_core::task::Stop;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -17,30 +12,12 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use zstd::stream::raw::{Decoder, Operation};
 
+use super::chunks::{Chunks, Excerpt};
 use super::source::{Blocks, Message, Sources};
 use super::stream::Stream;
-use crate::store::{Location, Reader, Rereads, Store, StoreError, Stores};
+use crate::store::StoreError;
 use crate::worker::pool::Pool;
 use crate::worker::stop::input_stop;
-
-/// A file of a ready run, and the store that has it.
-#[derive(Clone)]
-pub struct OldFile {
-    store: Store,
-    name: String,
-    /// What the job knows of it.
-    pub pin: InputFile,
-}
-
-/// Some whole records of an [`OldFile`].
-#[derive(Clone)]
-pub(super) struct Excerpt {
-    pub file: OldFile,
-    /// Where they are stored.
-    pub bytes: Range<u64>,
-    /// Their size. A row counts as [one of the usual size](Layout::record_size).
-    pub record_bytes: u64,
-}
 
 /// The download of one ready run.
 struct Download {
@@ -69,99 +46,12 @@ pub(super) struct Order {
     last_key: Vec<u8>,
 }
 
-/// The stored bytes of one excerpt, in chunks of a block's size.
-struct Chunks<'a> {
-    excerpt: &'a Excerpt,
-    stream: Stream,
-    /// The CRC-32 of each chunk that is left, if the file has been proved.
-    crcs: VecDeque<u32>,
-}
-
 /// Expands chunks of zstd.
 struct Expansion {
     decoder: Decoder<'static>,
     chunk: Vec<u8>,
     /// The part of that which the decoder has yet to take.
     unread: Range<usize>,
-}
-
-impl OldFile {
-    /// The file that has `pin`, in an input whose paths are relative to `folder`.
-    pub fn new(stores: &Stores, folder: &str, pin: &InputFile) -> Result<Self, Stop> {
-        let url = format!("{folder}{}", pin.path);
-        let (folder, name) = url.split_at(url.rfind('/').map_or(0, |slash| slash + 1));
-        let folder: Location = folder.parse().map_err(Stop::Abort)?;
-        Ok(Self {
-            store: stores.open(&folder),
-            name: name.to_owned(),
-            pin: pin.clone(),
-        })
-    }
-
-    /// Its bytes in `range`.
-    pub async fn read(&self, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
-        self.open(range).await?.read_to_end().await
-    }
-
-    /// Starts to read `range` of the version that the job has pinned.
-    pub async fn open(&self, range: Range<u64>) -> Result<Reader, StoreError> {
-        (self.store.open(&self.name, range, Some(&self.pin.etag))).await
-    }
-
-    pub(super) fn url(&self) -> String {
-        self.store.url(&self.name)
-    }
-
-    pub(super) fn damaged(&self, symptom: &str) -> StoreError {
-        StoreError::Damaged(self.url(), symptom.to_owned())
-    }
-}
-
-impl Excerpt {
-    /// Reads the whole file until that is what its manifest lists, and gives the CRC-32 of each of its own chunks.
-    async fn prove(&self, chunk_bytes: u64) -> Result<VecDeque<u32>, StoreError> {
-        let Self { file, bytes, .. } = self;
-        let proof = *(file.pin.proof.as_deref()).expect("a part of a result has a proof");
-        let file_bytes = file.pin.zstd_bytes.unwrap_or(file.pin.bytes);
-        let (mut rereads, mut buffer) = (Rereads::none(), vec![0; chunk_bytes as usize]);
-        loop {
-            let mut reader = file.open(0..file_bytes).await?;
-            let (mut prover, mut whole) = (Prover::new(proof), crc32fast::Hasher::new());
-            let mut crcs = VecDeque::new();
-            for range in [0..bytes.start, bytes.clone(), bytes.end..file_bytes] {
-                for start in range.clone().step_by(buffer.len()) {
-                    let chunk = &mut buffer[..chunk_bytes.min(range.end - start) as usize];
-                    reader.read_exact(chunk).await?;
-                    prover.update(chunk);
-                    whole.update(chunk);
-                    crcs.extend(bytes.contains(&start).then(|| crc32fast::hash(chunk)));
-                }
-            }
-            let crc32 = whole.finalize();
-            if prover.accepts(crc32.into()) {
-                return Ok(crcs);
-            } else if !rereads.may_mend(crc32) {
-                let damage = file.damaged("it does not match the checksum in its manifest");
-                return Err(rereads.blame(&file.url(), damage));
-            }
-        }
-    }
-
-    /// Opens it from `start` on.
-    fn open(
-        &self,
-        start: u64,
-        sources: &Sources,
-    ) -> impl Future<Output = Result<Stream, StoreError>> + use<> {
-        let OldFile { store, name, pin } = self.file.clone();
-        Stream::open_version(
-            store,
-            name,
-            Some(pin.etag),
-            start..self.bytes.end,
-            sources.spare.clone(),
-        )
-    }
 }
 
 /// The download of the `excerpts` of `source`, into pages of a pool and of that size. It stays one block ahead of its reader.
@@ -203,46 +93,40 @@ impl Download {
             .pop_front()
             .filter(|_| !self.sender.is_closed())
         {
-            self.send(&excerpt).await?;
+            self.send(excerpt).await?;
         }
         Ok(())
     }
 
-    async fn send(&mut self, excerpt: &Excerpt) -> Result<(), StoreError> {
-        let mut chunks = self.open(excerpt).await?;
+    async fn send(&mut self, excerpt: Excerpt) -> Result<(), StoreError> {
         // Text is sent as it is stored, to a thread that decodes it.
         let is_text = !self.sources.layout.is_fixed();
-        let mut expansion = excerpt
-            .file
-            .pin
-            .zstd_bytes
-            .filter(|_| !is_text)
-            .map(|_| Expansion {
-                decoder: Decoder::new().expect("zstd has the memory for a decoder"),
-                chunk: vec![0; self.block_bytes as usize],
-                unread: 0..0,
-            });
-        let sender = self.sender.clone();
-        let mut left_bytes = if is_text {
-            excerpt.bytes.end - excerpt.bytes.start
-        } else {
-            excerpt.record_bytes
+        let mut left_bytes = match is_text {
+            true => excerpt.bytes.end - excerpt.bytes.start,
+            false => excerpt.record_bytes,
         };
+        let is_expanded = excerpt.file.pin.zstd_bytes.is_some() && !is_text;
+        let mut expansion = is_expanded.then(|| Expansion {
+            decoder: Decoder::new().expect("zstd has the memory for a decoder"),
+            chunk: vec![0; self.block_bytes as usize],
+            unread: 0..0,
+        });
+        let (mut chunks, sender) = (self.open(excerpt).await?, self.sender.clone());
         while left_bytes > 0 {
             let Ok(slot) = chunks.stream.keep_open_until(sender.reserve()).await? else {
                 return Ok(());
             };
             let (mut records, start) = (self.pool.page().await, chunks.stream.position());
-            let bytes = left_bytes.min(self.block_bytes) as usize;
-            let room = &mut records.room()[..bytes];
-            match &mut expansion {
-                Some(expansion) => expansion.fill(room, &mut chunks, &self.sources).await?,
-                None => drop(chunks.read(room, &self.sources).await?),
-            }
+            let room = &mut records.room()[..left_bytes.min(self.block_bytes) as usize];
+            let bytes = match &mut expansion {
+                Some(expansion) => expansion.fill(room, &mut chunks).await.map(|()| room.len()),
+                None => chunks.read(room).await,
+            }?;
             records.advance(bytes);
             left_bytes -= bytes as u64;
             if !is_text {
-                (self.order.count(records.as_ref())).map_err(|it| excerpt.file.damaged(it))?;
+                (self.order.count(records.as_ref()))
+                    .map_err(|it| chunks.excerpt.file.damaged(it))?;
             }
             let place = Place::default();
             slot.send(Ok(Some(Block { place, records })));
@@ -251,24 +135,23 @@ impl Download {
         Ok(())
     }
 
-    async fn open<'a>(&mut self, excerpt: &'a Excerpt) -> Result<Chunks<'a>, StoreError> {
-        let crcs = match self.is_checked {
-            true => excerpt.prove(self.block_bytes).await?,
-            false => VecDeque::new(),
-        };
+    async fn open(&mut self, excerpt: Excerpt) -> Result<Chunks, StoreError> {
+        let spare = self.sources.spare.clone();
         let stream = match self.next.take() {
             Some((opening, _permit)) => opening.await.expect("an opening does not panic")?,
-            None => excerpt.open(excerpt.bytes.start, &self.sources).await?,
+            None => excerpt.open(excerpt.bytes.start, spare.clone()).await?,
         };
         if self.opened.is_none() {
             self.opened = Some(Instant::now());
             self.sources.count_opened();
         }
-        Ok(Chunks {
+        Ok(Chunks::new(
             excerpt,
             stream,
-            crcs,
-        })
+            spare,
+            self.block_bytes,
+            self.is_checked,
+        ))
     }
 
     /// Starts any stripes that `stream` should have, and opens the next file if this one is about to end. The
@@ -280,13 +163,11 @@ impl Download {
             stream.stripe(stripe_bytes);
         }
         let age = self.opened.map(|it| it.elapsed()).unwrap_or_default();
-        // A stream would be closed as idle while its file is proved.
-        if let Some(next) =
-            (self.excerpts.front()).filter(|_| self.next.is_none() && !self.is_checked)
+        if let Some(next) = (self.excerpts.front()).filter(|_| self.next.is_none())
             && should_open_next(stream.remaining(), self.read_bytes, age)
             && let Ok(permit) = self.sources.ahead.clone().try_acquire_owned()
         {
-            let opening = tokio::spawn(next.open(next.bytes.start, &self.sources));
+            let opening = tokio::spawn(next.open(next.bytes.start, self.sources.spare.clone()));
             self.next = Some((AbortOnDropHandle::new(opening), permit));
         }
     }
@@ -321,47 +202,26 @@ impl Order {
     }
 }
 
-impl Chunks<'_> {
-    /// Reads the next chunk into `buffer`, and gives its size.
-    async fn read(&mut self, buffer: &mut [u8], sources: &Sources) -> Result<usize, StoreError> {
-        let start = self.stream.position();
-        let bytes = (self.excerpt.bytes.end - start).min(buffer.len() as u64) as usize;
-        let (chunk, proved) = (&mut buffer[..bytes], self.crcs.pop_front());
-        let mut rereads = Rereads::none();
-        loop {
-            self.stream.read_exact(chunk).await?;
-            let read = proved.map(|_| crc32fast::hash(chunk));
-            if read == proved {
-                return Ok(bytes);
-            } else if !rereads.may_mend(read) {
-                let OldFile { store, name, .. } = &self.excerpt.file;
-                let error = format!("{} differs from one read to the next", store.url(name));
-                return Err(StoreError::Unavailable(error));
-            }
-            self.stream = self.excerpt.open(start, sources).await?;
-        }
-    }
-}
-
 impl Expansion {
     /// Fills `out` with the next records of `chunks`.
-    async fn fill(
-        &mut self,
-        mut out: &mut [u8],
-        chunks: &mut Chunks<'_>,
-        sources: &Sources,
-    ) -> Result<(), StoreError> {
-        let file = &chunks.excerpt.file;
+    async fn fill(&mut self, mut out: &mut [u8], chunks: &mut Chunks) -> Result<(), StoreError> {
         while !out.is_empty() {
             let status = (self.decoder).run_on_buffers(&self.chunk[self.unread.clone()], out);
-            let status =
-                status.map_err(|error| file.damaged(&format!("it is not zstd: {error}")))?;
+            let status = status.map_err(|error| {
+                chunks
+                    .excerpt
+                    .file
+                    .damaged(&format!("it is not zstd: {error}"))
+            })?;
             self.unread.start += status.bytes_read;
             out = &mut out[status.bytes_written..];
             if status.bytes_written == 0 && self.unread.is_empty() {
-                self.unread = 0..chunks.read(&mut self.chunk, sources).await?;
+                self.unread = 0..chunks.read(&mut self.chunk).await?;
                 if self.unread.is_empty() {
-                    return Err(file.damaged("it has fewer records than its manifest lists"));
+                    return Err(chunks
+                        .excerpt
+                        .file
+                        .damaged("it has fewer records than its manifest lists"));
                 }
             }
         }

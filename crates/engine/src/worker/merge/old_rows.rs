@@ -10,7 +10,8 @@ use skysort_core::table::{Compression, Table};
 use skysort_core::task::Stop;
 use skysort_tables::{Decoder, Error, File, Rows, head_of_pieces};
 
-use super::old_files::{Excerpt, OldFile, Order, damage_stop};
+use super::chunks::{Excerpt, OldFile};
+use super::old_files::{Order, damage_stop};
 use super::source::Blocks;
 use crate::worker::pool::Page;
 use crate::worker::stop::table_stop;
@@ -78,6 +79,7 @@ impl Decoding {
             file,
             bytes,
             record_bytes,
+            ..
         } in files
         {
             let damaged = |symptom: &str| damage_stop(file.damaged(symptom), self.is_checked);
@@ -114,10 +116,8 @@ impl Decoding {
         let compression = [Compression::Gzip, Compression::Zstd]
             .into_iter()
             .find(is_named);
-        let table = Table {
-            compression: compression.unwrap_or_default(),
-            ..self.table.clone()
-        };
+        let mut table = self.table.clone();
+        table.compression = compression.unwrap_or_default();
         match bytes.start {
             0 => Ok(Vec::new()),
             _ => head_of_pieces(&table).map_err(table_stop),

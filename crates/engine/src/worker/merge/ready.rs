@@ -10,15 +10,15 @@ use skysort_core::records::Block;
 use skysort_core::task::{Group, Stop};
 use tokio::task::JoinSet;
 
-use super::old_files::{Excerpt, OldFile, download};
+use super::chunks::{Excerpt, OldFile};
+use super::old_files::download;
 use super::old_rows::Decoding;
 use super::source::{Blocks, Sources};
 use crate::worker::invocation::Invocation;
 use crate::worker::pool::Pool;
 use crate::worker::stop::input_stop;
 
-/// Whether the merge of `group` proves each old file before it uses any of it. A first try does not, since its
-/// span seldom has a whole file, and the commit's proof covers them all.
+/// Whether the merge of `group` is a second try, which [proves](super::chunks) old bytes before it uses them.
 pub fn is_checked(invocation: &Invocation, group: &Group) -> bool {
     let task = &invocation.task;
     group.ready.is_doubted
@@ -140,6 +140,7 @@ fn excerpts(
         // Only a plain run is started between two marks.
         let skipped = skipped_bytes.min(stretch.bytes);
         skipped_bytes -= skipped;
+        let listed = (stretch.mark.offset..stretch.stored_end, stretch.mark.crc32);
         match excerpts
             .last_mut()
             .filter(|it| it.file.pin.path == stretch.file.path)
@@ -148,11 +149,13 @@ fn excerpts(
             Some(last) => {
                 last.bytes.end = stretch.stored_end;
                 last.record_bytes += stretch.bytes;
+                last.stretches.push_back(listed);
             }
             None => excerpts.push(Excerpt {
                 file: OldFile::new(&invocation.stores, folder, stretch.file)?,
                 bytes: stretch.mark.offset + skipped..stretch.stored_end,
                 record_bytes: stretch.bytes - skipped,
+                stretches: [listed].into(),
             }),
         }
     }

@@ -104,6 +104,10 @@ impl Worker<'_> {
         object: u32,
     ) -> Result<(), Stop> {
         let file = runs.file(run, object);
+        // A merger that has begun inside a file asks the store for that file's CRC, once it comes to its end.
+        if object == runs.files[run].0 + 1 && !runs.is_checked {
+            (runs.file(run, object - 1).is_vouched_for().await).map_err(input_stop)?;
+        }
         if runs.is_checked {
             self.read_old(file.clone(), true).await?;
             self.download(file.pin.zstd_bytes.unwrap_or(file.pin.bytes), 1)
