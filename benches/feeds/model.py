@@ -90,11 +90,12 @@ class Model:
         return bool(stored == cell.value) and isinstance(stored, bool) == isinstance(cell.value, bool)
 
     def is_blank(self, name: str, row: Row) -> bool:
-        """Whether the row's week has only its tool's null in a column, which a table then does not add."""
-        rows = self.feed.weeks[row["row"].value // WEEK_STRIDE].rows
+        """Whether the row's job has only its tool's null in a column, which then has no values."""
+        own = self.feed.weeks[row["row"].value // WEEK_STRIDE]
+        rows = [it for week in self.feed.weeks if week is own or self.feed.workflow == "convert" for it in week.rows]
         kept = [it for it in rows if all(self.passes(condition, it) for condition in self.feed.conditions)]
-        is_table = self.feed.workflow in ("append", "compact")
-        return is_table and all(it.get(name, MISSING).text == TOOLS[self.feed.tool][0] for it in kept)
+        null, is_table = TOOLS[self.feed.tool][0], self.feed.workflow in ("append", "compact")
+        return (is_table or null != "NA") and all(it[name].text == null for it in kept if name in it)
 
     def fault(self, runs: list[list[Record]], json_columns: set[str]) -> str | None:
         """The first thing that is wrong with a result, whose `runs` must each be in order."""

@@ -78,7 +78,7 @@ def with_ways_on(feed: Feed, step: list[str], ways_on: list[list[str]]) -> list[
         if option == "--by":
             at, typed = step.index("--by") + 1, {it.split(":")[0]: it for it in value.split(",")}
             step[at] = ",".join(typed.get(it.split(":")[0], it) for it in step[at].split(","))
-        elif option == "--max-bad-rows" or reads_text(feed, step, option):
+        elif option == "--max-bad-rows" or step[0] == "append" or reads_text(feed, step, option):
             step += [option, value]
         elif option == "--type" and feed.workflow in ("merge", "roll") and step[1].startswith("sorted"):
             step += [option, value, *["--to", "parquet"] * ("--to" not in step)]

@@ -56,7 +56,7 @@ def test_a_file_that_lacks_the_column_spells_no_null(place, files):
     assert values(place, output="both") == [None, "9", "NULL", None]
 
 
-@pytest.mark.parametrize(("word", "other", "stored"), [("NULL", 1, None), ("NA", "NA", None), ("NA", 1, "NA")])
+@pytest.mark.parametrize(("word", "other", "stored"), [("NULL", 1, None), ("NA", "NA", "NA"), ("NA", 1, "NA")])
 def test_a_column_of_one_word_has_no_values_unless_that_may_be_a_name(place, word, other, stored):
     place.put("0/a.csv", f"id,x,y\n1,{word},7\n2,{word},{other}\n")
     place.put("1/a.csv", "id,x,y\n3,10,7\n")
@@ -64,3 +64,21 @@ def test_a_column_of_one_word_has_no_values_unless_that_may_be_a_name(place, wor
     place.sort(CONVERT, inputs=["in/1"], output="1")
     if stored is None:
         assert values(place, inputs=["0", "1"]) == values(place, inputs=["0", "in/1"], output="all") == [None, None, 10]
+
+
+def test_so_it_has_as_a_key(place):
+    for number, value in enumerate(["NULL", 10, 9]):
+        place.put(f"{number}.csv", f"id,x\n{number},{value}\n")
+        place.sort("--by x --to parquet", inputs=[f"in/{number}.csv"], output=str(number))
+    assert values(place, "--by x", inputs=["0", "1", "2"]) == [9, 10, None]
+
+
+@pytest.mark.parametrize("first", ["in/a.csv", "week"])
+@pytest.mark.parametrize("options", [CONVERT, f"{CONVERT} --partition-by x"])
+def test_given_booleans_take_the_words_as_any_given_type_does(place, first, options):
+    place.put("a.csv", "id,x\n1,TRUE\n2,NA\n")
+    place.put("b.parquet", {"id": [3], "x": [False]})
+    place.sort(options, inputs=["in/a.csv"], output="week")
+    assert "x=boolean" in place.refusal(CONVERT, inputs=["week", "in/b.parquet"], output="refused")
+    rows = place.rows(f"{options} --type x=boolean", inputs=[first, "in/b.parquet"])
+    assert {it["id"]: it["x"] for it in rows} == {1: True, 2: None, 3: False}

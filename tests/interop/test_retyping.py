@@ -36,6 +36,20 @@ def test_the_type_that_a_refused_merge_names_goes_on(place, typed, strings, read
     assert merged == [*pq.read_table("in/a.parquet")["x"].to_pylist(), read, None, None, None]
 
 
+@pytest.mark.parametrize(
+    ("values", "merged"),
+    [
+        ([True, 7], ["true", "7"]),
+        ([datetime(2026, 3, 1), datetime(2026, 3, 2, tzinfo=UTC)], [datetime(2026, 3, it) for it in (1, 2)]),
+    ],
+)
+def test_so_does_one_for_two_kinds_of_figures(place, values, merged):
+    for number, value in enumerate(values):
+        place.put(f"{number}.parquet", {"id": [number], "x": [value]})
+    [given] = shlex.split(re.search(r"--type (\S+) to read", place.refusal("--by id"))[1])
+    assert place.table(TYPED, given)["x"].to_pylist() == merged
+
+
 def test_a_converted_week_of_words_joins_numbers_as_nulls_if_asked(place):
     place.put("0/a.csv", "id,x\n1,NA\n")
     place.put("1/a.csv", "id,x\n2,10\n3,9\n")

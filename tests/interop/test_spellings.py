@@ -24,6 +24,19 @@ def test_two_spellings_need_a_type(place, weeks, inputs):
     assert len(place.ids(f"{UNIQUE}:number --restart", inputs=inputs)) == len(weeks[0] + weeks[1]) - 1
 
 
+def test_so_does_a_week_of_only_a_word_beside_the_nulls_of_text(place):
+    convert_apart(place, [["NULL"], ["a", ""]])
+    assert "k:text" in place.refusal(UNIQUE, inputs=["week0", "week1"])
+    assert place.ids(f"{UNIQUE}:text --restart", inputs=["week0", "week1"]) == [10, 0]
+
+
+@pytest.mark.parametrize(("first", "later"), [("3.10", "3.1"), ("4.00", "4.00"), ("NULL", "")])
+def test_a_lost_spelling_is_not_made_up_as_text(place, first, later):
+    convert_apart(place, [[first], [later]])
+    assert "raw text" in place.refusal(f"{UNIQUE} --type k=text", inputs=["week0", "in/1"])
+    assert len(place.ids(f"{UNIQUE} --type k=text", inputs=["in/0", "in/1"])) == len({first, later})
+
+
 def test_so_does_a_word_beside_the_null_of_another_format(place):
     convert_apart(place, [[1, "NA"]])
     place.put("b.parquet", {"id": [7, 8], "k": [2, None]})

@@ -68,6 +68,11 @@ impl Spellings {
         Self(all | (u16::from(clashes(digits) || clashes(Self::PADDINGS)) * Self::CLASH))
     }
 
+    /// Whether each value was written as it is printed.
+    pub fn is_plain(self) -> bool {
+        self.0 & !Self::PLAIN.0 == 0
+    }
+
     /// Whether two equal values may have been written differently, if they `are_nulls` or if they are not.
     pub fn may_differ(self, are_nulls: bool) -> bool {
         match are_nulls {
@@ -128,10 +133,7 @@ pub(crate) fn note(table: &mut Table, listing: &Listing) -> Result<(), Error> {
     let keys = table.keys.iter().map(|it| it.name.to_lowercase());
     let mut names = Vec::from_iter(keys.filter(|_| !earlier.is_empty()));
     for notes in &earlier {
-        let unusual = notes
-            .of_text
-            .iter()
-            .filter(|it| it.1.0 & !Spellings::PLAIN.0 != 0);
+        let unusual = notes.of_text.iter().filter(|it| !it.1.is_plain());
         names.extend(
             unusual
                 .map(|it| it.0)

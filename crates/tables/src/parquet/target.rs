@@ -18,6 +18,8 @@ use super::by_id::is_dropped;
 use super::cast::{Cast, is_utc};
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
+use super::folders::Typed;
+use super::from_text::Fixed;
 use super::keys::natural_type;
 use super::meaning::{Meaning, column_type, describe, logical};
 use super::notes::{arrow_fields, has_legacy_calendar, interval, is_rebased};
@@ -320,7 +322,11 @@ fn check_partitions(table: &Table, schema: &Schema, needed: &Schema) -> Result<(
                 (Meaning::Float { .. }, _) | (Meaning::Date, Some(Period::Hour))
             )
         {
-            format!("its column is `{}`", describe(field))
+            format!(
+                "its column is `{}`. Give it another type, as in --type {}",
+                describe(field),
+                word!("{}=text", key.name)
+            )
         } else {
             continue;
         };
@@ -493,10 +499,11 @@ impl Fitter {
                 input.path
             )));
         }
-        let way = match column_type(own).filter(|&it| it != ColumnType::Json) {
-            Some(ColumnType::Float) => Some(ColumnType::Double),
-            other => other,
-        };
+        // `--type` reaches only the single values at the top level of Parquet, and gives no UUIDs, bytes or times of day.
+        let way = Fixed::of(own).map(|it| it.column_type).filter(|&it| {
+            let is_cast = Cast::new(&Typed::given(it, "value", is_utc(own)).field, own).is_some();
+            is_cast && !is_json(own) && is_single(input.field) && input.path == input.field.name()
+        });
         let way = way.map(|it| {
             format!(
                 "To read each value as that type, pass --type {}. ",

@@ -205,21 +205,28 @@ fn way_on(a: &Type, b: &Type, is_result: bool) -> Option<String> {
             word!("{name}={shared}")
         ));
     }
-    is_result.then_some(())?;
+    let are_single = [&ours, &theirs].iter().all(|it| column_type(it).is_some());
+    let retyping = are_single.then(|| {
+        format!(
+            "Or pass --to parquet with --type {} to read each value so",
+            word!("{name}={shared}")
+        )
+    });
     // Only its values give a column of timestamps a zone.
     let how = match is_utc(&ours) || is_utc(&theirs) {
         true => "sort all that text in one job",
         false => "convert both again",
     };
-    let fallback = match shared {
-        ColumnType::Text => "",
-        _ => ", or with text if a value does not fit that",
-    };
-    Some(format!(
-        "If they were converted from text, {how} with --type {value}{fallback}. \
-         Where the text is gone, `skysort cat` prints a result as JSON Lines",
-        value = word!("{name}={shared}")
-    ))
+    let again = is_result.then(|| {
+        format!(
+            "If they were converted from text, you can also {how} with --type {}",
+            word!("{name}={shared}")
+        )
+    });
+    [retyping, again]
+        .into_iter()
+        .flatten()
+        .reduce(|a, b| format!("{a}. {b}"))
 }
 
 /// How the fields of a group are paired with those of the same group in another file.

@@ -365,7 +365,7 @@ fn unfit(wide: &Type, shown: &str) -> Fault {
     };
     Fault::Refused(format!(
         "the files store `{}` in different types, and the widest, `{}`, cannot hold {shown}. Sort the \
-         two kinds of file separately, or rewrite one to match the other{for_tables}",
+         two kinds of file separately, or pass --to parquet with a --type that holds both{for_tables}",
         wide.name(),
         describe(wide)
     ))

@@ -60,9 +60,7 @@ impl Duplicates {
         let notes = Notes::new(table, profile.unwrap_or(&Profile::default()))?;
         let mut spelt = Vec::from_iter(table.identifying_keys().iter().map(|key| {
             let source = table.pin(&key.name).map(|it| it.source);
-            match source.is_some_and(|it| it.is_told() || it == Source::Table)
-                || key.key_type == KeyType::Text
-            {
+            match source.is_some_and(|it| it.is_told() || it == Source::Table) {
                 true => Spellings::default(),
                 false => notes.of(&key.name),
             }
@@ -235,7 +233,7 @@ fn respelt(table: &Table, index: usize, value: Option<String>) -> Error {
     };
     Error::Input(format!(
         "--unique would drop a row whose `{name}` is {value}, but the input's text or folders had {ways}, which are now \
-         equal. If those are one value, pass {}. To keep them apart, convert all the text with --type {}",
+         equal. If those are one value, pass {}. To keep them apart, convert the raw text of every input again with --type {}",
         table.option_with(index, *key_type),
         word!("{name}=text")
     ))

@@ -30,7 +30,6 @@ pub fn types(given: ColumnType) -> Types {
 /// Those of the [`types`] that hold the `written` value. A key must read back as it was sorted.
 pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
     let fits = match given {
-        ColumnType::Boolean => number(given, written).is_some(),
         ColumnType::Text => str::from_utf8(written).is_ok(),
         ColumnType::Json => {
             serde_json::from_slice::<serde::de::IgnoredAny>(written).is_ok()

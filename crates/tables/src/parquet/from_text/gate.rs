@@ -398,7 +398,11 @@ impl Node {
             && !lookalike::is_figure(text.trim_ascii())
             && written.types().best() == Type::Text;
         let mut ways = match taken_as {
-            Some(it) if is_single && given::fitting(it, text, false) != Types::NONE => {
+            Some(it)
+                if is_single
+                    && !written.is_vacant()
+                    && given::fitting(it, text, false) != Types::NONE =>
+            {
                 let how = match it {
                     ColumnType::TimestampMicros => {
                         "to the microsecond, in UTC unless it has a zone"

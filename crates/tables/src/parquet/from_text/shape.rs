@@ -352,17 +352,17 @@ impl Fields {
         }
     }
 
-    /// How each column that is not stored as text was spelt, by its name in lower case.
+    /// How each column was spelt, by its name in lower case. Text keeps all its spellings, and may have a plain null.
     pub fn spellings(&self) -> impl Iterator<Item = (String, Spellings)> {
-        let typed = self.0.iter().filter(|it| !it.1.is_text());
-        typed.map(|(name, shape)| {
-            let nulls = self
-                .1
-                .get(name)
-                .copied()
-                .unwrap_or_default()
-                .null_spellings();
-            let spelt = Spellings::new(shape.fractions().unwrap_or(&Fractions::default()), nulls);
+        self.0.iter().map(|(name, shape)| {
+            let nulls = match shape.is_text() {
+                true => Sign::Empty.into(),
+                false => self.1.get(name).copied().unwrap_or_default(),
+            };
+            let spelt = Spellings::new(
+                shape.fractions().unwrap_or(&Fractions::default()),
+                nulls.null_spellings(),
+            );
             (name.to_lowercase(), spelt)
         })
     }
@@ -377,9 +377,10 @@ impl Fields {
         })
     }
 
-    /// Makes nulls of each column of `table` that has nothing but one word for null. `NA` must be shown to be one.
+    /// Makes nulls of each column of `table` that has nothing but one word for null. `NA` stays a string, unless that would
+    /// fix an Iceberg table's type, and another column shows it to be a null.
     pub fn take_lone_words(&mut self, table: &Table) {
-        let is_na_null = self.show_null(Sign::NA);
+        let is_na_null = table.target.is_some() && self.show_null(Sign::NA);
         for (name, shape) in &mut self.0 {
             let signs = self.1.get(name).copied().unwrap_or_default();
             let is_null = signs.are_one_null() && (is_na_null || !signs.has(Sign::NA));
