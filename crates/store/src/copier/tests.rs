@@ -101,3 +101,74 @@ async fn a_refused_write_stops_only_a_copy_into_the_same_bucket() {
         );
     }
 }
+
+/// Copies a MB in 10 ms, but for the copy with this number, which stalls.
+struct OneStalls(u32, Mutex<Vec<Option<(u64, u64)>>>);
+
+const BYTES: u64 = 400_000_000;
+
+#[async_trait]
+impl Backend for OneStalls {
+    async fn open_upload(&self, _: &str) -> Result<String, Fault> {
+        Ok("id".to_owned())
+    }
+
+    async fn copy_part(&self, _: &str, _: &str, part: PartCopy<'_>) -> Result<Copied, Fault> {
+        let number = {
+            let mut copies = self.1.lock().unwrap();
+            copies.push(part.piece);
+            copies.len() as u32
+        };
+        let (first, last) = part.piece.unwrap_or((0, BYTES - 1));
+        let stall = 100 * SECOND * u32::from(number == self.0);
+        sleep(Duration::from_nanos(10 * (last + 1 - first)) + stall).await;
+        // The object's first byte alone adds to its CRC.
+        let (kind, first_byte) = (CrcKind::Crc64Nvme, u64::from(first == 0));
+        let value = kind.shift(first_byte, last);
+        let crc = Some(crate::Crc { kind, value });
+        Ok(Copied { etag: None, crc })
+    }
+
+    async fn abort_upload(&self, _: &str, _: &str) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    async fn get(&self, _: &str, _: Range<u64>, _: Option<&str>) -> Result<Download, Fault> {
+        unreachable!()
+    }
+
+    async fn head(&self, _: &str) -> Result<Head, Fault> {
+        unreachable!()
+    }
+
+    async fn put(&self, _: &str, _: &Payload, _: &Condition) -> Result<String, Fault> {
+        unreachable!()
+    }
+
+    async fn list(&self, _: &Query, _: Option<&str>) -> Result<Page, Fault> {
+        unreachable!()
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<Vec<String>, Fault> {
+        unreachable!()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_range_that_stalls_is_copied_again() {
+    for (stalled, most_s, copies) in [(0, 1.1, 5), (2, 2.1, 8)] {
+        let backend = Arc::new(OneStalls(stalled, Mutex::default()));
+        let shared = backend.clone();
+        let stores = Stores::with_backends(move |_| shared.clone(), SECOND, Box::new(drop), 0);
+        let store = stores.open(&"s3://bucket/".parse().unwrap());
+        let copier = Copier::new(&store.with_scratch(JobId([0; 6]), &Scratch::default()), 0);
+        let whole = copier.crc64(0, "part", "etag", BYTES, 1).await.unwrap();
+        let started = Instant::now();
+        assert_eq!(copier.crc64(1, "part", "etag", BYTES, 4).await, Some(whole));
+        let (taken, asked) = (started.elapsed(), backend.1.lock().unwrap());
+        assert!(
+            taken.as_secs_f64() < most_s && asked.len() == copies,
+            "{taken:?} {asked:?}"
+        );
+    }
+}

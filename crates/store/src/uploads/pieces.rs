@@ -10,12 +10,12 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use skysort_core::cuts::rank;
 use skysort_core::input::CrcKind;
 use skysort_core::pieces::{LEAST_PIECE_BYTES, MOST_PIECES};
 use skysort_core::tuning::copy_pieces;
 
 use super::{ABANDONED, Pending};
+use crate::copier::divide;
 use crate::policy::Op;
 use crate::{
     Condition, Copied, Extent, Fault, PartCopy, Payload, Rereads, Result, SentPiece, Slot,
@@ -140,11 +140,7 @@ impl Pending<'_> {
         {
             return Ok(None);
         }
-        let ranges_of = |extent: &Extent| {
-            let (bytes, count) = (extent.bytes(), ranges.min(copy_pieces(extent.bytes())));
-            let border = |range| extent.range.start + rank(bytes, count, range);
-            Vec::from_iter((0..count).map(|range| border(range)..border(range + 1)))
-        };
+        let ranges_of = |it: &Extent| divide(it.range.clone(), ranges.min(copy_pieces(it.bytes())));
         let all = extents.iter().flat_map(|it| repeat(it).zip(ranges_of(it)));
         let copies = (all.zip(earlier as u16 + 1..))
             .map(|((it, range), number)| self.copy(it, range, number));
@@ -156,7 +152,7 @@ impl Pending<'_> {
         let is_right = |copied: &Vec<SentPiece>| {
             let mut crcs = copied.iter().map(|it| u64::from(it.crc32));
             extents.iter().all(|extent| {
-                let sizes = ranges_of(extent).into_iter().map(|it| it.end - it.start);
+                let sizes = ranges_of(extent).map(|it| it.end - it.start);
                 let crcs = sizes.zip(&mut crcs).map(|(bytes, crc)| (crc, bytes));
                 CrcKind::Crc32.join(crcs) == u64::from(extent.crc32)
             })
