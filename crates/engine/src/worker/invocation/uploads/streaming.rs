@@ -195,8 +195,7 @@ impl Invocation {
         };
         let may_stream = may_stream
             && pieces.per_file <= MOST_STREAMED_PIECES
-            && own.start.is_multiple_of(pieces.per_file)
-            && !self.had_ended().await;
+            && own.start.is_multiple_of(pieces.per_file);
         if !may_stream {
             return Ok(Some(cells));
         }
