@@ -96,3 +96,16 @@ def test_a_damaged_file_is_merged_again_alone(skysort, stand_in, step):
     assert_result(job.s3, job.bucket, "out/", expected)
     cells = {int(re.search(r"\d+$", it)[0]) for it in uploads(requests, "/pieces/")}
     assert cells == set(range(len(job.files()[0]["pieces"]))) and len(job.names("/part-")) == 3
+
+
+@pytest.mark.parametrize("store", ["stand_in", "minio"])
+def test_neighbours_share_a_file(skysort, request, store):
+    """Each of two mergers has two and a half files. MinIO copies no piece, so there the shared one is relayed."""
+    job = Job(request.getfixturevalue(store), "--file-size=40MB", "--passes=2", "--workers=2")
+    job.sort.remove("--workers=3")
+    skysort(job.env, "gen", job.sort[1], "--size=200MB", "--keys=hot", *SMALL)
+    skysort(job.env, *job.sort)
+    skysort(job.env, "verify", job.output, "--input", job.sort[1], *SMALL)
+    assert len(job.files()) == 5 and "Uploads" not in job.s3.list_multipart_uploads(Bucket=job.bucket)
+    for file in job.files():
+        assert_pieces(file, job.read(file["path"]))
