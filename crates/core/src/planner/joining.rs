@@ -62,7 +62,9 @@ pub(super) fn at_once(
     };
     let (bytes, cells) = (problem.bytes as f64, pass.cells);
     let files = (bytes / file_bytes as f64).ceil().min(cells);
-    let spans = cells.min(Platform::busy_workers(plan.workers).into());
+    let timely_spans = cells * pass.cell_s / platform.longest_span_s();
+    let workers = cells.min(Platform::busy_workers(plan.workers).into());
+    let spans = workers.max(timely_spans).min(cells);
     let (per_file, span_cells) = (cells / files, cells / spans);
     // The cells of a file that starts in an earlier span are intermediates, and so are those of a file whose
     // other pieces are not there yet.
@@ -93,11 +95,11 @@ pub(super) fn at_once(
     let ranges = f64::from(copy_pieces(file_bytes as u64)) * last_files;
     // Spans end together, each with the writes that are left of a file.
     let last_writes = 1.0 + waits * per_file;
-    let queue_s = last_files * last_writes / platform.writes_per_s;
+    let queue_s = last_files.min(workers) * last_writes / platform.writes_per_s;
     let joining_s = platform.joining_s(waits * piece_bytes, file_bytes);
     // OUTPUT takes the sends, and a copy of each intermediate. Those and the labels go where the checks do.
     Pass {
-        objects: spans * (sends + stored),
+        objects: (spans * (sends + stored)).min(cells),
         parts: files,
         reads: pass.reads + spans * stored,
         copies: spans * stored + 2.0 * files + ranges,
