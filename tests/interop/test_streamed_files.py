@@ -109,3 +109,14 @@ def test_neighbours_share_a_file(skysort, request, store):
     assert len(job.files()) == 5 and "Uploads" not in job.s3.list_multipart_uploads(Bucket=job.bucket)
     for file in job.files():
         assert_pieces(file, job.read(file["path"]))
+
+
+@pytest.mark.parametrize("verb", ["clean", "sort"])
+def test_a_lost_manifest_is_stored_again_though_the_labels_have_gone(skysort, stand_in, verb):
+    job, _ = of_records(stand_in)
+    skysort(stand_in, *job.sort)
+    manifest = job.read("_manifest.json")
+    for key in ["out/_manifest.json", *["in/a", "in/b"] * (verb == "clean")]:
+        job.s3.delete_object(Bucket=job.bucket, Key=key)
+    _, requests = job.watch(skysort, *(job.sort if verb == "sort" else ["clean", job.output]))
+    assert job.read("_manifest.json") == manifest and not uploads(requests, "/part-")

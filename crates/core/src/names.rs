@@ -12,6 +12,7 @@
 //! _job/000001.outcome.json                   how it ended,
 //! _job/000001.sweep-JOB.json                 that its result has passed the last check,
 //! _job/000001.loss-JOB.json                  or has lost a part for good,
+//! _job/000001.manifest-JOB.json              what it lists, if its files have no labels,
 //! _job/000001.session-lease.json             which driver leads,
 //! _job/000001.session-ID.json                and what each driver spent
 //! _work/JOB/runs-0/00000000                  intermediates, in a folder for each series
@@ -169,6 +170,11 @@ impl Generation {
     /// make it again.
     pub fn loss(self, job: JobId) -> String {
         format!("{RECORDS}{:06}.loss-{job}.json", self.0)
+    }
+
+    /// The name of the copy of the manifest of its `job`, if that has made files of pieces.
+    pub fn spare_manifest(self, job: JobId) -> String {
+        format!("{RECORDS}{:06}.manifest-{job}.json", self.0)
     }
 
     /// What the names of its [`Session`](crate::formats::session::Session)s start with.

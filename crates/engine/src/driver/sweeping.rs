@@ -98,6 +98,7 @@ impl Output {
     ) -> Result<()> {
         if let Some(etags) = checked {
             self.declare_success().await?;
+            Box::pin(self.keep_spare_manifest(stored)).await?;
             let (name, payload) = (stored.generation.sweep(job), seal(&etags).into());
             self.store.put(&name, &payload, &Condition::Absent).await?;
         }

@@ -7,7 +7,7 @@ use futures::TryFutureExt;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Remakes;
 use skysort_core::commit::{Etags, Finding};
-use skysort_core::formats::job::Job;
+use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest, ManifestIndex, Overview};
 use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, JobId, MANIFEST, Series, split_partition};
@@ -16,12 +16,14 @@ use skysort_core::word;
 use super::{Output, StoredJob, load};
 use crate::commit::{
     Checked, Draft, Indexed, Inspector, Keep, MOST_DOWNLOAD_BYTES, Parts, Proof, bad_rows,
+    check_manifest,
 };
 use crate::driver::input::result_files;
 use crate::driver::sessions::{Purpose, Sessions};
 use crate::driver::stages::Stages;
 use crate::error::{Error, ErrorKind, Result};
 use crate::fate;
+use crate::store::{Condition, END, StoreError};
 
 /// A result of which no file has been found to differ from its entry in the manifest.
 pub(crate) struct Whole {
@@ -130,9 +132,45 @@ impl Output {
         result_files(&self.store, manifest, &self.store.list_surely("").await?)
     }
 
-    /// Stores the manifest of a job whose driver committed but did not get that far.
+    /// Stores a copy of the manifest, if the job may have streamed its files. Their labels go with the
+    /// intermediates, and then nothing else could give the manifest again.
+    pub async fn keep_spare_manifest(&self, stored: &StoredJob) -> Result<()> {
+        let streams = |job: &&Job| job.plan.joins() && !job.plan.joins_later();
+        let Some(job) = stored.job().ok().filter(streams) else {
+            return Ok(());
+        };
+        let name = stored.generation.spare_manifest(job.id);
+        if self.store.head(&name).await?.is_none()
+            && let Some(Outcome::Committed { manifest_crc32 }) = self.outcome(stored).await?
+            && let Some(bytes) = self.manifest_bytes(MANIFEST, manifest_crc32).await?
+        {
+            (self.store.put(&name, &bytes.into(), &Condition::Absent)).await?;
+        }
+        Ok(())
+    }
+
+    /// The object `name`, if it is the manifest that has `crc32`.
+    async fn manifest_bytes(&self, name: &str, crc32: u32) -> Result<Option<Vec<u8>>> {
+        let keep = |bytes: &[u8]| check_manifest(bytes, crc32).map(|()| bytes.to_vec());
+        match self.store.fetch(name, 0..END, keep).await {
+            Err(StoreError::Missing(_) | StoreError::Damaged(..)) => Ok(None),
+            bytes => Ok(Some(bytes?)),
+        }
+    }
+
+    /// Stores the manifest of a job whose driver committed but did not get that far, or whose manifest is lost.
     async fn publish(&self, stored: &StoredJob, crc32: u32) -> Result<Whole> {
         let job = stored.job()?;
+        let spare = stored.generation.spare_manifest(job.id);
+        if job.plan.joins()
+            && let Some(bytes) = self.manifest_bytes(&spare, crc32).await?
+            && let Ok(manifest) = Manifest::decode(&bytes)
+        {
+            let earlier = fate::checked_etags(&self.store, stored.generation, job.id).await?;
+            let checked = self.check_result(&manifest, earlier, Proof::Crc).await?;
+            (self.store.put(MANIFEST, &bytes.into(), &Condition::Absent)).await?;
+            return Ok(Whole { manifest, checked });
+        }
         // Only the job's own release gives its manifest the bytes that it has committed to.
         if !job.is_runnable() {
             return Err(
