@@ -387,7 +387,10 @@ impl Search<'_> {
     }
 
     fn vary_files(&self, choice: Choice) -> Vec<Choice> {
-        match self.problem.prefer == Prefer::Cost || self.is_thrifty(&choice) {
+        match std::env::var("CHEAP").is_ok()
+            || self.problem.prefer == Prefer::Cost
+            || self.is_thrifty(&choice)
+        {
             true => joining::file_choices(self.problem, self.platform, choice),
             false => Vec::new(),
         }
