@@ -387,10 +387,7 @@ impl Search<'_> {
     }
 
     fn vary_files(&self, choice: Choice) -> Vec<Choice> {
-        match std::env::var("CHEAP").is_ok()
-            || self.problem.prefer == Prefer::Cost
-            || self.is_thrifty(&choice)
-        {
+        match self.problem.prefer == Prefer::Cost || self.is_thrifty(&choice) {
             true => joining::file_choices(self.problem, self.platform, choice),
             false => Vec::new(),
         }

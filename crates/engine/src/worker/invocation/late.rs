@@ -28,9 +28,6 @@ use crate::worker::heartbeat::LeaseHolder;
 /// A record that is later than this leaves a gap in the bill that is worth a write to close.
 const UNBILLED_SILENCE: Duration = Duration::from_secs(5);
 
-/// For so long after its start, a worker's writes wait for its look at the outcome.
-const OUTCOME_PATIENCE: Duration = Duration::from_secs(1);
-
 impl Invocation {
     /// Takes in that it is about to write the object called `name`.
     pub(crate) fn note_written(&self, name: String) {
@@ -54,13 +51,6 @@ impl Invocation {
         };
         let look = || async { self.decision(generation).await.is_some() };
         *self.had_ended.get_or_init(look).await
-    }
-
-    /// The same, for a write that need not wait long to know, since it is removed again if it is late. Every
-    /// worker asks the same key, which would otherwise hold them all up.
-    pub(super) async fn is_known_to_have_ended(&self) -> bool {
-        let patience = OUTCOME_PATIENCE.saturating_sub(self.started.elapsed());
-        timeout(patience, self.had_ended()).await == Ok(true)
     }
 
     /// A store that does not answer counts as no outcome. Then the work is failing too, and will

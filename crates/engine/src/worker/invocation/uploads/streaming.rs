@@ -195,7 +195,8 @@ impl Invocation {
         };
         let may_stream = may_stream
             && pieces.per_file <= MOST_STREAMED_PIECES
-            && own.start.is_multiple_of(pieces.per_file);
+            && own.start.is_multiple_of(pieces.per_file)
+            && !self.had_ended().await;
         if !may_stream {
             return Ok(Some(cells));
         }
