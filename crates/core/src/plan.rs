@@ -44,6 +44,9 @@ pub struct Plan {
     /// How the spans of each pass are expected to start and end.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub edges: Vec<Edges>,
+    /// The size of worker whose share of a processor would just keep up that speed, in each pass.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub processor_bytes: Vec<u64>,
     /// How far into a file lines are counted for bad rows, if time allows less than [`MAX_COUNTED_BYTES`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counted_bytes: Option<u64>,
@@ -152,6 +155,11 @@ impl Plan {
     /// The edges of the spans of `pass`.
     pub fn edges_of(&self, pass: usize) -> Edges {
         self.edges.get(pass).copied().unwrap_or(Edges::WHOLE)
+    }
+
+    /// The size of worker that `pass` needs for its processor, or zero if that is not known.
+    pub fn processor_bytes_of(&self, pass: usize) -> u64 {
+        self.processor_bytes.get(pass).copied().unwrap_or(0)
     }
 
     /// How many runs or merged groups `pass` is expected to make. Passes count from 0.

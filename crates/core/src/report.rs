@@ -93,6 +93,9 @@ pub struct Report {
     /// Whether it yielded because its [`Allowance`](crate::allowance::Allowance) ran out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_spent: bool,
+    /// How many times slower than planned it went, if it yielded because its processor was the limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub starved: Option<f32>,
     /// Whether it yielded to another copy of the same invocation, which has the record.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_twin: bool,

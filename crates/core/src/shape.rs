@@ -445,6 +445,12 @@ impl Shape {
             cell_reads: files as f64 / f64::from(splits) + 1.0,
             memory_bytes: Some(self.plan.memory_bytes),
             lanes: self.plan.lanes,
+            // An input with too few records has fewer splits, which form no shares.
+            contour: match splits == self.plan.runs {
+                true => self.plan.contour,
+                false => Contour::EVEN,
+            },
+            processor_bytes: self.plan.processor_bytes_of(0),
             speedup: self.plan.speedup(0),
             edges: self.plan.edges_of(0),
             is_backed_up: self.plan.backs_up_first_pass(),
@@ -509,6 +515,7 @@ impl Shape {
 
         let source_objects: u32 = sorted.iter().map(|&source| self.steps[source].cells).sum();
         let merge = Step {
+            processor_bytes: self.plan.processor_bytes_of(group.id.pass.into()),
             speedup: self.plan.speedup(group.id.pass.into()),
             edges: self.plan.edges_of(group.id.pass.into()),
             opens: fan_in + runs * u32::from(ready.probes),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::input::Lanes;
+use crate::input::{Contour, Lanes};
 use crate::names::Series;
 use crate::task::Pieces;
 
@@ -83,8 +83,10 @@ pub struct Step {
     pub series: Option<Series>,
     /// How many cells it has.
     pub cells: u32,
-    /// The work in one cell, in bytes.
+    /// The work in one cell on average, in bytes.
     pub cell_bytes: u64,
+    /// How its cells differ from that.
+    pub contour: Contour,
     /// How many times as fast as its link a worker is expected to get through that.
     pub speedup: f64,
     /// How its spans are expected to start and end.
@@ -99,6 +101,8 @@ pub struct Step {
     pub overread_bytes: u64,
     /// The memory that its workers need, if that is less than they can have.
     pub memory_bytes: Option<u64>,
+    /// The size of worker whose share of a processor is expected to just keep up its speed, or zero.
+    pub processor_bytes: u64,
     /// The most cells that one invocation can be given.
     pub max_span: u32,
     /// Whether its spans are worth a backup even before any worker has failed.
@@ -122,6 +126,7 @@ impl Step {
             series: None,
             cells,
             cell_bytes,
+            contour: Contour::EVEN,
             speedup: 1.0,
             edges: Edges::WHOLE,
             opens: 1,
@@ -129,12 +134,19 @@ impl Step {
             lanes: Lanes::ALL,
             overread_bytes: 0,
             memory_bytes: None,
+            processor_bytes: 0,
             max_span,
             is_backed_up: false,
             pieces: None,
             needs: Vec::new(),
             frees: Vec::new(),
         }
+    }
+
+    /// The work in `cells`, in bytes.
+    pub fn bytes_in(&self, cells: Range<u32>) -> u64 {
+        let cells = self.contour.mean_splits(cells.end) - self.contour.mean_splits(cells.start);
+        (cells * self.cell_bytes.max(1) as f64) as u64
     }
 
     /// How its cells gather those of the step that it needs, if each waits only for its own.

@@ -64,6 +64,9 @@ pub struct Heartbeat {
     /// What the worker must achieve, or else raise its flag.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trial: Option<Trial>,
+    /// The time that its cells are planned to take, if it should yield when its processor is too slow for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pace: Option<Duration>,
     /// Whether the reply leaves the receipts to the record, since a worker will tally them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_receipts: bool,

@@ -9,14 +9,20 @@ use crate::platform::Platform;
 const LEAST_RUN_S: f64 = 1.0;
 /// With fewer in a share, the others would have to grow too much.
 const LEAST_SHARE_SPLITS: u32 = 3;
-/// The scheduler takes a step's cells for equal, so none is smaller than this share of the others.
-const LEAST_LAST_SHARE: f64 = 0.4;
-/// It spreads the sorters' ends over more runs' time than this by giving them unequal numbers of runs.
+/// A smaller split would save less time than its requests are worth.
+const LEAST_SPLIT_S: f64 = 0.5;
+/// The scheduler spreads the sorters' ends over more runs' time than this by giving them unequal numbers of runs.
 const MOST_SPREAD_RUNS: f64 = 3.0;
 
-/// The contour for `plan`, whose sorters have this `flow` and make runs of `run_bytes` on average. It
-/// is even unless all start together, and each does one share in one span.
-pub(super) fn contour(platform: &Platform, plan: &Plan, flow: Flow, run_bytes: f64) -> Contour {
+/// The contour for `plan`, whose sorters have this `flow` and make runs of `run_bytes` on average, and
+/// of `most_factor` times that at most. It is even unless all start together, and each does one share in one span.
+pub(super) fn contour(
+    platform: &Platform,
+    plan: &Plan,
+    flow: Flow,
+    run_bytes: f64,
+    most_factor: f64,
+) -> Contour {
     let sorters = Platform::busy_workers(plan.workers);
     let (share_splits, fan_in) = (plan.runs / sorters, plan.merges[0].fan_in);
     let speed = flow.speed(platform);
@@ -43,9 +49,19 @@ pub(super) fn contour(platform: &Platform, plan: &Plan, flow: Flow, run_bytes: f
         (finishing_s + run_bytes / speed.uploading_one) / (finishing_s + run_bytes / speed.making);
     // The link may be slower than the guess, and then the processor does not count.
     let last_share = last_share.max(flow.upload_ratio());
-    Contour {
+    let tapering = |more_small_splits| Contour {
         share_splits,
-        last_percent: (100.0 * last_share.clamp(LEAST_LAST_SHARE, 1.0)) as u8,
-        rise_percent: (100.0 * spread_s / (share_s - spread_s / 2.0)) as u8,
-    }
+        last_percent: (100.0 * last_share.clamp(crate::x("RATIO", 0.4), 1.0)) as u8,
+        more_small_splits,
+        rise_percent: (crate::x("RISE", 1.0) * 100.0 * spread_s / (share_s - spread_s / 2.0)) as u8,
+    };
+    let pays = |it: &Contour| {
+        let saved_s = it.last_factor() * run_s * (1.0 / last_share - 1.0);
+        it.more_small_splits == 0 || saved_s.min(it.last_factor() * run_s) >= LEAST_SPLIT_S
+    };
+    (0..(share_splits - 1).min(crate::x("DEPTH", 4.0) as u32) as u8)
+        .map(tapering)
+        .take_while(|it| it.largest_factor() <= most_factor && pays(it))
+        .last()
+        .unwrap_or(Contour::EVEN)
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Reason;
+use crate::input::Contour;
 use crate::names::Series;
 use crate::step::{Kind, PassOutlook, Span, Step, StepId};
 
@@ -275,9 +276,11 @@ impl Board {
         } else {
             wanted
         };
-        let len = (len.round() as u32)
-            .min(sound)
-            .clamp(1, self.steps[step].max_span);
+        let len = match self.steps[step].contour {
+            Contour::EVEN => len.round() as u32,
+            contour => cells_for(contour, start, wanted, sound),
+        };
+        let len = len.min(sound).clamp(1, self.steps[step].max_span);
         let replace = sound == 0;
         let cells = &self.cells[step];
         Claim {
@@ -535,6 +538,18 @@ impl Board {
         }
         changed.into_iter().for_each(|id| self.requeue(id));
     }
+}
+
+/// How many of the `most` cells from `start` amount to about so many `wanted` of the mean size. A share's
+/// last cells are small so as to end a span, so the span ends with them if they are near.
+fn cells_for(contour: Contour, start: u32, wanted: f64, most: u32) -> u32 {
+    let miss = |&cells: &u32| {
+        let end = start + cells;
+        let miss = (contour.mean_splits(end) - contour.mean_splits(start) - wanted).abs();
+        let ends_share = end.is_multiple_of(contour.share_splits);
+        (1e3 * (miss - f64::from(ends_share) * wanted.min(4.0) / 4.0)) as i64
+    };
+    (1..=most).min_by_key(miss).unwrap_or(1)
 }
 
 #[cfg(test)]

@@ -36,6 +36,8 @@ pub(super) struct Concurrency {
     /// The sizes of worker that have been asked for, and when each first was.
     sizes: BTreeMap<u64, Duration>,
     began: Duration,
+    /// How many times slower than planned the workers' processors are, if they have been the limit. Otherwise 0.
+    slowness: f64,
 }
 
 impl Concurrency {
@@ -55,6 +57,7 @@ impl Concurrency {
             paused_until: Duration::ZERO,
             sizes: BTreeMap::new(),
             began: Duration::ZERO,
+            slowness: 0.0,
         }
     }
 
@@ -127,7 +130,20 @@ impl Concurrency {
     /// The size of the workers that are invoked for `step`.
     pub fn size_of(&self, step: &Step) -> u64 {
         let memory_bytes = step.memory_bytes.unwrap_or(self.platform.memory_bytes);
-        self.platform.billed_bytes(memory_bytes)
+        (self.platform).billed_bytes(memory_bytes.max(self.processor_bytes(step)))
+    }
+
+    /// The size of worker that `step` has been found to need for its processor.
+    pub fn processor_bytes(&self, step: &Step) -> u64 {
+        if step.kind == crate::step::Kind::Cut {
+            return ((crate::x("CUT", 0.0) as u64) << 20).min(self.platform.memory_bytes);
+        }
+        ((step.processor_bytes as f64 * self.slowness) as u64).min(self.platform.memory_bytes)
+    }
+
+    /// Takes in that the workers' processors are so many times slower than planned.
+    pub fn set_slowness(&mut self, slowness: f64) {
+        self.slowness = slowness.max(self.slowness);
     }
 
     /// When the function will have scaled up to `count` workers of `size`, as seen from `now`.

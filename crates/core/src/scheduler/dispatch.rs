@@ -76,7 +76,7 @@ impl Scheduler<'_> {
 
     pub(super) fn launch(&self, ticket: u64, span: &Span, reason: Reason) -> Launch {
         let step = &self.board.steps()[span.step];
-        let usual = self.speeds.span_time(step, span.count());
+        let usual = self.speeds.span_time(step, &span.cells);
         let (planned, spare) = self.memory_of(span.step);
         let planned = Launch {
             ticket,
@@ -87,12 +87,12 @@ impl Scheduler<'_> {
             per_file: step.joins().map_or(0, |it| it.per_file),
             cells: span.count(),
             reason,
-            memory_bytes: planned + spare,
+            memory_bytes: (planned + spare).max(self.concurrency.processor_bytes(step)),
             start_s: self.table.seconds() as f32,
             lease_s: self.lease_period(span).as_secs_f32(),
             keeps_record: self.config.has_records,
             series: step.series,
-            cell_bytes: step.cell_bytes,
+            cell_bytes: step.bytes_in(span.cells.clone()) / u64::from(span.count().max(1)),
             opens: step.opens,
             usual_s: usual.as_secs_f32(),
             has_copies: step.series == Some(Series::Parts)
@@ -158,8 +158,9 @@ impl Scheduler<'_> {
         launch.set_dead(&self.dead);
         launch.dollars = (self.table).allot(&launch, self.sharers(launch.pass, tries));
         launch.has_short_patience = launch.dollars.is_some() && self.config.patience < 2 * VANISHED;
+        let pace = self.pace(ticket, &launch, slow_tries);
         let step = &self.board.steps()[span.step];
-        let usual = self.speeds.span_time(step, span.count());
+        let usual = self.speeds.span_time(step, &span.cells);
         let lease_period = self.lease_period(&span);
         let is_acknowledged = self.config.has_records && step.opens >= self.tuning.least_paced;
         let per_s = self.steady_reads_per_s(step);
@@ -178,7 +179,7 @@ impl Scheduler<'_> {
             && step.kind.is_bulk()
             && slow_tries < 2;
         let trial = is_tried
-            .then(|| (self.flags).watch(self.now, ticket, (step, span.count()), &self.speeds));
+            .then(|| (self.flags).watch(self.now, ticket, (step, &span.cells), &self.speeds));
         let rate = self.admission.reads_per_s();
         // The window lets two attempts open at once, however slow the store is.
         let reads_per_s = (step.opens >= self.tuning.least_paced
@@ -222,6 +223,7 @@ impl Scheduler<'_> {
             replace,
             lease_period,
             trial,
+            pace,
             reads_per_s,
         })
     }
@@ -231,7 +233,7 @@ impl Scheduler<'_> {
         // A split that cannot be divided takes far longer than its peers, as its dead workers show.
         let life = self.lives.get(&(span.step, span.cells.start));
         let usual =
-            (self.speeds.span_time(step, span.count())).max(*life.unwrap_or(&Duration::ZERO));
+            (self.speeds.span_time(step, &span.cells)).max(*life.unwrap_or(&Duration::ZERO));
         let fleet = f64::from(self.concurrency.usable()) / self.tuning.fleet_renewals_per_s;
         let period = (usual / self.tuning.renewals).max(Duration::from_secs_f64(fleet));
         // Records must not crowd out cells. The square did better than the share itself in the

@@ -5,6 +5,7 @@
 //! them all. A trial rests on an estimate, so flags count only while few workers raise them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::speeds::Speeds;
@@ -42,12 +43,12 @@ impl Flags {
         }
     }
 
-    /// Sets the trial of `ticket`, which starts `now` with so many `cells` of `step`.
+    /// Sets the trial of `ticket`, which starts `now` with these `cells` of `step`.
     pub fn watch(
         &mut self,
         now: Duration,
         ticket: Ticket,
-        (step, cells): (&Step, u32),
+        (step, cells): (&Step, &Range<u32>),
         speeds: &Speeds,
     ) -> Trial {
         let Tuning {
@@ -59,17 +60,18 @@ impl Flags {
             flag_delay,
             ..
         } = self.tuning;
-        let length = (speeds.cell_time(step) * cells).mul_f64(trial_share);
+        let bytes = step.bytes_in(cells.clone());
+        let length = speeds.time_for(step, bytes).mul_f64(trial_share);
         let length = length.max(shortest_trial);
         let usual_cells = length.div_duration_f64(speeds.cell_time(step));
         // The first cells are made faster than they are uploaded, until they fill the memory.
         let unhindered_cells = usual_cells * 100.0 / f64::from(step.edges.making_percent);
         let usual_cells = usual_cells.max(unhindered_cells.min(HELD_CELLS));
         // Cells vary in size, so no worker is asked for nearly all its records.
-        let least_cells = (usual_cells / trial_tolerance).min(f64::from(cells) / 2.0);
-        let record_bytes = (least_cells * step.cell_bytes as f64) as u64;
+        let record_bytes = (usual_cells / trial_tolerance * step.cell_bytes as f64) as u64;
+        let record_bytes = record_bytes.min(bytes / 2);
         // A merge shows little progress at first, since it counts only whole blocks.
-        let lag = speeds.lag_time(step, speeds.cell_time(step) * cells);
+        let lag = speeds.lag_time(step, speeds.time_for(step, bytes));
         let length = length + lag.mul_f64(trial_lag_share);
         let opening = speeds.lead_time(step) + speeds.time_for(step, step.overread_bytes);
         let opening = opening.mul_f64(opening_tolerance);
@@ -124,7 +126,12 @@ mod tests {
     fn flags() -> Flags {
         let (mut flags, speeds) = (Flags::new(TUNING), Speeds::new(&platform(), TUNING));
         for ticket in 0..100 {
-            flags.watch(Duration::ZERO, ticket.into(), (&merge(400), 4), &speeds);
+            flags.watch(
+                Duration::ZERO,
+                ticket.into(),
+                (&merge(400), &(0..4)),
+                &speeds,
+            );
         }
         flags
     }

@@ -56,7 +56,7 @@ impl Scheduler<'_> {
         let is_young = |attempt: &&mut Attempt| {
             let usual = || {
                 let step = &self.board.steps()[attempt.span.step];
-                self.speeds.span_time(step, 1)
+                self.speeds.usual_span_time(step, 1)
             };
             // A slow worker at a brief step cannot be told from the others until they have ended.
             attempt.role != Role::Stray
@@ -137,11 +137,12 @@ impl Scheduler<'_> {
             return None;
         }
         // The thief would need this long for no cells at all, and the two share the rest.
-        let overhead = self.speeds.span_time(step, 0) + self.admission.round_trip();
+        let overhead = self.speeds.usual_span_time(step, 0) + self.admission.round_trip();
         let shared = end.saturating_sub(self.now + overhead);
         let cell = self.speeds.cell_time(step);
         let cells = ((shared / 2).div_duration_f64(cell).round() as u32).min(unstarted(victim));
-        let stolen_time = cell * cells;
+        let last = victim.span.cells.end;
+        let stolen_time = (self.speeds).time_for(step, step.bytes_in(last - cells..last));
         if stolen_time.min(shared.saturating_sub(stolen_time)) < self.tuning.least_gain {
             return None;
         }

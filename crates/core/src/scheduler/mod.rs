@@ -50,11 +50,13 @@ mod concurrency;
 mod congestion;
 mod dispatch;
 mod estimates;
+mod fitting;
 mod flags;
 mod headroom;
 mod idle;
 mod input_bucket;
 mod invariants;
+mod late;
 mod monitor;
 mod patience;
 mod protocol;
@@ -83,6 +85,7 @@ pub use board::PassProgress;
 use breaker::Breaker;
 use checks::Checks;
 use concurrency::Concurrency;
+use fitting::Fitting;
 use flags::Flags;
 use headroom::Headroom;
 pub(crate) use headroom::Shortages;
@@ -143,6 +146,7 @@ pub struct Scheduler<'t> {
     patience: Patience,
     replies: Replies,
     headroom: Headroom,
+    fitting: Fitting,
     checks: Checks,
     flags: Flags,
     /// By the ticket of the look at the store that each waits for.
@@ -205,6 +209,7 @@ impl<'t> Scheduler<'t> {
                 tuning,
             ),
             headroom: Headroom::default(),
+            fitting: Fitting::default(),
             checks: Checks::default(),
             flags: Flags::new(tuning),
             leftovers: BTreeMap::new(),

@@ -41,6 +41,7 @@ impl Scheduler<'_> {
                 self.take_report(ticket, report);
             }
             Reply::Died(error) => {
+                debug!(%ticket, error, "a worker died");
                 self.dead.insert(ticket.number);
                 self.has_faults = true;
                 self.dismiss(ticket, Reason::Retry, Some(Stop::Retry(error.clone())));
@@ -252,10 +253,13 @@ impl Scheduler<'_> {
         self.mark_done_before(span.step, &report.done, has_replaced, outage);
         if report.phase == Phase::Ended {
             let stop = report.stop.clone().unwrap_or(Stop::Yield);
-            let reason = if stop == Stop::Yield {
-                Reason::Continuation
-            } else {
-                Reason::Retry
+            let reason = match (&stop, report.starved) {
+                (Stop::Yield, Some(behind)) => {
+                    self.handle_starved(ticket, behind.into());
+                    Reason::Speculation
+                }
+                (Stop::Yield, None) => Reason::Continuation,
+                _ => Reason::Retry,
             };
             self.dismiss(ticket, reason, Some(stop));
         }

@@ -60,6 +60,8 @@ pub struct Assignment {
     pub lease_period: Duration,
     /// What its worker must achieve, or else raise its flag.
     pub trial: Option<Trial>,
+    /// The time that its cells are planned to take, if its worker should yield to a larger one.
+    pub pace: Option<Duration>,
     /// How fast it may start reads, if one worker alone could be too much for the store.
     pub reads_per_s: Option<f64>,
 }

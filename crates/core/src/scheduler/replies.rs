@@ -155,6 +155,7 @@ impl Scheduler<'_> {
             replace: false,
             lease_period: HEARTBEAT_PERIOD.1,
             trial: None,
+            pace: None,
             reads_per_s: None,
         }))
     }

@@ -14,9 +14,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tracing::debug;
+
 use super::admission::Admission;
 use super::board::Board;
 use super::concurrency::Concurrency;
+use super::late;
 use super::slots::Slots;
 use super::speeds::Speeds;
 use super::{Ticket, Tuning};
@@ -58,6 +61,8 @@ struct Pass {
     /// so each one that starts leaves a little more or less work than the horizon allowed for.
     fresh_until: Duration,
     fresh_for: usize,
+    /// When the next spans should end instead, to leave their slots to [`late`] groups.
+    short_ends: Vec<Duration>,
 }
 
 impl Sizing {
@@ -120,6 +125,9 @@ impl Sizing {
         }
         self.sent_by = self.sent_by.max(now);
         let horizon = self.horizon(now, step, inputs).saturating_sub(self.sent_by);
+        let short_end = self.passes[usize::from(step.pass)].short_ends.pop();
+        let edge = inputs.speeds.usual_span_time(step, 0);
+        let horizon = short_end.map_or(horizon, |end| end.saturating_sub(self.sent_by + edge));
         self.sent_by += self.sending(step);
         let cell = inputs.speeds.cell_time(step);
         let pass = &self.passes[usize::from(step.pass)];
@@ -209,8 +217,60 @@ impl Sizing {
         if now >= pass.fresh_until || pass.fresh_for == 0 {
             let awaited = self.awaited_bytes(inputs.board, step.pass);
             let link = (self.sent_by, self.sending(step));
+            let bytes = (
+                self.passes[number.saturating_sub(1)].bytes,
+                self.passes[number].bytes,
+            );
             let pass = &mut self.passes[number];
             pass.horizon = level(now, step, unplanned, awaited, link, inputs, &self.tuning);
+            pass.short_ends.clear();
+            let groups = late::awaited(now, step, bytes, inputs);
+            let opening =
+                inputs.admission.time_for(step.opens.into()) * inputs.concurrency.usable();
+            if let Some(last) = groups
+                .first()
+                .filter(|_| crate::x("NEW", 1.0) > 0.0 && 2 * opening < pass.horizon - now)
+            {
+                let (cell, edge) = (
+                    inputs.speeds.cell_time(step),
+                    inputs.speeds.usual_span_time(step, 0),
+                );
+                let is_own =
+                    |it: &&Attempt| it.launch.pass == step.pass && it.launch.kind.is_bulk();
+                let end = |it: &Attempt| {
+                    it.estimated_end(&inputs.board.steps()[it.span.step], inputs.speeds)
+                };
+                let others = inputs
+                    .attempts
+                    .values()
+                    .filter(|it| it.owns() && !is_own(it));
+                let idle =
+                    (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
+                let mut frees =
+                    Vec::from_iter(others.map(end).chain(std::iter::repeat_n(now, idle + 1)));
+                frees.sort_unstable();
+                let usual = frees[frees.len() / 2].max(now) + late::preparing_time(step, inputs);
+                let late_after = usual
+                    + (pass
+                        .horizon
+                        .saturating_sub(usual)
+                        .mul_f64(crate::x("LATE", 0.2)))
+                    .max(3 * edge);
+                let late = &groups[..groups.partition_point(|it| it.ready_at > late_after)];
+                let least = last.ready_at + cell;
+                if least > pass.horizon {
+                    pass.horizon += (least - pass.horizon).mul_f64(crate::x("LIFT", 1.0));
+                } else if crate::x("SHORT", 1.0) > 0.0 {
+                    let returning = inputs
+                        .attempts
+                        .values()
+                        .filter(|it| it.owns() && is_own(it))
+                        .map(end);
+                    pass.short_ends =
+                        late::short_ends(late, pass.horizon, cell, returning.collect());
+                }
+            }
+            debug!(horizon = ?pass.horizon, short = pass.short_ends.len(), awaited = groups.len(), "a new horizon");
             // While the horizon is further than any span reaches, its exact place does not matter.
             let beyond = pass.horizon.saturating_sub(now + 2 * self.longest_span) / 4;
             let free = (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
@@ -264,7 +324,9 @@ fn level(
     if step.kind == Kind::Merge {
         let free_slots = free_at.partition_point(|&free| free + least < level) as u32;
         let is_paced = opening * free_slots > level - now;
-        let shortest = speeds.span_time(step, 1).div_duration_f64(level - now);
+        let shortest = speeds
+            .usual_span_time(step, 1)
+            .div_duration_f64(level - now);
         work += (work + work_under_way).mul_f64(margin(is_paced, shortest, tuning));
         work += speeds.lag_time(step, work / free_slots.max(1)) * free_slots;
     }

@@ -26,12 +26,16 @@ impl Slots {
     pub fn new(now: Duration, step: &Step, awaited_share: f64, inputs: &Inputs<'_>) -> Self {
         let concurrency = inputs.concurrency;
         let size = concurrency.size_of(step);
+        let lag = super::late::preparing_time(step, inputs)
+            .mul_f64(crate::x("NEW", 1.0) * crate::x("LAG", 1.5));
+        let awaited_share = awaited_share * (1.0 - crate::x("NEW", 1.0));
         // A slot is warm if the worker that leaves it has the right size.
         let (mut warm, mut cold) = (Vec::new(), Vec::new());
         for attempt in inputs.attempts.values().filter(|it| it.holds_slot) {
             let is_warm = attempt.launch.memory_bytes == size;
             let slots = if is_warm { &mut warm } else { &mut cold };
-            slots.push(free_at(now, attempt, inputs));
+            let is_source = attempt.launch.pass < step.pass;
+            slots.push(free_at(now, attempt, inputs) + lag * is_source.into());
         }
         let work_under_way = warm.iter().chain(&cold).map(|&free| free - now).sum();
         let unused = (concurrency.usable() as usize).saturating_sub(warm.len() + cold.len());
@@ -70,7 +74,7 @@ fn ready_at(now: Duration, step: &Step, inputs: &Inputs<'_>) -> Duration {
     let steps = inputs.board.steps();
     let needs = step.needs.iter().map(|&need| &steps[need]);
     let cuts = needs.filter(|need| !need.kind.is_bulk());
-    let cutting: Duration = cuts.map(|cut| inputs.speeds.span_time(cut, 1)).sum();
+    let cutting: Duration = cuts.map(|cut| inputs.speeds.usual_span_time(cut, 1)).sum();
     let ready_after = |attempt: &Attempt| {
         let awaited = &steps[attempt.span.step];
         match awaited.pass.cmp(&step.pass) {
@@ -78,7 +82,7 @@ fn ready_at(now: Duration, step: &Step, inputs: &Inputs<'_>) -> Duration {
                 let late_share = (LATE_CELLS / f64::from(attempt.span.count())).min(1.0);
                 let spans = f64::from(awaited.cells) / f64::from(attempt.span.count());
                 let chance = (spans * FAULT_SHARE).min(1.0) * late_share;
-                let repair = inputs.speeds.span_time(awaited, 1).mul_f64(chance);
+                let repair = inputs.speeds.usual_span_time(awaited, 1).mul_f64(chance);
                 Some(free_at(now, attempt, inputs) + repair + cutting)
             }
             Ordering::Equal if !awaited.kind.is_bulk() => Some(free_at(now, attempt, inputs)),

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::Tuning;
-use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
+use super::speeds::{Basis, Speeds, most_bytes_done, read_bytes, work_bytes};
 use crate::attempts::Attempt;
 use crate::platform::Platform;
 use crate::step::{Kind, Step};
@@ -60,7 +60,7 @@ impl Speculation {
         if speeds.basis(step) == Basis::Guess || awaits_store {
             return false;
         }
-        let cells = attempt.span.count();
+        let cells = &attempt.span.cells;
         let all_bytes = work_bytes(step, cells);
         let done_bytes = most_bytes_done(step, cells, report);
         // Its link has also filled the sockets of sources that it is not reading yet.
@@ -75,7 +75,7 @@ impl Speculation {
         let taken = report.elapsed.saturating_sub(excused);
         let allowed = usual.mul_f64(self.tolerance(speeds.basis(step)))
             + speeds.lead_time(step)
-            + speeds.joining_time(step, cells)
+            + speeds.joining_time(step, attempt.span.count())
             + self.tuning.jitter;
         if taken <= self.extended(allowed, attempt.slow_tries) {
             return false;
@@ -85,8 +85,11 @@ impl Speculation {
             // What has taken too long is likely to take as long again.
             false => taken,
         };
-        let undone = cells.saturating_sub(report.done.len() as u32);
-        left > speeds.span_time(step, undone.div_ceil(fleet.free_slots.max(1)))
+        let undone = attempt
+            .span
+            .count()
+            .saturating_sub(report.done.len() as u32);
+        left > speeds.usual_span_time(step, undone.div_ceil(fleet.free_slots.max(1)))
     }
 
     /// Whether `attempt` should have ended some time before `now`.
@@ -104,14 +107,29 @@ impl Speculation {
         // A merger whose uploads are slow has soon read all of a short span, so each of its records
         // would put that end off.
         let (cells, report) = (attempt.span.count(), &attempt.report);
-        if step.kind == Kind::Merge && cells > 1 && 2 * report.sent_cells() <= cells {
-            let began = attempt.started + attempt.wait + report.held_up;
-            end = end.min(began + speeds.span_time(step, cells));
+        let is_unsent = step.kind == Kind::Merge && cells > 1 && 2 * report.sent_cells() <= cells;
+        // So would those of any worker that is far behind its peers.
+        let usual = speeds.lead_time(step) + speeds.time_for(step, read_bytes(step, report));
+        let is_behind = report.elapsed.saturating_sub(report.held_up)
+            > usual.mul_f64(crate::x("BEHIND", 1.3))
+            && step.kind.is_bulk()
+            && report.done.len() + 1 < 2 * cells as usize;
+        let cap = (attempt.started + attempt.wait + report.held_up)
+            + speeds.span_time(step, &attempt.span.cells);
+        let is_behind = is_behind && (cells == 1 || 2 * report.sent_cells() <= cells);
+        if is_unsent || is_behind {
+            end = end.min(cap);
         }
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
-        let slack = self.tuning.least_overdue + speeds.span_time(step, 1) / 2 + unseen / 8;
-        now > end + speeds.joining_time(step, cells) + self.extended(slack, attempt.slow_tries)
+        let slack = self.tuning.least_overdue
+            + speeds
+                .usual_span_time(step, 1)
+                .mul_f64(crate::x("SLACK", 0.5))
+            + unseen / 8;
+        now > end
+            + speeds.joining_time(step, attempt.span.count())
+            + self.extended(slack, attempt.slow_tries)
     }
 
     /// Takes in that a record has come, with this `lateness`.
@@ -163,7 +181,7 @@ impl Speculation {
 
     /// When `attempt` should have replied, in a run whose workers keep no records.
     pub fn reply_due_at(&self, attempt: &Attempt, step: &Step, speeds: &Speeds) -> Duration {
-        let usual = speeds.span_time(step, attempt.span.count());
+        let usual = speeds.span_time(step, &attempt.span.cells);
         let allowed = usual.mul_f64(self.tolerance(speeds.basis(step))) + self.tuning.jitter;
         // How long a listing takes cannot be known beforehand.
         let least = if step.kind == Kind::List {

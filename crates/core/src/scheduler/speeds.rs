@@ -6,6 +6,7 @@
 //! [speedup](Step::speedup), so that one pass tells of the next.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Ticket, Tuning};
@@ -100,9 +101,17 @@ impl Speeds {
         )
     }
 
-    /// The time from invoking a worker for `cells` cells of `step` to its reply.
-    pub fn span_time(&self, step: &Step, cells: u32) -> Duration {
+    /// The time from invoking a worker for these `cells` of `step` to its reply.
+    pub fn span_time(&self, step: &Step, cells: &Range<u32>) -> Duration {
         self.lead_time(step) + self.time_for(step, work_bytes(step, cells))
+    }
+
+    /// The time from invoking a worker for so many `cells` of the mean size to its reply.
+    pub fn usual_span_time(&self, step: &Step, cells: u32) -> Duration {
+        let bytes = u64::from(cells) * step.cell_bytes;
+        let edge = edge_bytes(step, step.cell_bytes.max(1));
+        let all = step.overread_bytes + lag_bytes(step, bytes) + bytes + edge;
+        self.lead_time(step) + self.time_for(step, all)
     }
 
     /// The time that an invocation spends on anything but bytes, on a store that keeps up.
@@ -127,7 +136,10 @@ impl Speeds {
     /// How long a span of `step` whose cells take `time` waits for its slowest stream.
     pub fn lag_time(&self, step: &Step, time: Duration) -> Duration {
         let cells = time.div_duration_f64(self.cell_time(step));
-        self.time_for(step, lag_bytes(step, cells))
+        self.time_for(
+            step,
+            lag_bytes(step, (cells * step.cell_bytes as f64) as u64),
+        )
     }
 
     /// How much of `time` a span of `step` has left for its cells, after that wait.
@@ -147,7 +159,7 @@ impl Speeds {
 
     /// Takes in the `report` of the attempt `ticket`, which was given `span`.
     pub fn on_report(&mut self, ticket: Ticket, step: &Step, span: &Span, report: &Report) {
-        let Some(bytes) = settled_bytes(step, span.count(), report, &self.tuning) else {
+        let Some(bytes) = settled_bytes(step, &span.cells, report, &self.tuning) else {
             return;
         };
         // The first streams download while the last are opened, so that time counts too.
@@ -179,33 +191,58 @@ impl Speeds {
     }
 }
 
-/// The bytes whose transfers come one after another in a span. The first cell's download and the
-/// last one's upload overlap nothing, so they count as up to one cell more.
-pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
-    bytes_until_stored(step, cells, cells) - saved_bytes(step)
+/// The bytes whose transfers come one after another in a span of `cells`.
+pub(super) fn work_bytes(step: &Step, cells: &Range<u32>) -> u64 {
+    let bytes = step.bytes_in(cells.clone());
+    let edge = edge_bytes(step, last_bytes(step, cells));
+    step.overread_bytes + lag_bytes(step, bytes) + bytes + edge
 }
 
-/// By how much those count as less than a cell, because one of them is quicker than the other.
-pub(super) fn saved_bytes(step: &Step) -> u64 {
-    step.cell_bytes * 100_u64.saturating_sub(step.edges.unshared_percent.into()) / 100
+/// What a span with a last cell of `cell_bytes` takes longer because its first download and its last
+/// upload overlap nothing. That is less than a cell if one of them is quicker than the other.
+fn edge_bytes(step: &Step, cell_bytes: u64) -> u64 {
+    u64::from(uploads(step)) * cell_bytes * u64::from(step.edges.unshared_percent.min(100)) / 100
 }
 
-/// How much of the [`work_bytes`] of so many `cells` lies behind a worker that has `stored` some.
-fn bytes_until_stored(step: &Step, cells: u32, stored: u32) -> u64 {
-    let transfers = u64::from(stored) + u64::from(step.kind.is_bulk() && step.series.is_some());
-    step.overread_bytes + lag_bytes(step, cells.into()) + transfers * step.cell_bytes.max(1)
+fn uploads(step: &Step) -> bool {
+    step.kind.is_bulk() && step.series.is_some()
 }
 
-/// What a span of so many `cells` downloads ahead of need, before its first upload.
-fn lag_bytes(step: &Step, cells: f64) -> u64 {
+fn last_bytes(step: &Step, cells: &Range<u32>) -> u64 {
+    step.bytes_in(cells.end.saturating_sub(1)..cells.end)
+}
+
+/// What is surely left of the uploads of `cells` once so many are `stored`, less what their edge is short of a cell.
+pub(super) fn unsent_bytes(step: &Step, cells: &Range<u32>, stored: u32) -> u64 {
+    // The upload that is under way may be nearly done.
+    let unsent = step.bytes_in((cells.start + stored + 1).min(cells.end)..cells.end);
+    let last = last_bytes(step, cells);
+    unsent.saturating_sub(last * 100_u64.saturating_sub(step.edges.unshared_percent.into()) / 100)
+}
+
+/// The size of the first `count` of `cells`. Any beyond the last count as much as that one.
+fn first_bytes(step: &Step, cells: &Range<u32>, count: u32) -> u64 {
+    let end = cells.start + count;
+    let beyond = u64::from(end.saturating_sub(cells.end));
+    step.bytes_in(cells.start..end.min(cells.end)) + beyond * last_bytes(step, cells)
+}
+
+/// How much of the [`work_bytes`] of `cells` lies behind a worker that has `stored` some.
+fn bytes_until_stored(step: &Step, cells: &Range<u32>, stored: u32) -> u64 {
+    let transfers = first_bytes(step, cells, stored + u32::from(uploads(step)));
+    step.overread_bytes + lag_bytes(step, step.bytes_in(cells.clone())) + transfers
+}
+
+/// What a span of `bytes` downloads ahead of need, before its first upload.
+fn lag_bytes(step: &Step, bytes: u64) -> u64 {
     match step.kind {
-        Kind::Merge => stream_lag_bytes(step.opens.into(), (cells * step.cell_bytes as f64) as u64),
+        Kind::Merge => stream_lag_bytes(step.opens.into(), bytes),
         _ => 0,
     }
 }
 
 /// How much of its [`work_bytes`] a worker has behind it, if that shows its speed.
-fn settled_bytes(step: &Step, cells: u32, report: &Report, tuning: &Tuning) -> Option<u64> {
+fn settled_bytes(step: &Step, cells: &Range<u32>, report: &Report, tuning: &Tuning) -> Option<u64> {
     let read = read_bytes(step, report);
     let has_begun =
         read >= step.overread_bytes + (tuning.least_progress * step.cell_bytes as f64) as u64;
@@ -213,30 +250,30 @@ fn settled_bytes(step: &Step, cells: u32, report: &Report, tuning: &Tuning) -> O
     // reads run ahead until memory is full, and the next upload is on average half done.
     let stored = bytes_until_stored(step, cells, report.sent_cells() + 1);
     let settled = if read > stored {
-        stored - step.cell_bytes / 2
+        stored.saturating_sub(step.cell_bytes / 2)
     } else {
         read
     };
     // A file that cannot be split is a cell, however much smaller it is than the others.
-    let is_small = step.kind.reads_input() && 2 * read < u64::from(cells) * step.cell_bytes;
+    let is_small = step.kind.reads_input() && 2 * read < step.bytes_in(cells.clone());
     match report.phase {
         Phase::Ended if is_small => None,
         Phase::Working if has_begun && is_reading(step, cells, report) => Some(settled),
-        Phase::Ended if report.done.len() as u32 == cells => Some(work_bytes(step, cells)),
+        Phase::Ended if report.done.len() == cells.len() => Some(work_bytes(step, cells)),
         _ => None,
     }
 }
 
 /// How far a worker with `cells` has come at most, in the units of [`work_bytes`]. The uploads that
 /// can be under way are not measured, so they count as finished.
-pub(super) fn most_bytes_done(step: &Step, cells: u32, report: &Report) -> u64 {
+pub(super) fn most_bytes_done(step: &Step, cells: &Range<u32>, report: &Report) -> u64 {
     let read = match is_reading(step, cells, report) {
         true => read_bytes(step, report),
         false => work_bytes(step, cells).max(report.read_bytes),
     };
-    let sent_cells = report.sent_cells() + UPLOADS_AT_ONCE as u32;
-    if step.series.is_some() && sent_cells < cells {
-        read.min(bytes_until_stored(step, cells, sent_cells))
+    let sent_cells = report.sent_cells() as usize + UPLOADS_AT_ONCE;
+    if step.series.is_some() && sent_cells < cells.len() {
+        read.min(bytes_until_stored(step, cells, sent_cells as u32))
     } else {
         read
     }
@@ -249,9 +286,9 @@ pub(super) fn read_bytes(step: &Step, report: &Report) -> u64 {
 }
 
 /// Whether a worker with `cells` has more to read. Cells vary a little in size.
-pub(super) fn is_reading(step: &Step, cells: u32, report: &Report) -> bool {
-    let all = step.overread_bytes + u64::from(cells) * step.cell_bytes;
-    step.kind.is_bulk() && read_bytes(step, report) + step.cell_bytes / 8 < all
+pub(super) fn is_reading(step: &Step, cells: &Range<u32>, report: &Report) -> bool {
+    let all = step.overread_bytes + step.bytes_in(cells.clone());
+    step.kind.is_bulk() && read_bytes(step, report) + last_bytes(step, cells) / 8 < all
 }
 
 #[cfg(test)]

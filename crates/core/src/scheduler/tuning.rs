@@ -304,6 +304,11 @@ tuning! {
     /// If more than this share of workers fail their trials, the estimate was at fault.
     most_flagged: Share = 0.1,
 
+    // Workers' sizes
+
+    /// A shorter span is not worth starting again on a larger worker.
+    least_paced_time: Duration = Duration::from_secs(5),
+
     // Recovery
 
     /// The least time between two audits of one group. Damage that no audit finds calls for them too.

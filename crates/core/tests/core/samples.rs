@@ -88,6 +88,7 @@ pub fn job() -> Job {
             ties: Default::default(),
             speeds: Vec::new(),
             edges: Vec::new(),
+            processor_bytes: Vec::new(),
             counted_bytes: None,
             lanes: Default::default(),
             contour: Default::default(),

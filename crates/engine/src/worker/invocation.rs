@@ -512,7 +512,17 @@ impl Invocation {
         self.report().stop.get_or_insert(stop);
     }
 
-    fn halt(&self, stop: Stop) {
+    /// The size of the records that it has taken in.
+    pub(super) fn record_bytes(&self) -> u64 {
+        self.meter.record_bytes()
+    }
+
+    /// Waits until its sources are open.
+    pub(super) async fn opened(&self) {
+        self.opened.cancelled().await;
+    }
+
+    pub(super) fn halt(&self, stop: Stop) {
         self.note_stop(stop);
         self.halted.cancel();
     }

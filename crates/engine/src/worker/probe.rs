@@ -1,7 +1,5 @@
 //! Keeping the processor busy for a moment, so that the report shows how much of one there is.
 
-use std::time::Instant;
-
 use skysort_core::task::{PROBE_TIME, Stop};
 
 use super::invocation::compute;
@@ -9,10 +7,7 @@ use super::outbox::{Cell, Outbox};
 
 pub(super) async fn run(outbox: Outbox) -> Result<(), Stop> {
     compute(move || {
-        let started = Instant::now();
-        while started.elapsed() < PROBE_TIME {
-            std::hint::spin_loop();
-        }
+        super::pace::spin(PROBE_TIME);
         outbox.send(Cell {
             number: 0,
             object: None,
@@ -24,6 +19,8 @@ pub(super) async fn run(outbox: Outbox) -> Result<(), Stop> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use rustix::time::{ClockId, clock_gettime};
     use tokio::sync::mpsc;
 

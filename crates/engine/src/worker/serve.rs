@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use super::invocation::Invocation;
 use super::outbox::Outbox;
+use super::pace::{Process, Processor};
 use super::split::RunTarget;
 use super::{cut, digest, in_order, memory, merge, sort, table};
 use crate::aws::loan::Borrower;
@@ -180,7 +181,7 @@ impl Worker {
     ) -> Report {
         let time_left = limits.time_left;
         let received = Instant::now();
-        let cpu_before = cpu_time();
+        let cpu_before = Process.used();
         let mut report = match self.prepare(payload, limits).await {
             Ok(invocation) => {
                 // The deadline tells when the platform began to count, unless the function's
@@ -191,17 +192,16 @@ impl Worker {
                 let started = waited.and_then(|waited| received.checked_sub(waited));
                 let invocation = invocation.started_at(started.unwrap_or(received));
                 memory::keep_at_most(pool_bytes(&invocation));
-                invocation
-                    .watched_by(standstill)
-                    .run(time_left, produce)
-                    .await
+                let paced =
+                    async |it: &Invocation, outbox| it.at_pace(&Process, produce(it, outbox)).await;
+                invocation.watched_by(standstill).run(time_left, paced).await
             }
             Err(error) => Report {
                 stop: Some(Stop::Retry(error)),
                 ..Report::default()
             },
         };
-        report.cpu = cpu_time() - cpu_before;
+        report.cpu = Process.used() - cpu_before;
         report
     }
 
@@ -298,10 +298,4 @@ fn tuning(task: &Task) -> Tuning {
         receive_buffer_bytes: Some(buffers.socket_bytes as usize),
         read_buffer_bytes: Some(buffers.read_bytes as usize),
     }
-}
-
-/// The processor time that all the threads of this process have used.
-fn cpu_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    time.try_into().unwrap_or_default()
 }

@@ -362,6 +362,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             replace,
             lease_period,
             trial,
+            pace,
             reads_per_s,
             ..
         } = assignment;
@@ -392,6 +393,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 period: lease_period,
                 launch: Some(launch),
                 trial,
+                pace,
                 keeps_receipts,
             }),
         };

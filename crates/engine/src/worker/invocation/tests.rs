@@ -54,6 +54,7 @@ fn task(allowance: Allowance) -> Task {
             period: 10 * SECOND,
             launch: None,
             trial: None,
+            pace: None,
             keeps_receipts: false,
         }),
         reads_per_s: None,
