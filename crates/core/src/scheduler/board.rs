@@ -258,14 +258,17 @@ impl Board {
         self.repairs.get(&(step, cell)) == Some(&None)
     }
 
+    /// The first cell that a ready step has to hand out.
+    pub fn first_open(&self, step: StepId) -> u32 {
+        let mut states = self.cells[step].states.iter();
+        let first = states.position(|&state| state == State::Open);
+        first.expect("a ready step has open cells") as u32
+    }
+
     /// Hands out about `wanted` cells of a ready step, from its first open stretch. The span may
     /// differ from that by the share `tolerance`, for the sake of dividing the stretch evenly.
     pub fn claim(&mut self, step: StepId, wanted: f64, tolerance: f64) -> Claim {
-        let start = self.cells[step]
-            .states
-            .iter()
-            .position(|&state| state == State::Open);
-        let start = start.expect("a ready step has open cells") as u32;
+        let start = self.first_open(step);
         let sound = self.count_undamaged(step, start);
         // Dividing the stretch evenly leaves no scrap at its end, which is worth it if spans change
         // only a little.

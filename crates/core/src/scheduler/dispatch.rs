@@ -78,6 +78,20 @@ impl Scheduler<'_> {
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, &span.cells);
         let (planned, spare) = self.memory_of(span.step);
+        let is_lone = reason != Reason::First
+            && span.count() <= crate::x("BIG", 0.0) as u32
+            && step.edges != crate::step::Edges::WHOLE
+            && step.kind.is_bulk()
+            && f64::from(step.pass) >= crate::x("BIGFROM", 0.0);
+        let spare = if is_lone {
+            spare.max(
+                ((crate::x("BIGMIB", 2048.0) as u64) << 20)
+                    .min(self.platform.memory_bytes)
+                    .saturating_sub(planned),
+            )
+        } else {
+            spare
+        };
         let planned = Launch {
             ticket,
             kind: step.kind,
@@ -115,7 +129,9 @@ impl Scheduler<'_> {
             admission: &self.admission,
             speeds: &self.speeds,
         };
-        let cells = self.sizing.span_cells(self.now, step, &inputs);
+        let first = self.board.first_open(step);
+        let restart = (self.fitting).take_restart(step, &self.board.steps()[step], first);
+        let cells = restart.unwrap_or_else(|| self.sizing.span_cells(self.now, step, &inputs));
         let cells = cells.max(self.readers_share(step));
         let claim = self.board.claim(step, cells, self.tuning.even_tolerance);
         self.start(claim, Role::Owner { has_backup: false })

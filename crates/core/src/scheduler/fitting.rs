@@ -11,7 +11,7 @@ use tracing::info;
 
 use super::{Scheduler, Ticket};
 use crate::formats::session::Launch;
-use crate::step::Step;
+use crate::step::{Span, Step, StepId};
 
 /// The workers that were asked to watch their processors, since the sizes last changed.
 #[derive(Debug, Default)]
@@ -20,6 +20,8 @@ pub(super) struct Fitting {
     watchers: Vec<Ticket>,
     /// For each that has yielded, how many times slower than planned its processor was.
     slownesses: Vec<f64>,
+    /// The spans that have come back from workers that were too small, and are to go out as they were. Their slots are free again.
+    restarts: Vec<Span>,
 }
 
 impl Fitting {
@@ -32,9 +34,17 @@ impl Fitting {
         if count < least.min(self.watchers.len()) || 2 * count <= earlier {
             return None;
         }
-        let mut slownesses = std::mem::take(self).slownesses;
+        self.watchers.clear();
+        let mut slownesses = std::mem::take(&mut self.slownesses);
         slownesses.sort_by(f64::total_cmp);
         Some(slownesses[count / 2])
+    }
+
+    /// How many cells of the mean size are left from `cell` on, in a span of `step` that is to go out as it was.
+    pub fn take_restart(&mut self, id: StepId, step: &Step, cell: u32) -> Option<f64> {
+        let at = (self.restarts.iter()).position(|it| it.step == id && it.cells.contains(&cell))?;
+        let end = self.restarts.swap_remove(at).cells.end;
+        Some(step.bytes_in(cell..end) as f64 / step.cell_bytes.max(1) as f64)
     }
 }
 
@@ -76,7 +86,10 @@ impl Scheduler<'_> {
                 "the workers' processors are the limit, so later workers are larger"
             );
             self.concurrency
-                .set_slowness(slowness * crate::x("MARGIN", 1.0));
+                .set_slowness(slowness * crate::x("MARGIN", 1.2));
+        }
+        if launch.memory_bytes < self.concurrency.size_of(step) {
+            (self.fitting.restarts).push(self.table.open[&ticket].span.clone());
         }
     }
 }

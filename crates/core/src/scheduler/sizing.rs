@@ -61,6 +61,8 @@ struct Pass {
     /// so each one that starts leaves a little more or less work than the horizon allowed for.
     fresh_until: Duration,
     fresh_for: usize,
+    /// The speed that it was worked out with, as the time for all the pass's bytes.
+    time: Duration,
     /// When the next spans should end instead, to leave their slots to [`late`] groups.
     short_ends: Vec<Duration>,
 }
@@ -214,7 +216,8 @@ impl Sizing {
             .map(|pass| pass.unplanned_bytes)
             .sum();
         let pass = &self.passes[number];
-        if now >= pass.fresh_until || pass.fresh_for == 0 {
+        let time = inputs.speeds.time_for(step, pass.bytes as u64);
+        if now >= pass.fresh_until || pass.fresh_for == 0 || time.abs_diff(pass.time) > time / 100 {
             let awaited = self.awaited_bytes(inputs.board, step.pass);
             let link = (self.sent_by, self.sending(step));
             let bytes = (
@@ -223,6 +226,7 @@ impl Sizing {
             );
             let pass = &mut self.passes[number];
             pass.horizon = level(now, step, unplanned, awaited, link, inputs, &self.tuning);
+            pass.time = time;
             pass.short_ends.clear();
             let groups = late::awaited(now, step, bytes, inputs);
             let opening =

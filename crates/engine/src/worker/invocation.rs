@@ -344,6 +344,12 @@ impl Invocation {
     /// Halts the work if the job had ended before it began, or when time is nearly up.
     async fn watch(&self, time_left: Duration) {
         let ended = async {
+            let launch = self.task.heartbeat.as_ref().and_then(|it| it.launch);
+            if let Some(launch) =
+                launch.filter(|it| it.kind.reads_input() && skysort_core::x("DEFER", 0.0) > 0.0)
+            {
+                sleep(Duration::from_secs_f32(launch.usual_s / 20.0)).await;
+            }
             if self.had_ended().await {
                 self.halt(Stop::Ended);
             }
