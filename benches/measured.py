@@ -55,6 +55,9 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
         table[f"four-{keys}"] = partial(four_workers.sort, gigabytes=gigabytes, keys=keys)
     return table | {
         "4GB-mission": partial(links.sort, gigabytes=4, passes=3, data=DATA["hot"], faults=MISSION_FAULTS),
+        "four-slow-processors": partial(
+            four_workers.sort, gigabytes=gigabytes, keys="clickstream", cloud="--cpu-speed 50%"
+        ),
         "duckdb": files.against_duckdb,
         "cat-small": partial(download.against_boto3, size="200MB", file_size="1MB"),
         "cat-large": partial(download.against_boto3, size="2GB", file_size="64MB"),

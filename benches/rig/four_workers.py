@@ -9,8 +9,8 @@ from .timeline import timeline
 CLOUD = "--tls --limit-cpu --link 75MiB --concurrency 4 --scratch-buckets 0"
 
 
-def sort(skysort: Skysort, seed: int, gigabytes: float, keys: str) -> Json:
-    with skysort.cloud(f"{CLOUD} --seed {seed}") as client:
+def sort(skysort: Skysort, seed: int, gigabytes: float, keys: str, cloud: str = "") -> Json:
+    with skysort.cloud(f"{CLOUD} {cloud} --seed {seed}") as client:
         client.run(f"gen s3://bench/in/ --size {round(gigabytes * 1e9)} --keys {keys} --seed {seed} {QUICKLY}")
         start = time.time()
         job = client.run("sort s3://bench/in/ s3://bench/out/ --passes 3 --workers 4")

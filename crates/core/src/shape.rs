@@ -24,6 +24,8 @@ use crate::input::{Contour, Input, Ready, Splits};
 use crate::names::{GroupId, JobId, Series, StageId};
 use crate::plan::Plan;
 use crate::planner::pin_bytes;
+use crate::platform::PROCESSOR_BYTES;
+use crate::processor::PLACE_S;
 use crate::records::{Layout, Totals};
 use crate::stage::{Stage, StagePlanner};
 use crate::step::{Kind, PassOutlook, Span, Step, StepId};
@@ -35,6 +37,9 @@ const MOST_FORESEEN_MEMORY_BYTES: u64 = 10 << 30;
 
 /// The most that the label of a joined file takes, and so its summary in a worker's report.
 const LABEL_BYTES: u64 = 2 << 10;
+
+/// The time that a shard of cuts may take of its worker's processor. A worker of another size takes as long to start.
+const PLACING_TIME_S: f64 = 0.15;
 
 /// The steps of a sort, as far as its stages have been decided.
 #[derive(Clone, Debug)]
@@ -491,10 +496,13 @@ impl Shape {
             * (u64::from(group.sources.count()) * group.source_index_bytes + pin_bytes(&ready));
         let divided_bytes = u64::from(group.cells) * CutTable::new(fan_in).row_bytes()
             + if is_first { 0 } else { index_bytes };
+        let shard_bytes = (common_bytes + divided_bytes) / u64::from(group.shards());
+        let placing_s = shard_bytes as f64 / 1e9 * PLACE_S;
         let cut = Step {
             opens: group.sources.reads_per_shard() + runs,
-            // The whole merge waits for this, and a larger worker has more of a processor.
             memory_bytes: Some(self.plan.most_memory_bytes()),
+            // The whole merge waits for this, so it gets enough of a processor to be quick.
+            processor_bytes: (PROCESSOR_BYTES as f64 * placing_s / PLACING_TIME_S) as u64,
             // A digest only says which merged cells to read the indexes of.
             needs: match is_first {
                 true => indexed,

@@ -9,8 +9,12 @@ use crate::platform::Platform;
 const LEAST_RUN_S: f64 = 1.0;
 /// With fewer in a share, the others would have to grow too much.
 const LEAST_SHARE_SPLITS: u32 = 3;
-/// A smaller split would save less time than its requests are worth.
-const LEAST_SPLIT_S: f64 = 0.5;
+/// No split is smaller than this share of the one before it, in case a sorter is slower to finish a run than planned.
+const LEAST_LAST_SHARE: f64 = 0.4;
+/// With more small splits the others grow, and the repair of one of those holds up its group for longer.
+const MOST_SMALL_SPLITS: u8 = 2;
+/// The least time that a second small split must save each sorter.
+const LEAST_SAVED_S: f64 = 0.3;
 /// The scheduler spreads the sorters' ends over more runs' time than this by giving them unequal numbers of runs.
 const MOST_SPREAD_RUNS: f64 = 3.0;
 
@@ -51,15 +55,16 @@ pub(super) fn contour(
     let last_share = last_share.max(flow.upload_ratio());
     let tapering = |more_small_splits| Contour {
         share_splits,
-        last_percent: (100.0 * last_share.clamp(crate::x("RATIO", 0.4), 1.0)) as u8,
+        last_percent: (100.0 * last_share.clamp(LEAST_LAST_SHARE, 1.0)) as u8,
         more_small_splits,
-        rise_percent: (crate::x("RISE", 1.0) * 100.0 * spread_s / (share_s - spread_s / 2.0)) as u8,
+        rise_percent: (100.0 * spread_s / (share_s - spread_s / 2.0)) as u8,
     };
     let pays = |it: &Contour| {
-        let saved_s = it.last_factor() * run_s * (1.0 / last_share - 1.0);
-        it.more_small_splits == 0 || saved_s.min(it.last_factor() * run_s) >= LEAST_SPLIT_S
+        let last_s = it.last_factor() * run_s;
+        let saved_s = last_s * (1.0 - last_share);
+        it.more_small_splits == 0 || saved_s >= LEAST_SAVED_S
     };
-    (0..(share_splits - 1).min(crate::x("DEPTH", 4.0) as u32) as u8)
+    (0..MOST_SMALL_SPLITS)
         .map(tapering)
         .take_while(|it| it.largest_factor() <= most_factor && pays(it))
         .last()

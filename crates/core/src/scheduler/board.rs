@@ -586,6 +586,20 @@ mod tests {
     }
 
     #[test]
+    fn a_span_of_unequal_cells_goes_by_their_sizes_and_ends_with_a_share_if_it_can() {
+        // The cells of a share are 1.45, 1.45, 0.73 and 0.36 times the mean.
+        let contour = Contour {
+            share_splits: 4,
+            last_percent: 50,
+            more_small_splits: 1,
+            rise_percent: 0,
+        };
+        let cells = [1.5, 2.4, 3.4, 4.6, 5.5].map(|wanted| cells_for(contour, 0, wanted, 12));
+        assert_eq!(cells, [1, 2, 4, 4, 5]);
+        assert_eq!(cells_for(contour, 2, 1.0, 10), 2);
+    }
+
+    #[test]
     fn a_span_stretches_a_little_to_leave_no_scrap() {
         let first_span = |cells| {
             Board::new(vec![merge(cells)], [], true)

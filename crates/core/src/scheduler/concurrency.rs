@@ -36,7 +36,7 @@ pub(super) struct Concurrency {
     /// The sizes of worker that have been asked for, and when each first was.
     sizes: BTreeMap<u64, Duration>,
     began: Duration,
-    /// How many times slower than planned the workers' processors are, if they have been the limit. Otherwise 0.
+    /// How many times slower than planned the workers' processors are, if they have been the limit.
     slowness: f64,
 }
 
@@ -57,7 +57,7 @@ impl Concurrency {
             paused_until: Duration::ZERO,
             sizes: BTreeMap::new(),
             began: Duration::ZERO,
-            slowness: 0.0,
+            slowness: 1.0,
         }
     }
 
@@ -133,11 +133,8 @@ impl Concurrency {
         (self.platform).billed_bytes(memory_bytes.max(self.processor_bytes(step)))
     }
 
-    /// The size of worker that `step` has been found to need for its processor.
+    /// The size of worker that `step` needs for its processor.
     pub fn processor_bytes(&self, step: &Step) -> u64 {
-        if step.kind == crate::step::Kind::Cut {
-            return ((crate::x("CUT", 0.0) as u64) << 20).min(self.platform.memory_bytes);
-        }
         ((step.processor_bytes as f64 * self.slowness) as u64).min(self.platform.memory_bytes)
     }
 

@@ -78,20 +78,6 @@ impl Scheduler<'_> {
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, &span.cells);
         let (planned, spare) = self.memory_of(span.step);
-        let is_lone = reason != Reason::First
-            && span.count() <= crate::x("BIG", 0.0) as u32
-            && step.edges != crate::step::Edges::WHOLE
-            && step.kind.is_bulk()
-            && f64::from(step.pass) >= crate::x("BIGFROM", 0.0);
-        let spare = if is_lone {
-            spare.max(
-                ((crate::x("BIGMIB", 2048.0) as u64) << 20)
-                    .min(self.platform.memory_bytes)
-                    .saturating_sub(planned),
-            )
-        } else {
-            spare
-        };
         let planned = Launch {
             ticket,
             kind: step.kind,
@@ -101,7 +87,9 @@ impl Scheduler<'_> {
             per_file: step.joins().map_or(0, |it| it.per_file),
             cells: span.count(),
             reason,
-            memory_bytes: (planned + spare).max(self.concurrency.processor_bytes(step)),
+            memory_bytes: (planned + spare)
+                .max(self.concurrency.processor_bytes(step))
+                .max(self.fitting.lone_bytes(span)),
             start_s: self.table.seconds() as f32,
             lease_s: self.lease_period(span).as_secs_f32(),
             keeps_record: self.config.has_records,
@@ -174,7 +162,7 @@ impl Scheduler<'_> {
         launch.set_dead(&self.dead);
         launch.dollars = (self.table).allot(&launch, self.sharers(launch.pass, tries));
         launch.has_short_patience = launch.dollars.is_some() && self.config.patience < 2 * VANISHED;
-        let pace = self.pace(ticket, &launch, slow_tries);
+        let pace = self.pace(ticket, &launch);
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, &span.cells);
         let lease_period = self.lease_period(&span);

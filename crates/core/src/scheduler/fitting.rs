@@ -2,7 +2,7 @@
 //!
 //! A worker's share of a processor grows with its memory, and the plan takes the smallest size that
 //! should keep its link busy. A worker that finds its processor to be the limit soon yields, and says
-//! how far behind it was. One such worker has a slow host. If most do so, all later spans get larger
+//! how far behind it was. Its cells go to a larger worker. If most do so, all later spans get larger
 //! workers. Those cost little more, since they end sooner.
 
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub(super) struct Fitting {
     slownesses: Vec<f64>,
     /// The spans that have come back from workers that were too small, and are to go out as they were. Their slots are free again.
     restarts: Vec<Span>,
+    /// The spans of the other workers that have yielded, each with the size that it needed.
+    lone: Vec<(Span, u64)>,
 }
 
 impl Fitting {
@@ -40,6 +42,14 @@ impl Fitting {
         Some(slownesses[count / 2])
     }
 
+    /// The size that a worker has needed for the first cell of `span`, where others have not, or zero.
+    pub fn lone_bytes(&self, span: &Span) -> u64 {
+        let has_it = |(lone, _): &&(Span, u64)| {
+            lone.step == span.step && lone.cells.contains(&span.cells.start)
+        };
+        self.lone.iter().rfind(has_it).map_or(0, |it| it.1)
+    }
+
     /// How many cells of the mean size are left from `cell` on, in a span of `step` that is to go out as it was.
     pub fn take_restart(&mut self, id: StepId, step: &Step, cell: u32) -> Option<f64> {
         let at = (self.restarts.iter()).position(|it| it.step == id && it.cells.contains(&cell))?;
@@ -50,21 +60,16 @@ impl Fitting {
 
 impl Scheduler<'_> {
     /// The time that the worker of `ticket` is planned to take for its cells, if it should yield when its
-    /// processor is too slow for that. A larger worker must be able to help, and the cells must be new to slowness.
-    pub(super) fn pace(
-        &mut self,
-        ticket: Ticket,
-        launch: &Launch,
-        slow_tries: u32,
-    ) -> Option<Duration> {
-        let step: &Step = &self.board.steps()[launch.step as usize];
-        let can_grow = self.platform.billed_bytes(launch.memory_bytes + 1) > launch.memory_bytes;
+    /// processor is too slow for that. A larger worker must be able to help.
+    pub(super) fn pace(&mut self, ticket: Ticket, launch: &Launch) -> Option<Duration> {
+        let step = &self.board.steps()[launch.step as usize];
+        let can_grow = self.platform.billed_bytes(self.platform.memory_bytes) > launch.memory_bytes;
         let time = self.speeds.guessed_cell_time(step).mul_f64(
             f64::from(launch.cells) * launch.cell_bytes as f64 / step.cell_bytes.max(1) as f64,
         );
         let is_watched = can_grow
+            && step.kind.is_bulk()
             && step.processor_bytes > 0
-            && slow_tries < 2
             && time >= self.tuning.least_paced_time;
         is_watched.then(|| {
             self.fitting.watchers.push(ticket);
@@ -75,21 +80,44 @@ impl Scheduler<'_> {
     /// Takes in that the worker of `ticket` has yielded, since its processor made it `behind` times slower than planned.
     pub(super) fn handle_starved(&mut self, ticket: Ticket, behind: f64) {
         let launch = self.table.open[&ticket].launch;
-        let step = &self.board.steps()[self.table.open[&ticket].span.step];
-        let slowness = behind * launch.memory_bytes as f64 / step.processor_bytes.max(1) as f64;
-        if let Some(slowness) = self
-            .fitting
-            .on_starved(ticket, slowness, self.tuning.least_peers)
+        let span = self.table.open[&ticket].span.clone();
+        let step = &self.board.steps()[span.step];
+        let needed = self.tuning.processor_margin * behind * launch.memory_bytes as f64;
+        let slowness = needed / step.processor_bytes.max(1) as f64;
+        if let Some(slowness) = (self.fitting).on_starved(ticket, slowness, self.tuning.least_peers)
         {
             info!(
                 slowness,
                 "the workers' processors are the limit, so later workers are larger"
             );
-            self.concurrency
-                .set_slowness(slowness * crate::x("MARGIN", 1.2));
+            self.concurrency.set_slowness(slowness);
         }
-        if launch.memory_bytes < self.concurrency.size_of(step) {
-            (self.fitting.restarts).push(self.table.open[&ticket].span.clone());
+        match launch.memory_bytes < self.concurrency.size_of(step) {
+            true => self.fitting.restarts.push(span),
+            false => {
+                (self.fitting.lone).push((span, (needed as u64).min(self.platform.memory_bytes)))
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The verdict after each of the `starved` among 100 workers has yielded, as slow as its number says.
+    fn verdicts(starved: &[u64]) -> Vec<Option<f64>> {
+        let mut fitting = Fitting {
+            watchers: (0..100).map(Ticket::from).collect(),
+            ..Fitting::default()
+        };
+        let verdict = |&number: &u64| fitting.on_starved(number.into(), number as f64, 3);
+        starved.iter().map(verdict).collect()
+    }
+
+    #[test]
+    fn processors_are_the_limit_only_if_most_workers_say_so() {
+        assert_eq!(verdicts(&[2, 1, 4, 5]), [None, None, Some(2.0), None]);
+        assert_eq!(verdicts(&[3, 9, 14, 20, 22, 31]), [None; 6]);
     }
 }

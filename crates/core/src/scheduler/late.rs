@@ -6,20 +6,60 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::Tuning;
 use super::sizing::Inputs;
+use crate::attempts::Attempt;
 use crate::step::{Step, StepId};
 
 /// A group that cannot be merged yet.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Awaited {
-    pub ready_at: Duration,
+struct Awaited {
+    ready_at: Duration,
     /// The time that one worker would take for its merge.
-    pub work: Duration,
+    work: Duration,
 }
 
-/// The groups of `step`'s pass whose last sources are being made, the latest first. The pass has so many `bytes`,
-/// and the one before it `bytes_before`.
-pub(super) fn awaited(
+/// The horizon of `step`'s pass, whose slots would be full at `level`, and the ends of the spans that are to
+/// be short of that. The pass before it and the pass itself have so many `bytes`.
+pub(super) fn allow_for(
+    now: Duration,
+    step: &Step,
+    level: Duration,
+    bytes: (f64, f64),
+    inputs: &Inputs<'_>,
+    tuning: &Tuning,
+) -> (Duration, Vec<Duration>) {
+    let slots = inputs.concurrency.usable();
+    let groups = awaited(now, step, bytes, inputs);
+    // Where the store spreads the starts over half of the pass, groups are ready by their turn.
+    let is_paced =
+        2 * inputs.admission.time_for(step.opens.into()) * slots >= level.saturating_sub(now);
+    let Some(last) = groups.first().filter(|_| !is_paced) else {
+        return (level, Vec::new());
+    };
+    let cell = inputs.speeds.cell_time(step);
+    // The pass cannot end before that group. Longer spans then leave slots idle for it.
+    if last.ready_at + cell > level {
+        return (last.ready_at + cell, Vec::new());
+    }
+    let end = |it: &Attempt| it.estimated_end(&inputs.board.steps()[it.span.step], inputs.speeds);
+    let is_own = |it: &&Attempt| it.launch.pass == step.pass && it.launch.kind.is_bulk();
+    let owners = || inputs.attempts.values().filter(|it| it.owns());
+    let idle = (slots as usize).saturating_sub(inputs.attempts.len());
+    let others = owners().filter(|it| !is_own(it)).map(end);
+    let mut frees = Vec::from_iter(others.chain(std::iter::repeat_n(now, idle + 1)));
+    let middle = frees.len() / 2;
+    let usual = now.max(*frees.select_nth_unstable(middle).1) + preparing_time(step, inputs);
+    // A span that is only a few times as long as its own edges would waste more than it saves.
+    let least = 3 * inputs.speeds.usual_span_time(step, 0);
+    let late_after = usual + least.max(level.saturating_sub(usual).mul_f64(tuning.late_share));
+    let late = &groups[..groups.partition_point(|it| it.ready_at > late_after)];
+    let returning = owners().filter(is_own).map(end).collect();
+    (level, short_ends(late, level, cell, returning))
+}
+
+/// The groups of `step`'s pass whose last sources are being made, the latest first.
+fn awaited(
     now: Duration,
     step: &Step,
     (bytes_before, bytes): (f64, f64),
@@ -54,9 +94,9 @@ pub(super) fn preparing_time(step: &Step, inputs: &Inputs<'_>) -> Duration {
     cuts.map(|cut| inputs.speeds.usual_span_time(cut, 1)).sum()
 }
 
-/// When the next spans should end, the latest first, so that the `late` groups have the slots to be merged by
+/// When the next spans should end, the earliest first, so that the `late` groups have the slots to be merged by
 /// the `horizon`. The spans that are `returning` at those times count towards that.
-pub(super) fn short_ends(
+fn short_ends(
     late: &[Awaited],
     horizon: Duration,
     cell: Duration,
@@ -74,4 +114,25 @@ pub(super) fn short_ends(
         ends.extend(std::iter::repeat_n(group.ready_at, slots - timely));
     }
     ends
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_group_gets_as_many_slots_as_it_needs_beside_those_that_return_in_time() {
+        let seconds = Duration::from_secs;
+        let group = |ready_s| Awaited {
+            ready_at: seconds(ready_s),
+            work: seconds(20),
+        };
+        let ends = |returning_s: &[u64]| {
+            let returning = returning_s.iter().copied().map(seconds).collect();
+            let ends = short_ends(&[group(15), group(10)], seconds(20), seconds(1), returning);
+            Vec::from_iter(ends.iter().map(Duration::as_secs))
+        };
+        assert_eq!(ends(&[20, 20]), [10, 10, 15, 15, 15, 15]);
+        assert_eq!(ends(&[15, 9, 15, 20]), [10, 15, 15]);
+    }
 }

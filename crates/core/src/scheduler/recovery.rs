@@ -134,6 +134,7 @@ impl Scheduler<'_> {
         };
         let owned = attempt.owns();
         let recorded_puts = attempt.report.usage.requests.put;
+        let is_starved = attempt.report.starved.is_some() && attempt.has_ended();
         let has_died = attempt.report.stop.is_none();
         let outage = attempt.report.vain_wait().filter(|_| !attempt.is_replayed);
         attempt.role = Role::Dismissed;
@@ -172,9 +173,10 @@ impl Scheduler<'_> {
                 has_died,
                 outage,
             };
-            // A worker that asks for a repair has said exactly what it stored. The next to join a file
+            // A worker that asks for a repair or a larger size has said exactly what it stored. The next to join a file
             // looks for it, and checks it sooner than a reader could.
-            if matches!(leftover.stop, Some(Stop::Repair { .. })) || launch.kind == Kind::Join {
+            let is_exact = is_starved || matches!(leftover.stop, Some(Stop::Repair { .. }));
+            if is_exact || launch.kind == Kind::Join {
                 let verdict = self.recover(leftover);
                 return self.stop_on(verdict);
             }

@@ -14,8 +14,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tracing::debug;
-
 use super::admission::Admission;
 use super::board::Board;
 use super::concurrency::Concurrency;
@@ -218,63 +216,13 @@ impl Sizing {
         let pass = &self.passes[number];
         let time = inputs.speeds.time_for(step, pass.bytes as u64);
         if now >= pass.fresh_until || pass.fresh_for == 0 || time.abs_diff(pass.time) > time / 100 {
-            let awaited = self.awaited_bytes(inputs.board, step.pass);
             let link = (self.sent_by, self.sending(step));
-            let bytes = (
-                self.passes[number.saturating_sub(1)].bytes,
-                self.passes[number].bytes,
-            );
+            let level = level(now, step, unplanned, link, inputs, &self.tuning);
+            let bytes = (self.passes[number.saturating_sub(1)].bytes, pass.bytes);
             let pass = &mut self.passes[number];
-            pass.horizon = level(now, step, unplanned, awaited, link, inputs, &self.tuning);
+            (pass.horizon, pass.short_ends) =
+                late::allow_for(now, step, level, bytes, inputs, &self.tuning);
             pass.time = time;
-            pass.short_ends.clear();
-            let groups = late::awaited(now, step, bytes, inputs);
-            let opening =
-                inputs.admission.time_for(step.opens.into()) * inputs.concurrency.usable();
-            if let Some(last) = groups
-                .first()
-                .filter(|_| crate::x("NEW", 1.0) > 0.0 && 2 * opening < pass.horizon - now)
-            {
-                let (cell, edge) = (
-                    inputs.speeds.cell_time(step),
-                    inputs.speeds.usual_span_time(step, 0),
-                );
-                let is_own =
-                    |it: &&Attempt| it.launch.pass == step.pass && it.launch.kind.is_bulk();
-                let end = |it: &Attempt| {
-                    it.estimated_end(&inputs.board.steps()[it.span.step], inputs.speeds)
-                };
-                let others = inputs
-                    .attempts
-                    .values()
-                    .filter(|it| it.owns() && !is_own(it));
-                let idle =
-                    (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
-                let mut frees =
-                    Vec::from_iter(others.map(end).chain(std::iter::repeat_n(now, idle + 1)));
-                frees.sort_unstable();
-                let usual = frees[frees.len() / 2].max(now) + late::preparing_time(step, inputs);
-                let late_after = usual
-                    + (pass
-                        .horizon
-                        .saturating_sub(usual)
-                        .mul_f64(crate::x("LATE", 0.2)))
-                    .max(3 * edge);
-                let late = &groups[..groups.partition_point(|it| it.ready_at > late_after)];
-                let least = last.ready_at + cell;
-                if least > pass.horizon {
-                    pass.horizon += (least - pass.horizon).mul_f64(crate::x("LIFT", 1.0));
-                } else if crate::x("SHORT", 1.0) > 0.0 {
-                    let returning = inputs
-                        .attempts
-                        .values()
-                        .filter(|it| it.owns() && is_own(it))
-                        .map(end);
-                    pass.short_ends =
-                        late::short_ends(late, pass.horizon, cell, returning.collect());
-                }
-            }
-            debug!(horizon = ?pass.horizon, short = pass.short_ends.len(), awaited = groups.len(), "a new horizon");
             // While the horizon is further than any span reaches, its exact place does not matter.
             let beyond = pass.horizon.saturating_sub(now + 2 * self.longest_span) / 4;
             let free = (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
@@ -292,7 +240,6 @@ fn level(
     now: Duration,
     step: &Step,
     unplanned_bytes: u64,
-    awaited_bytes: u64,
     (sent_by, sending): (Duration, Duration),
     inputs: &Inputs<'_>,
     tuning: &Tuning,
@@ -307,15 +254,11 @@ fn level(
         }
     }
     let opening = inputs.admission.time_for(step.opens.into());
-    // Where the store spreads the starts over half of the pass, groups are ready by their turn.
-    let slots = f64::from(inputs.concurrency.usable());
-    let paced_share = opening.mul_f64(slots).div_duration_f64(work.div_f64(slots));
-    let awaited_share = speeds.time_for(step, awaited_bytes).div_duration_f64(work)
-        * (1.0 - 2.0 * paced_share).max(0.0);
+    let handover = late::preparing_time(step, inputs).mul_f64(tuning.handover_cuts);
     let Slots {
         mut free_at,
         work_under_way,
-    } = Slots::new(now, step, awaited_share.min(1.0), inputs);
+    } = Slots::new(now, step, handover, inputs);
     free_at
         .iter_mut()
         .for_each(|free| *free = sent_by.max(*free));

@@ -104,28 +104,24 @@ impl Speculation {
             return false;
         }
         let mut end = attempt.estimated_end(step, speeds);
-        // A merger whose uploads are slow has soon read all of a short span, so each of its records
-        // would put that end off.
-        let (cells, report) = (attempt.span.count(), &attempt.report);
-        let is_unsent = step.kind == Kind::Merge && cells > 1 && 2 * report.sent_cells() <= cells;
-        // So would those of any worker that is far behind its peers.
+        // Each record would put that end off, if its worker is far behind its peers. So would those of a merger
+        // whose uploads are slow, which has soon read all of a short span.
+        let (cells, report) = (&attempt.span.cells, &attempt.report);
         let usual = speeds.lead_time(step) + speeds.time_for(step, read_bytes(step, report));
-        let is_behind = report.elapsed.saturating_sub(report.held_up)
-            > usual.mul_f64(crate::x("BEHIND", 1.3))
-            && step.kind.is_bulk()
-            && report.done.len() + 1 < 2 * cells as usize;
-        let cap = (attempt.started + attempt.wait + report.held_up)
-            + speeds.span_time(step, &attempt.span.cells);
-        let is_behind = is_behind && (cells == 1 || 2 * report.sent_cells() <= cells);
-        if is_unsent || is_behind {
-            end = end.min(cap);
+        let is_behind =
+            report.elapsed.saturating_sub(report.held_up) > usual.mul_f64(self.tuning.behind);
+        let may_lag =
+            step.kind.is_bulk() && is_behind || step.kind == Kind::Merge && cells.len() > 1;
+        if may_lag && 2 * report.sent_cells() <= attempt.span.count() {
+            let began = attempt.started + attempt.wait + report.held_up;
+            end = end.min(began + speeds.span_time(step, cells));
         }
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = self.tuning.least_overdue
             + speeds
                 .usual_span_time(step, 1)
-                .mul_f64(crate::x("SLACK", 0.5))
+                .mul_f64(self.tuning.overdue_share)
             + unseen / 8;
         now > end
             + speeds.joining_time(step, attempt.span.count())

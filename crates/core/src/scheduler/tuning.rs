@@ -89,8 +89,9 @@ tuning! {
     burst: Duration = Duration::from_millis(120),
     /// The same for work that holds up other work.
     urgent_burst: Duration = Duration::from_millis(300),
-    /// The same for sorters, on a bucket that has no intermediates.
-    input_burst: Duration = Duration::from_millis(1000),
+    /// The same for sorters, on a bucket that has no intermediates. With more, their first reads are refused at
+    /// random, and each group waits for its unluckiest sorter.
+    input_burst: Duration = Duration::from_millis(200),
     /// An attempt with fewer opening reads than this is not worth a wait, or the read that would
     /// acknowledge them.
     least_paced: u32 = 8,
@@ -207,6 +208,12 @@ tuning! {
     /// How far a span may differ from the length wanted, for the sake of dividing its step evenly.
     even_tolerance: Share = 0.03,
 
+    /// How many times as long as its cuts take a slot waits, from its sorter's end to its first merge. The rest
+    /// is the wait for the batch's last sorter.
+    handover_cuts: f64 = 1.5,
+    /// A group is late if it is ready this share of its pass's time after most others.
+    late_share: Share = 0.2,
+
     // Workers' records
 
     /// How many times a worker rewrites its record in a span. Each costs a write and a read.
@@ -287,12 +294,12 @@ tuning! {
 
     // Flags
 
-    /// With fewer workers than this, reading all their records is as quick as a listing of flags.
-    least_flagging_workers: u32 = 64,
+    /// Among fewer workers than this, few passes have a slow one, and flags are not worth their requests.
+    least_flagging_workers: u32 = 32,
     /// The share of its span that a worker's trial lasts.
     trial_share: Share = 1.0 / 16.0,
     /// The least that it lasts, which is enough to make up for one late request.
-    shortest_trial: Duration = Duration::from_millis(250),
+    shortest_trial: Duration = Duration::from_millis(150),
     /// A worker fails its trial if it is this many times slower than expected.
     trial_tolerance: f64 = 2.2,
     /// The share of a merge's wait for its slowest stream that its trial lasts longer.
@@ -308,6 +315,9 @@ tuning! {
 
     /// A shorter span is not worth starting again on a larger worker.
     least_paced_time: Duration = Duration::from_secs(5),
+    /// How many times larger workers are made than would just keep up. A sorter yields before its first run,
+    /// and so before the work of finishing and uploading one has begun.
+    processor_margin: f64 = 1.2,
 
     // Recovery
 
@@ -331,7 +341,11 @@ tuning! {
     /// A span gets a backup only until it has run for this share of the time of one cell's span.
     young_share: Share = 0.5,
     /// The least time by which an attempt must be overdue for an idle slot to copy it.
-    least_overdue: Duration = Duration::from_millis(200),
+    least_overdue: Duration = Duration::from_millis(100),
+    /// It must also be overdue by this share of the time that the copy of one cell would take.
+    overdue_share: Share = 0.2,
+    /// The records of a worker that has taken this many times as long as its peers do not put off its end.
+    behind: f64 = 1.3,
     /// The least time that splitting a running span must save.
     least_gain: Duration = Duration::from_secs(2),
     /// How often all the running attempts are searched for one to help.

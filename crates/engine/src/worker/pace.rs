@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use skysort_core::task::Stop;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::invocation::Invocation;
 
-/// When the pace is first judged, from the opening of the sources. Each later time is twice as late.
-const FIRST_LOOK: Duration = Duration::from_secs(1);
+/// A worker is slower just after it has opened its sources, while its caches and its memory are new.
+const WARM_UP: Duration = Duration::from_millis(500);
+/// The time over which the pace is first judged. Each later one is twice as long.
+const FIRST_WINDOW: Duration = Duration::from_secs(1);
 /// Several of the periods in which a host rations its processors.
 const SPIN_TIME: Duration = Duration::from_millis(500);
 /// A worker that uses this much of its share of a processor is held back by it.
@@ -83,31 +85,21 @@ impl Invocation {
         let (planned_s, cells) = (planned.as_secs_f64(), f64::from(launch.cells));
         let done_s = || planned_s * self.record_bytes() as f64 / (cells * launch.cell_bytes as f64);
         self.opened().await;
-        let (began, done_before_s) = (Instant::now(), done_s());
-        let mut used_before = processor.used();
+        sleep(WARM_UP).await;
         let mut share = None;
-        let looks = std::iter::successors(Some(FIRST_LOOK), |&look| Some(2 * look));
-        for look in looks.take_while(|&look| look < planned) {
-            sleep_until(began + look).await;
-            let behind = began.elapsed().as_secs_f64() / (done_s() - done_before_s);
-            let load =
-                (processor.used().saturating_sub(used_before)).div_duration_f64(began.elapsed());
+        let windows = std::iter::successors(Some(FIRST_WINDOW), |&window| Some(2 * window));
+        for window in windows.take_while(|&window| 2 * window < planned) {
+            let (began, before_s) = (Instant::now(), done_s());
+            let load = load_during(processor, sleep(window)).await;
+            let behind = began.elapsed().as_secs_f64() / (done_s() - before_s);
             let saved_s = (planned_s - done_s()) * (behind - 1.0);
             let lost_s = done_s().min(LOST_CELLS * planned_s / cells) + RESTART_S;
-            if !behind.is_finite()
-                || behind < LEAST_BEHIND
-                || saved_s < lost_s
-                || load < LEAST_PROCESSORS
-            {
+            let is_worth_it = behind.is_finite() && behind >= LEAST_BEHIND && saved_s >= lost_s;
+            if !is_worth_it || load < LEAST_PROCESSORS {
                 continue;
             }
             if share.is_none() {
-                let (started, used) = (Instant::now(), processor.used());
-                processor.spin(SPIN_TIME).await;
-                let spun = processor.used() - used;
-                share = Some(spun.div_duration_f64(started.elapsed()));
-                // What the extra thread took is no part of the work's load.
-                used_before += spun.saturating_sub(started.elapsed().mul_f64(load));
+                share = Some(load_during(processor, processor.spin(SPIN_TIME)).await);
             }
             if share.is_some_and(|share| load >= FULL_LOAD * share) {
                 return Some(behind);
@@ -115,4 +107,11 @@ impl Invocation {
         }
         None
     }
+}
+
+/// How many processors the worker keeps busy during `wait`.
+async fn load_during(processor: &impl Processor, wait: impl Future) -> f64 {
+    let (began, before) = (Instant::now(), processor.used());
+    wait.await;
+    (processor.used().saturating_sub(before)).div_duration_f64(began.elapsed())
 }
