@@ -20,9 +20,9 @@
 //! | Which cells are stored, and which can run? | `board` |
 //! | May another worker run? | `concurrency`, `turns`, `breaker` |
 //! | Can the store take its reads? | `admission`, `congestion`, `input_bucket`, `readers`, `refusals` |
-//! | How many cells should it get? | `sizing`, `slots`, `speeds` |
+//! | How many cells should it get? | `sizing`, `slots`, `late`, `speeds` |
 //! | Can the job pay for it? | `spending` |
-//! | How much memory? | `headroom` |
+//! | How much memory? | `headroom`, `fitting` |
 //! | Should a running one be replaced? | `speculation`, `flags` |
 //! | Will its reply still come? | `replies` |
 //! | Is it time to give up? | `patience` |

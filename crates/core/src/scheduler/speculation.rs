@@ -118,11 +118,7 @@ impl Speculation {
         }
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
-        let slack = self.tuning.least_overdue
-            + speeds
-                .usual_span_time(step, 1)
-                .mul_f64(self.tuning.overdue_share)
-            + unseen / 8;
+        let slack = self.tuning.least_overdue + speeds.usual_span_time(step, 1) / 2 + unseen / 8;
         now > end
             + speeds.joining_time(step, attempt.span.count())
             + self.extended(slack, attempt.slow_tries)

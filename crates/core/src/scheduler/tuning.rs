@@ -341,9 +341,7 @@ tuning! {
     /// A span gets a backup only until it has run for this share of the time of one cell's span.
     young_share: Share = 0.5,
     /// The least time by which an attempt must be overdue for an idle slot to copy it.
-    least_overdue: Duration = Duration::from_millis(100),
-    /// It must also be overdue by this share of the time that the copy of one cell would take.
-    overdue_share: Share = 0.2,
+    least_overdue: Duration = Duration::from_millis(200),
     /// The records of a worker that has taken this many times as long as its peers do not put off its end.
     behind: f64 = 1.3,
     /// The least time that splitting a running span must save.

@@ -292,7 +292,7 @@ fn splits_are_unequal_only_where_all_sorters_start_together() {
     let plan = plan(4);
     let splits = input.splits_with(&problem.layout, plan.runs, plan.contour);
     let bytes = |split| splits.bytes(split..split + 1);
-    let largest = bytes(plan.runs - 2);
+    let largest = (0..plan.runs).map(bytes).max().unwrap();
     assert!(2 * bytes(plan.runs - 1) < bytes(0) && bytes(0) < largest);
     let budget = Budget::new(problem.layout, plan.memory_bytes);
     assert!(largest <= budget.packed_split_bytes(ratios.held));
