@@ -52,6 +52,8 @@ pub struct Shape {
     /// The splits of each batch, and how many ready runs the input has before them.
     splits: Vec<Splits>,
     ready_before: Vec<u32>,
+    /// How the splits differ in size.
+    contour: Contour,
     stages: BTreeMap<StageId, Stage>,
     steps: Vec<Step>,
     /// What each step after the batches' is.
@@ -80,6 +82,7 @@ impl Shape {
             batches: Vec::new(),
             splits: Vec::new(),
             ready_before: Vec::new(),
+            contour: Contour::EVEN,
             stages: BTreeMap::new(),
             steps: Vec::new(),
             merge_work: Vec::new(),
@@ -126,6 +129,10 @@ impl Shape {
             // A split can be many runs, and a batch should have as many as one merge takes.
             let splits = (u64::from(batch_size) * u64::from(count)).div_ceil(runs.into());
             batch_size = splits.max(1) as u32;
+        }
+        // An input with too few records has fewer splits, which form no shares.
+        if count == runs {
+            self.contour = contour;
         }
         let first = self.split_count();
         for start in (0..count).step_by(batch_size as usize) {
@@ -450,11 +457,7 @@ impl Shape {
             cell_reads: files as f64 / f64::from(splits) + 1.0,
             memory_bytes: Some(self.plan.memory_bytes),
             lanes: self.plan.lanes,
-            // An input with too few records has fewer splits, which form no shares.
-            contour: match splits == self.plan.runs {
-                true => self.plan.contour,
-                false => Contour::EVEN,
-            },
+            contour: self.contour,
             processor_bytes: self.plan.processor_bytes_of(0),
             speedup: self.plan.speedup(0),
             edges: self.plan.edges_of(0),

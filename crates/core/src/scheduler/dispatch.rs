@@ -6,6 +6,7 @@ use tracing::debug;
 
 use super::board::Claim;
 use super::sizing::Inputs;
+use super::speculation::SLOW_FOR_ANY;
 use super::{Action, Assignment, Scheduler};
 use crate::attempts::{Attempt, Demand, Role};
 use crate::formats::session::{Launch, Reason};
@@ -176,12 +177,11 @@ impl Scheduler<'_> {
             per_s,
             expected_per_s: per_s,
         };
-        // Cells that were slow for two workers are slow for any.
         let is_tried = self.config.has_records
             && self.config.workers >= self.tuning.least_flagging_workers
             && self.platform.leniency <= 1.0
             && step.kind.is_bulk()
-            && slow_tries < 2;
+            && slow_tries < SLOW_FOR_ANY;
         let trial = is_tried
             .then(|| (self.flags).watch(self.now, ticket, (step, &span.cells), &self.speeds));
         let rate = self.admission.reads_per_s();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tracing::{debug, info};
 
 use super::board::Claim;
+use super::speculation::SLOW_FOR_ANY;
 use super::speeds::Basis;
 use super::{Action, Reason, Scheduler};
 use crate::attempts::{Attempt, Role};
@@ -73,6 +74,7 @@ impl Scheduler<'_> {
                 && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && !attempt.replace
+                && attempt.slow_tries < SLOW_FOR_ANY
                 && self.board.count_done(&attempt.span) == 0
         })?;
         let backups = 1 + backed_up.iter().filter(|it| **it == owner.span).count();

@@ -411,7 +411,7 @@ impl Scheduler<'_> {
         let attempt = self.table.open.get_mut(&ticket).expect("the row is open");
         self.admission.on_end(std::mem::take(&mut attempt.demand));
         let (owned, span) = (attempt.owns(), attempt.span.clone());
-        if owned && !self.promote_backup(&span) {
+        if owned && !self.promote_backup(&span, 0) {
             self.board.unclaim(&span, None);
         }
     }

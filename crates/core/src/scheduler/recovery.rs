@@ -135,6 +135,7 @@ impl Scheduler<'_> {
         let owned = attempt.owns();
         let recorded_puts = attempt.report.usage.requests.put;
         let is_starved = attempt.report.starved.is_some() && attempt.has_ended();
+        let slow_tries = attempt.slow_tries + u32::from(reason == Reason::Speculation);
         let has_died = attempt.report.stop.is_none();
         let outage = attempt.report.vain_wait().filter(|_| !attempt.is_replayed);
         attempt.role = Role::Dismissed;
@@ -158,7 +159,7 @@ impl Scheduler<'_> {
         }
         // What made it yield will make its backup yield too.
         let has_yielded = stop == Some(Stop::Yield);
-        let is_orphaned = owned && (has_yielded || !self.promote_backup(&span));
+        let is_orphaned = owned && (has_yielded || !self.promote_backup(&span, slow_tries));
         let reason = is_orphaned.then_some(reason);
         // The error of a worker that was replaced may be all that the job ever hears.
         if reason.is_some() || stop.is_some() && !has_yielded {
@@ -188,13 +189,16 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Makes the backup of `span` its owner, if it has one.
-    pub(super) fn promote_backup(&mut self, span: &Span) -> bool {
+    /// Makes the backup of `span` its owner, if it has one. So many `slow_tries` have been made at its cells.
+    pub(super) fn promote_backup(&mut self, span: &Span, slow_tries: u32) -> bool {
         let mut attempts = self.table.open.values_mut();
         let backup = attempts.find(|attempt| attempt.role == Role::Backup && attempt.span == *span);
-        backup
-            .map(|backup| backup.role = Role::Owner { has_backup: false })
-            .is_some()
+        let Some(backup) = backup else {
+            return false;
+        };
+        backup.role = Role::Owner { has_backup: false };
+        backup.slow_tries = slow_tries.clamp(backup.slow_tries, backup.tries);
+        true
     }
 
     /// How many workers have failed at `cell` under any driver, if this one runs in a function. Such a

@@ -13,6 +13,9 @@ use crate::platform::Platform;
 use crate::step::{Kind, Step};
 use crate::tuning::VANISHED;
 
+/// Cells that were slow for so many workers are likely to be slow for any, so they get no trial and no backup.
+pub(super) const SLOW_FOR_ANY: u32 = 2;
+
 #[derive(Debug)]
 pub(super) struct Speculation {
     tuning: Tuning,

@@ -194,7 +194,10 @@ impl Worker {
                 memory::keep_at_most(pool_bytes(&invocation));
                 let paced =
                     async |it: &Invocation, outbox| it.at_pace(&Process, produce(it, outbox)).await;
-                invocation.watched_by(standstill).run(time_left, paced).await
+                invocation
+                    .watched_by(standstill)
+                    .run(time_left, paced)
+                    .await
             }
             Err(error) => Report {
                 stop: Some(Stop::Retry(error)),
