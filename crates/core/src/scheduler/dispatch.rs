@@ -88,9 +88,7 @@ impl Scheduler<'_> {
             per_file: step.joins().map_or(0, |it| it.per_file),
             cells: span.count(),
             reason,
-            memory_bytes: (planned + spare)
-                .max(self.concurrency.processor_bytes(step))
-                .max(self.fitting.lone_bytes(span)),
+            memory_bytes: (planned + spare).max(self.processor_bytes(span, reason)),
             start_s: self.table.seconds() as f32,
             lease_s: self.lease_period(span).as_secs_f32(),
             keeps_record: self.config.has_records,

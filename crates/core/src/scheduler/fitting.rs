@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use tracing::info;
 
-use super::{Scheduler, Ticket};
+use super::{Reason, Scheduler, Ticket};
 use crate::formats::session::Launch;
-use crate::step::{Span, Step, StepId};
+use crate::step::{Kind, Span, Step, StepId};
 
 /// The workers that were asked to watch their processors, since the sizes last changed.
 #[derive(Debug, Default)]
@@ -43,7 +43,7 @@ impl Fitting {
     }
 
     /// The size that a worker has needed for the first cell of `span`, where others have not, or zero.
-    pub fn lone_bytes(&self, span: &Span) -> u64 {
+    fn lone_bytes(&self, span: &Span) -> u64 {
         let has_it = |(lone, _): &&(Span, u64)| {
             lone.step == span.step && lone.cells.contains(&span.cells.start)
         };
@@ -59,6 +59,23 @@ impl Fitting {
 }
 
 impl Scheduler<'_> {
+    /// The least size of worker for `span`, which is handed out for this `reason`, by what it needs of a processor.
+    pub(super) fn processor_bytes(&self, span: &Span, reason: Reason) -> u64 {
+        let step = &self.board.steps()[span.step];
+        let making = self.speeds.cell_time(step) * step.edges.making_percent.into() / 100;
+        // A merger that could make its cells faster than it uploads them waits for its processor only at its first.
+        // That is most of a short repair, which the whole job may be waiting for.
+        let is_hurried = reason != Reason::First
+            && step.kind == Kind::Merge
+            && step.edges.making_percent < 100
+            && span.count() <= self.tuning.raced_cells
+            && making >= self.tuning.least_hurried;
+        match is_hurried {
+            true => self.platform.memory_bytes,
+            false => (self.concurrency.processor_bytes(step)).max(self.fitting.lone_bytes(span)),
+        }
+    }
+
     /// The time that the worker of `ticket` is planned to take for its cells, if it should yield when its
     /// processor is too slow for that. A larger worker must be able to help.
     pub(super) fn pace(&mut self, ticket: Ticket, launch: &Launch) -> Option<Duration> {

@@ -134,7 +134,7 @@ mod tests {
 
     #[test]
     fn sorters_start_as_fast_as_the_running_ones_leave_reads_unused() {
-        assert_eq!(paced_starts(0.0), 12_500);
-        assert_eq!(paced_starts(2500.0 / 3.0), 6250);
+        assert_eq!(paced_starts(0.0), 10_000);
+        assert_eq!(paced_starts(2500.0 / 3.0), 5000);
     }
 }

@@ -26,7 +26,7 @@ use skysort_core::names::Series;
 use skysort_core::records::Layout;
 use skysort_core::report::{Phase, Report};
 use skysort_core::task::{Stop, Task, Work};
-use skysort_core::tuning::{SORT_LOOK_SHARE, TAKEOVER, TIME_USED, VANISHED, renewal_pause};
+use skysort_core::tuning::{TAKEOVER, TIME_USED, VANISHED, renewal_pause};
 use tokio::sync::{OnceCell, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -344,10 +344,6 @@ impl Invocation {
     /// Halts the work if the job had ended before it began, or when time is nearly up.
     async fn watch(&self, time_left: Duration) {
         let ended = async {
-            let launch = self.task.heartbeat.as_ref().and_then(|it| it.launch);
-            if let Some(launch) = launch.filter(|it| it.kind.reads_input()) {
-                sleep(Duration::from_secs_f32(launch.usual_s * SORT_LOOK_SHARE)).await;
-            }
             if self.had_ended().await {
                 self.halt(Stop::Ended);
             }
