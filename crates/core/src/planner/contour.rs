@@ -62,7 +62,8 @@ pub(super) fn contour(
     let pays = |it: &Contour| {
         let last_s = it.last_factor() * run_s;
         let saved_s = last_s * (1.0 - last_share);
-        it.more_small_splits == 0 || saved_s >= LEAST_SAVED_S
+        // A last merge would wait for every repair of the larger splits.
+        it.more_small_splits == 0 || saved_s >= LEAST_SAVED_S && plan.passes() > 2
     };
     (0..MOST_SMALL_SPLITS)
         .map(tapering)
