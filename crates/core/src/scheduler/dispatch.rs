@@ -117,7 +117,7 @@ impl Scheduler<'_> {
             speeds: &self.speeds,
         };
         let first = self.board.first_open(step);
-        let restart = (self.fitting).take_restart(step, &self.board.steps()[step], first);
+        let restart = (self.fitting).take_restart(self.now, step, &self.board.steps()[step], first);
         let cells = restart.unwrap_or_else(|| self.sizing.span_cells(self.now, step, &inputs));
         let cells = cells.max(self.readers_share(step));
         let claim = self.board.claim(step, cells, self.tuning.even_tolerance);

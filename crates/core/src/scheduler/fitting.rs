@@ -20,8 +20,9 @@ pub(super) struct Fitting {
     watchers: Vec<Ticket>,
     /// For each that has yielded, how many times slower than planned its processor was.
     slownesses: Vec<f64>,
-    /// The spans that have come back from workers that were too small, and are to go out as they were. Their slots are free again.
-    restarts: Vec<Span>,
+    /// The spans that have come back from workers that were too small, and until when each is to go out as it was.
+    /// Its slot is free again. If a repair takes that, the span is late, and is divided like any other.
+    restarts: Vec<(Span, Duration)>,
     /// The spans of the other workers that have yielded, each with the size that it needed.
     lone: Vec<(Span, u64)>,
 }
@@ -51,10 +52,18 @@ impl Fitting {
     }
 
     /// How many cells of the mean size are left from `cell` on, in a span of `step` that is to go out as it was.
-    pub fn take_restart(&mut self, id: StepId, step: &Step, cell: u32) -> Option<f64> {
-        let at = (self.restarts.iter()).position(|it| it.step == id && it.cells.contains(&cell))?;
-        let end = self.restarts.swap_remove(at).cells.end;
-        Some(step.bytes_in(cell..end) as f64 / step.cell_bytes.max(1) as f64)
+    pub fn take_restart(
+        &mut self,
+        now: Duration,
+        id: StepId,
+        step: &Step,
+        cell: u32,
+    ) -> Option<f64> {
+        let at =
+            (self.restarts.iter()).position(|(it, _)| it.step == id && it.cells.contains(&cell))?;
+        let (span, until) = self.restarts.swap_remove(at);
+        let bytes = step.bytes_in(cell..span.cells.end);
+        (now < until).then(|| bytes as f64 / step.cell_bytes.max(1) as f64)
     }
 }
 
@@ -110,7 +119,7 @@ impl Scheduler<'_> {
             self.concurrency.set_slowness(slowness);
         }
         match launch.memory_bytes < self.concurrency.size_of(step) {
-            true => self.fitting.restarts.push(span),
+            true => (self.fitting.restarts).push((span, self.now + self.tuning.restart_time)),
             false => {
                 (self.fitting.lone).push((span, (needed as u64).min(self.platform.memory_bytes)))
             }

@@ -318,6 +318,8 @@ tuning! {
     /// How many times larger workers are made than would just keep up. A sorter yields before its first run,
     /// and so before the work of finishing and uploading one has begun.
     processor_margin: f64 = 1.2,
+    /// For how long a span whose worker was too small may go out again whole.
+    restart_time: Duration = Duration::from_secs(3),
     /// A short repair gets the largest worker if the planned one takes this long to make a cell.
     least_hurried: Duration = Duration::from_millis(700),
 
