@@ -84,7 +84,8 @@ def test_records_are_joined_and_a_look_up_reads_one_piece(skysort, request, stor
     for file in files:
         assert_pieces(file, job.read(file["path"]))
     if store == "stand_in":
-        assert not [it for it in requests if it.command == "PUT" and "/part-" in it.path and it.body]
+        # A piece is streamed or copied, and never relayed.
+        assert not [it.path for it in requests if it.command == "GET" and re.search(r"/pieces/\d", it.path)]
     skysort(job.env, "verify", job.output, *SMALL)
 
     record = expected[-5000:-4900]
@@ -222,7 +223,11 @@ def test_a_damaged_file_is_joined_again_from_its_pieces(skysort, stand_in, step)
     job, expected = of_records(stand_in)
     kill_at(step, stand_in, *job.sort)
     job.s3.put_object(Bucket=job.bucket, Key=job.names("/part-")[1], Body=b"damaged")
+    stored = {int(it[-8:]) for it in job.names("/pieces/")}
     _, requests = job.watch(skysort, *job.sort)
-    assert not uploads(requests, "/pieces/") and len(uploads(requests, "/part-")) == 1
+    # Only the file's streamed pieces, if it had any, are merged again.
+    per_file = len(job.files()[0]["pieces"])
+    again = {int(it[-8:]) for it in uploads(requests, "/pieces/")}
+    assert again == set(range(per_file, 2 * per_file)) - stored and len(uploads(requests, "/part-")) == 1
     assert_result(job.s3, job.bucket, "out/", expected)
     assert len(job.names("/part-")) == 2
