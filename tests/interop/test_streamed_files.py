@@ -106,7 +106,7 @@ def test_neighbours_share_a_file(skysort, request, store):
     skysort(job.env, "gen", job.sort[1], "--size=200MB", "--keys=hot", *SMALL)
     skysort(job.env, *job.sort)
     skysort(job.env, "verify", job.output, "--input", job.sort[1], *SMALL)
-    assert len(job.files()) == 5 and "Uploads" not in job.s3.list_multipart_uploads(Bucket=job.bucket)
+    assert len(job.files()) == 5 and not job.names("/_work/")
     for file in job.files():
         assert_pieces(file, job.read(file["path"]))
 
