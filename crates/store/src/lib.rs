@@ -7,6 +7,7 @@
 
 pub mod aws;
 mod backend;
+mod chunk;
 mod claim;
 mod copier;
 mod copies;
@@ -30,6 +31,7 @@ mod stripes;
 mod uploads;
 
 pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
+pub use chunk::Chunk;
 pub use claim::Claim;
 pub use copier::Copier;
 pub use copies::{Copies, PartCopy};

@@ -9,6 +9,8 @@ use bytes::Bytes;
 use skysort_core::input::{CrcKind, InputFile, Obstacle, StorageClass};
 use tokio_util::sync::CancellationToken;
 
+use crate::Chunk;
+
 /// An object in a listing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Object {
@@ -128,7 +130,7 @@ pub struct Payload {
     /// Whether the write is refused if the store cannot copy those, since the writer has no memory to relay them.
     pub is_only_copied: bool,
     /// The rest of its bytes, in order.
-    pub chunks: Vec<Bytes>,
+    pub chunks: Vec<Chunk>,
     /// Of all the bytes, for the store to check.
     pub crc32: u32,
     /// Their CRC-64/NVME, if a [copy](super::Copier) is to check them. It is never sent, so only a
@@ -213,6 +215,11 @@ impl Progress {
 impl Payload {
     /// A durable object with no label.
     pub fn new(chunks: Vec<Bytes>, crc32: u32) -> Self {
+        Self::of(chunks.into_iter().map(Chunk::from).collect(), crc32)
+    }
+
+    /// The same, of `chunks` that may be deferred.
+    pub fn of(chunks: Vec<Chunk>, crc32: u32) -> Self {
         Self {
             extents: Vec::new(),
             is_only_copied: false,
@@ -228,8 +235,21 @@ impl Payload {
 
     /// Its size.
     pub fn bytes(&self) -> u64 {
-        let chunks = self.chunks.iter().map(|chunk| chunk.len() as u64);
+        let chunks = self.chunks.iter().map(|chunk| chunk.size() as u64);
         self.extents.iter().map(Extent::bytes).chain(chunks).sum()
+    }
+
+    /// The memory that its chunks take.
+    pub fn held_bytes(&self) -> u64 {
+        self.chunks
+            .iter()
+            .map(|chunk| chunk.held_bytes() as u64)
+            .sum()
+    }
+
+    /// The bytes of its chunks, in one piece.
+    pub fn to_vec(&self) -> Vec<u8> {
+        Vec::from_iter(self.chunks.iter().map(Chunk::contents)).concat()
     }
 }
 

@@ -80,9 +80,9 @@ fn is_whole(bytes: &[u8]) -> bool {
 /// Whether `bytes` differ from `payload` in fewer places than the ids of two jobs do.
 fn is_nearly(bytes: &[u8], payload: &Payload) -> bool {
     const MOST_DIFFERENCES: usize = 2;
-    let pairs = bytes.iter().zip(payload.chunks.iter().flatten());
+    let pairs = bytes.iter().zip(payload.to_vec());
     bytes.len() as u64 == payload.bytes()
-        && pairs.filter(|(a, b)| a != b).count() <= MOST_DIFFERENCES
+        && pairs.filter(|(a, b)| *a != b).count() <= MOST_DIFFERENCES
 }
 
 /// Fails unless the stored manifest is `payload`. It is written once more if the store has lost

@@ -17,36 +17,86 @@ use skysort_core::task::Stop;
 
 use super::outbox::Cell;
 use super::pool::{Page, Pool};
-use crate::store::Payload;
+use crate::store::{Chunk, Payload};
 
 /// Makes cell `number` of plain records, from those that `fill` gives until it gives none.
 pub(super) fn write_plain(
     layout: Layout,
     pool: &Pool,
     number: u32,
-    mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
+    fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
 ) -> Result<Cell, Stop> {
-    let mut chunks = Vec::new();
-    let mut crcs = Crcs::new();
-    let mut summary = Summary::default();
-    loop {
-        let mut page = next_page(pool, chunks.len())?;
-        match fill(page.room())? {
-            0 => break,
-            filled => page.advance(filled),
+    let mut cell = PlainCell::new(layout, pool);
+    cell.fill(fill)?;
+    cell.finish(number)
+}
+
+/// A cell of plain records that is being made.
+pub(super) struct PlainCell<'a> {
+    layout: Layout,
+    pool: &'a Pool,
+    /// How many it has taken.
+    pages: usize,
+    chunks: Vec<Chunk>,
+    crcs: Crcs,
+    summary: Summary,
+}
+
+impl<'a> PlainCell<'a> {
+    pub fn new(layout: Layout, pool: &'a Pool) -> Self {
+        Self {
+            layout,
+            pool,
+            pages: 0,
+            chunks: Vec::new(),
+            crcs: Crcs::new(),
+            summary: Summary::default(),
         }
-        summary.absorb(&layout, page.as_ref());
-        crcs.update(page.as_ref());
-        chunks.push(Bytes::from_owner(page));
     }
-    if chunks.is_empty() {
-        return Err(Stop::Abort(
-            "a cell has no records, which its plan rules out".to_owned(),
-        ));
+
+    /// Appends the records that `fill` gives, until it gives none.
+    pub fn fill(
+        &mut self,
+        mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
+    ) -> Result<(), Stop> {
+        loop {
+            let mut page = self.page()?;
+            match fill(page.room())? {
+                0 => return Ok(()),
+                filled => page.advance(filled),
+            }
+            self.absorb(page.as_ref());
+            self.push(Bytes::from_owner(page).into());
+        }
     }
-    let payload = crcs.into_payload(chunks);
-    let summary = summary.of_plain_file(payload.bytes(), payload.crc32);
-    Ok(labelled(number, summary, payload))
+
+    /// Waits for a page to hold more of it in.
+    pub fn page(&mut self) -> Result<Page, Stop> {
+        self.pages += 1;
+        next_page(self.pool, self.pages - 1)
+    }
+
+    /// Counts in its next `records`.
+    pub fn absorb(&mut self, records: &[u8]) {
+        self.summary.absorb(&self.layout, records);
+        self.crcs.update(records);
+    }
+
+    /// Appends a `chunk` whose records are [absorbed](Self::absorb).
+    pub fn push(&mut self, chunk: Chunk) {
+        self.chunks.push(chunk);
+    }
+
+    pub fn finish(self, number: u32) -> Result<Cell, Stop> {
+        if self.summary.totals.records == 0 {
+            return Err(Stop::Abort(
+                "a cell has no records, which its plan rules out".to_owned(),
+            ));
+        }
+        let payload = self.crcs.into_payload(self.chunks);
+        let summary = self.summary.of_plain_file(payload.bytes(), payload.crc32);
+        Ok(labelled(number, summary, payload))
+    }
 }
 
 /// The cell `number` whose file is `payload`.
@@ -73,7 +123,7 @@ pub(super) fn piece(cell: u32, spills: u32, summary: Summary, thirds: [Payload; 
     let chunks = thirds.into_iter().flat_map(|it| it.chunks);
     Payload {
         label: Some(label.encode()),
-        ..Payload::new(chunks.collect(), head.then(body).then(tail).crc32)
+        ..Payload::of(chunks.collect(), head.then(body).then(tail).crc32)
     }
 }
 
@@ -96,7 +146,9 @@ impl Cell {
 pub(super) fn checksummed(bytes: Vec<u8>) -> Payload {
     let mut crcs = Crcs::new();
     crcs.update(&bytes);
-    crcs.into_payload(Vec::from_iter((!bytes.is_empty()).then(|| bytes.into())))
+    crcs.into_payload(Vec::from_iter(
+        (!bytes.is_empty()).then(|| Bytes::from(bytes).into()),
+    ))
 }
 
 pub(super) fn checksums(payload: &Payload) -> Checksums {
@@ -125,10 +177,10 @@ impl Crcs {
         self.1.update(bytes);
     }
 
-    fn into_payload(self, chunks: Vec<Bytes>) -> Payload {
+    fn into_payload(self, chunks: Vec<Chunk>) -> Payload {
         Payload {
             crc64: Some(self.1.crc()),
-            ..Payload::new(chunks, self.0.finalize())
+            ..Payload::of(chunks, self.0.finalize())
         }
     }
 }
@@ -182,7 +234,7 @@ impl PageWriter {
                 let chunk = page.split_to(page.len().min(end - taken));
                 taken += chunk.len();
                 crcs.update(&chunk);
-                chunks.push(chunk);
+                chunks.push(chunk.into());
             }
             crcs.into_payload(chunks)
         }))

@@ -23,7 +23,7 @@ use super::outbox::{Outbox, PartFile};
 use super::part::{BATCH_FILES, check_count};
 use super::stop::{intermediate_stop, store_stop, table_stop};
 use crate::commit::label_beside;
-use crate::store::{Extent, Payload, Rereads, StoreError};
+use crate::store::{Chunk, Extent, Payload, Rereads, StoreError};
 
 /// How many labels or footers are read side by side.
 const READS_AT_ONCE: usize = 16;
@@ -229,11 +229,11 @@ async fn file_of(invocation: &Invocation, pieces: &[Stored]) -> Result<(Summary,
 }
 
 /// A file that ends with `extents` and a `footer`, and has these checksums as a `whole`.
-pub(super) fn payload_of(extents: &[Extent], footer: Vec<Bytes>, whole: Checksums) -> Payload {
+pub(super) fn payload_of(extents: &[Extent], footer: Vec<Chunk>, whole: Checksums) -> Payload {
     Payload {
         extents: extents.to_vec(),
         crc64: Some(whole.crc64),
-        ..Payload::new(footer, whole.crc32)
+        ..Payload::of(footer, whole.crc32)
     }
 }
 

@@ -52,6 +52,10 @@ impl Pool {
         self.state().pages
     }
 
+    pub fn page_bytes(&self) -> usize {
+        self.state().page_bytes
+    }
+
     pub async fn page(&self) -> Page {
         self.when_free(1, |state| self.lend(state)).await
     }

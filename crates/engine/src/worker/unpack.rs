@@ -2,22 +2,46 @@
 //!
 //! They are merged while they are packed, which moves a third of the bytes, and unpacked only as
 //! they go into a cell.
+//!
+//! A merger that is [ahead of its uploads](PLAIN_CELLS) is short of memory and not of processor
+//! time. It unpacks a cell only to check it, holds it packed, and unpacks it again as it is sent. So
+//! several times as many cells can wait, and share a write. A cell's bytes are the same either way.
 
+use std::sync::{Arc, Mutex, PoisonError};
+
+use bytes::Bytes;
+use skysort_core::budget::PLAIN_CELLS;
 use skysort_core::records::{Block, Merger, Packer, Point};
 use skysort_core::task::{Group, Stop};
 
-use super::cell::write_plain;
+use super::cell::PlainCell;
 use super::invocation::Invocation;
-use super::outbox::{Cell, Outbox};
+use super::outbox::Cell;
 use super::pool::Pool;
+use crate::store::Chunk;
 
 /// Makes the cells of one span.
 pub(super) struct Unpacker {
     packer: Packer,
+    /// For the thread that uploads.
+    sending: Arc<Mutex<Packer>>,
     pool: Pool,
-    outbox: Outbox,
-    /// Room for the packed records of a page.
+    /// Room for as many records as fill a page when they are plain, in each form.
     packed: Vec<u8>,
+    plain: Vec<u8>,
+    /// Each cell that is still in memory has a clone.
+    held_cells: Arc<()>,
+}
+
+/// A chunk of no bytes, which counts its cell as held.
+struct Counter {
+    _held_cells: Arc<()>,
+}
+
+impl AsRef<[u8]> for Counter {
+    fn as_ref(&self) -> &[u8] {
+        &[]
+    }
 }
 
 impl Unpacker {
@@ -27,47 +51,96 @@ impl Unpacker {
         group.is_packed && group.is_last() && is_plain
     }
 
-    pub fn new(packer: Packer, pool: &Pool, outbox: &Outbox) -> Self {
+    /// The cells take pages of `pool`, which hold whole plain records.
+    pub fn new(packer: Packer, pool: &Pool) -> Self {
+        let page_bytes = pool.page_bytes();
         Self {
-            packer,
+            sending: Arc::new(Mutex::new(packer.clone())),
             pool: pool.clone(),
-            outbox: outbox.clone(),
-            packed: Vec::new(),
+            packed: vec![0; page_bytes + page_bytes / packer.packed().record_size()],
+            plain: vec![0; page_bytes],
+            packer,
+            held_cells: Arc::default(),
         }
     }
 
-    /// Makes cell `number`, from the records of `merger` that come before `until`.
+    /// Makes cell `number`, from the records of `merger` that come before `until`. It tells `advance` their plain size as it takes them.
     pub fn write<S, B>(
         &mut self,
         number: u32,
         merger: &mut Merger<S, B>,
         until: Option<Point>,
+        advance: impl Fn(u64),
     ) -> Result<Cell, Stop>
     where
         S: Iterator<Item = Result<Block<B>, Stop>>,
         B: AsRef<[u8]>,
     {
-        let (layout, record_size) = (
-            self.packer.packed().layout(),
-            self.packer.packed().record_size(),
-        );
-        write_plain(layout, &self.pool, number, |out| {
-            let mut most_records = out.len() / record_size;
-            self.packed.resize(most_records * (record_size + 1), 0);
-            let bytes = merger.fill_while(&mut self.packed, until, |_| {
-                most_records
-                    .checked_sub(1)
-                    .map(|left| most_records = left)
-                    .is_some()
-            })?;
-            let mut filled = 0;
-            let unpacked = self.packer.unpack(&self.packed[..bytes], |records| {
-                out[filled..][..records.len()].copy_from_slice(records);
-                filled += records.len();
-            });
-            unpacked.map_err(|damage| Stop::Retry(damage.to_string()))?;
-            self.outbox.advance(filled as u64);
-            Ok(filled)
-        })
+        let record_size = self.packer.packed().record_size();
+        let most_records = self.plain.len() / record_size;
+        let mut merge = |out: &mut [u8]| {
+            let mut records = 0;
+            let admit = |_| {
+                records < most_records && {
+                    records += 1;
+                    true
+                }
+            };
+            let bytes = merger.fill_while(out, until, admit)?;
+            advance((records * record_size) as u64);
+            Ok::<_, Stop>(bytes)
+        };
+        let mut cell = PlainCell::new(self.packer.packed().layout(), &self.pool);
+        let mut stays_packed = Arc::strong_count(&self.held_cells) > PLAIN_CELLS;
+        while stays_packed {
+            let (mut page, mut stretches) = (cell.page()?, Vec::new());
+            while let bytes @ 1.. = merge(page.room())? {
+                let start = page.as_ref().len();
+                page.advance(bytes);
+                let plain_bytes =
+                    unpack(&mut self.packer, &page.as_ref()[start..], &mut self.plain)?;
+                cell.absorb(&self.plain[..plain_bytes]);
+                stretches.push((start..start + bytes, plain_bytes));
+            }
+            // Once a page saves nothing the rest is plain, so a cell takes at most one page more than its budget counts on.
+            stays_packed = stretches.iter().map(|it| it.1).sum::<usize>() >= self.plain.len();
+            let page = Bytes::from_owner(page);
+            for (stretch, plain_bytes) in stretches {
+                cell.push(deferred(
+                    page.slice(stretch),
+                    plain_bytes,
+                    self.sending.clone(),
+                ));
+            }
+        }
+        cell.fill(|out| {
+            let bytes = merge(&mut self.packed)?;
+            unpack(&mut self.packer, &self.packed[..bytes], out)
+        })?;
+        let _held_cells = self.held_cells.clone();
+        cell.push(Bytes::from_owner(Counter { _held_cells }).into());
+        cell.finish(number)
     }
+}
+
+/// Writes the plain form of the `packed` records to `out`, and returns its size.
+fn unpack(packer: &mut Packer, packed: &[u8], out: &mut [u8]) -> Result<usize, Stop> {
+    let mut filled = 0;
+    let unpacked = packer.unpack(packed, |records| {
+        out[filled..][..records.len()].copy_from_slice(records);
+        filled += records.len();
+    });
+    unpacked.map_err(|damage| Stop::Retry(damage.to_string()))?;
+    Ok(filled)
+}
+
+/// The chunk of `plain_bytes` that the `packed` records make.
+fn deferred(packed: Bytes, plain_bytes: usize, packer: Arc<Mutex<Packer>>) -> Chunk {
+    Chunk::deferred(plain_bytes, packed.len(), move || {
+        let mut plain = Vec::with_capacity(plain_bytes);
+        let mut packer = packer.lock().unwrap_or_else(PoisonError::into_inner);
+        let unpacked = packer.unpack(&packed, |records| plain.extend_from_slice(records));
+        unpacked.expect("they were unpacked for their checksums");
+        plain.into()
+    })
 }

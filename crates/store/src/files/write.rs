@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 use super::{TEMPORARY, beside, etag_of, uploads};
-use crate::{Condition, Payload};
+use crate::{Chunk, Condition, Payload};
 
 /// Stores an object and its label, and returns its ETag.
 pub(super) fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::Result<String> {
@@ -50,7 +50,7 @@ pub(super) fn settle(
 ) -> io::Result<String> {
     let folder = path.parent().expect("an object is in a folder");
     if let Some(label) = &payload.label {
-        write_temporary(path, &[label.clone().into()], payload.durable)?
+        write_temporary(path, &[Bytes::from(label.clone()).into()], payload.durable)?
             .persist(beside(path, "label"))?;
     }
     let written_at = file.as_file().metadata()?.modified()?;
@@ -105,7 +105,7 @@ fn replace(file: NamedTempFile, path: &Path) -> io::Result<File> {
 }
 
 /// Writes a temporary file that is named after `object`.
-fn write_temporary(object: &Path, chunks: &[Bytes], durable: bool) -> io::Result<NamedTempFile> {
+fn write_temporary(object: &Path, chunks: &[Chunk], durable: bool) -> io::Result<NamedTempFile> {
     let mut file = temporary(object)?;
     fill(file.as_file_mut(), chunks, durable).map(|()| file)
 }
@@ -121,12 +121,16 @@ pub(super) fn temporary(object: &Path) -> io::Result<NamedTempFile> {
     builder.tempfile_in(stem.parent().expect("an object is in a folder"))
 }
 
-pub(super) fn fill(file: &mut File, chunks: &[Bytes], durable: bool) -> io::Result<()> {
-    let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
-    let mut rest = &mut slices[..];
-    while !rest.is_empty() {
-        let written = file.write_vectored(rest)?;
-        IoSlice::advance_slices(&mut rest, written);
+pub(super) fn fill(file: &mut File, chunks: &[Chunk], durable: bool) -> io::Result<()> {
+    // Deferred chunks take memory once they are made.
+    for few in chunks.chunks(32) {
+        let contents = Vec::from_iter(few.iter().map(Chunk::contents));
+        let mut slices: Vec<_> = contents.iter().map(|chunk| IoSlice::new(chunk)).collect();
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            let written = file.write_vectored(rest)?;
+            IoSlice::advance_slices(&mut rest, written);
+        }
     }
     if durable {
         file.sync_all()?;

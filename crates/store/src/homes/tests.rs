@@ -107,7 +107,7 @@ impl Backend for Folder {
     }
 
     async fn put(&self, name: &str, payload: &Payload, _: &Condition) -> Result<String, Fault> {
-        let bytes = payload.chunks.concat();
+        let bytes = payload.to_vec();
         self.serve(name, |objects, url| Ok(objects.insert(url, bytes)))
             .await?;
         Ok(String::new())

@@ -13,7 +13,7 @@ use http_body_util::StreamBody;
 use super::fault::{denial, fault, incomplete};
 use super::signed::{read_refusal, text};
 use super::{LABEL, S3, checksum, encryption};
-use crate::{Condition, Fault, Payload, Slot, Version};
+use crate::{Chunk, Condition, Fault, Payload, Slot, Version};
 
 /// A body is handed over in pieces of at most this size, so that its progress shows even on a slow
 /// link.
@@ -166,19 +166,27 @@ const PUT_PERMISSIONS: &str = "s3:PutObject (and s3:GetEncryptionConfiguration a
 
 /// The `chunks` of `payload`, which end in an error once it is abandoned. A connection that hangs
 /// outlives its request, and must not keep them.
-fn body(payload: &Payload, chunks: Weak<[Bytes]>) -> SdkBody {
+fn body(payload: &Payload, chunks: Weak<[Chunk]>) -> SdkBody {
     let (abandon, progress) = (payload.abandon.clone(), payload.progress.clone());
-    let sizes = Vec::from_iter(payload.chunks.iter().map(Bytes::len));
-    let pieces = |(number, size): (usize, usize)| {
-        let starts = (0..size).step_by(FRAME_BYTES);
-        starts.map(move |start| (number, start..size.min(start + FRAME_BYTES)))
-    };
-    let pieces = sizes.into_iter().enumerate().flat_map(pieces);
-    let frames = pieces.map(move |(number, range)| {
-        let chunks = chunks.upgrade().filter(|_| !abandon.is_cancelled());
-        let piece = chunks.ok_or("abandoned")?[number].slice(range);
-        progress.add(piece.len() as u64);
-        Ok::<_, &str>(Frame::data(piece))
+    // Once the last byte has gone, abandoning the upload is no error.
+    let count = (payload.chunks.iter())
+        .rposition(|it| it.size() > 0)
+        .map_or(0, |last| last + 1);
+    let (mut taken, mut rest) = (0, Bytes::new());
+    let frames = std::iter::from_fn(move || {
+        while !rest.is_empty() || taken < count {
+            let Some(chunks) = chunks.upgrade().filter(|_| !abandon.is_cancelled()) else {
+                return Some(Err("abandoned"));
+            };
+            if !rest.is_empty() {
+                let piece = rest.split_to(rest.len().min(FRAME_BYTES));
+                progress.add(piece.len() as u64);
+                return Some(Ok(Frame::data(piece)));
+            }
+            rest = chunks[taken].contents();
+            taken += 1;
+        }
+        None
     });
     SdkBody::from_body_1_x(StreamBody::new(futures::stream::iter(frames)))
 }

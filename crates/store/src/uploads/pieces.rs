@@ -18,7 +18,7 @@ use super::{ABANDONED, Pending};
 use crate::copier::divide;
 use crate::policy::Op;
 use crate::{
-    Condition, Copied, Extent, Fault, PartCopy, Payload, Rereads, Result, SentPiece, Slot,
+    Chunk, Condition, Copied, Extent, Fault, PartCopy, Payload, Rereads, Result, SentPiece, Slot,
     StoreError, Written,
 };
 
@@ -292,7 +292,7 @@ impl Pending<'_> {
                 error => damaged(error.to_string()),
             })?;
             cursor.crc.update(&chunk);
-            chunks.push(chunk.into());
+            chunks.push(Bytes::from(chunk).into());
             (room, cursor.offset) = (room - bytes, cursor.offset + bytes);
             if cursor.offset == extent.bytes() {
                 if cursor.crc.clone().finalize() != extent.crc32 {
@@ -311,10 +311,12 @@ impl Pending<'_> {
     }
 }
 
-fn piece_of(chunks: Vec<Bytes>) -> Payload {
+fn piece_of(chunks: Vec<Chunk>) -> Payload {
     let mut crc = crc32fast::Hasher::new();
-    chunks.iter().for_each(|chunk| crc.update(chunk));
-    Payload::new(chunks, crc.finalize())
+    chunks
+        .iter()
+        .for_each(|chunk| crc.update(&chunk.contents()));
+    Payload::of(chunks, crc.finalize())
 }
 
 const MISREAD: &str = "it fails its checksum";

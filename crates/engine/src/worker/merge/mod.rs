@@ -138,7 +138,7 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let room_bytes = invocation.budget.largest_block_bytes();
     let mut span_index = SpanIndex::new(job, group.id, cells.clone(), room_bytes);
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
-    let mut unpacker = packer.map(|packer| Unpacker::new(packer, &pool, &outbox));
+    let mut unpacker = packer.map(|packer| Unpacker::new(packer, &pool));
     compute(move || {
         let streams: Vec<Box<dyn Iterator<Item = _>>> = match ready {
             Some((group, runs, lead_bytes)) => {
@@ -164,7 +164,7 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
             outbox.send(match &mut writer {
                 None => {
                     let cell = match &mut unpacker {
-                        Some(unpacker) => unpacker.write(number, &mut merger, cut),
+                        Some(unpacker) => unpacker.write(number, &mut merger, cut, advance),
                         None => write_plain(layout, &pool, number, |out| {
                             merger.fill(out, cut).inspect(|&it| advance(it as u64))
                         }),

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use super::Invocation;
 use super::checks::{Check, Checks, Unchecked};
 use crate::commit::stream_into;
-use crate::store::{Payload, Pending, SentPiece, StoreError, Written};
+use crate::store::{Chunk, Payload, Pending, SentPiece, StoreError, Written};
 use crate::worker::cell::checksums;
 use crate::worker::join::{self, Stored};
 use crate::worker::store_stop;
@@ -45,8 +45,9 @@ pub(super) struct Uplink {
     turn: Mutex<()>,
     /// How long the turn lasts for each cell.
     cell_time: Duration,
-    /// So many fill half the pool, and leave the other half for the next send.
     most_cells: usize,
+    /// The memory that a send may hold. That is half the pool, and leaves the other half for the next.
+    room_bytes: u64,
 }
 
 /// A merger's cells of one file, and what it knows of those that it has taken for sends.
@@ -92,7 +93,7 @@ impl Uplink {
         };
         let budget = invocation.budget;
         let room = budget.merge_cell_bytes(group.fan_in(), group.block_bytes);
-        let most_cells = room.min(MOST_SEND_BYTES) / budget.merge(group).cell_bytes.max(1);
+        let most_cells = MOST_SEND_BYTES / budget.merge(group).cell_bytes.max(1);
         let launch = invocation.task.heartbeat.as_ref().and_then(|it| it.launch);
         let cell_s = launch.map_or(0.0, |it| f64::from(it.usual_s) / f64::from(it.cells + 1));
         Self {
@@ -100,6 +101,7 @@ impl Uplink {
             turn: Mutex::default(),
             cell_time: Duration::from_secs_f64(TURN_SHARE * cell_s),
             most_cells: most_cells.max(1) as usize,
+            room_bytes: room,
         }
     }
 
@@ -121,10 +123,14 @@ impl Cells {
         // The copies of others' cells start at once, so the number of sends before those must be known.
         let most_cells = if self.are_last { uplink.most_cells } else { 1 };
         let mut send = None;
+        let (mut held_bytes, mut last_bytes) = (first.1.held_bytes(), first.1.held_bytes());
         self.add(first, &mut send);
         while self.labels.len() < before + most_cells
+            && held_bytes + last_bytes <= uplink.room_bytes
             && let Ok(cell) = self.made.try_recv()
         {
+            last_bytes = cell.1.held_bytes();
+            held_bytes += last_bytes;
             self.add(cell, &mut send);
         }
         let ends_file = self.are_last && self.labels.len() == self.count && self.tails.is_empty();
@@ -156,7 +162,7 @@ impl Cells {
             }
             let chunks = match share.bytes == piece.bytes() {
                 true => piece.chunks.clone(),
-                false => slice(&piece.chunks, range),
+                false => Vec::from_iter(slice(&piece.chunks, range).into_iter().map(Chunk::from)),
             };
             let (payload, sums) = send.get_or_insert_with(|| {
                 let (chunks, label) = (Vec::new(), None);
@@ -352,13 +358,17 @@ impl Invocation {
 }
 
 /// The bytes in `range` of those that `chunks` have together.
-fn slice(chunks: &[Bytes], range: Range<u64>) -> Vec<Bytes> {
+fn slice(chunks: &[Chunk], range: Range<u64>) -> Vec<Bytes> {
     let mut start = 0;
-    let within = |chunk: &Bytes| {
+    let within = |chunk: Bytes| {
         let [from, to] =
             [range.start, range.end].map(|it| (it.saturating_sub(start) as usize).min(chunk.len()));
         start += chunk.len() as u64;
         (from < to).then(|| chunk.slice(from..to))
     };
-    chunks.iter().filter_map(within).collect()
+    chunks
+        .iter()
+        .map(Chunk::contents)
+        .filter_map(within)
+        .collect()
 }

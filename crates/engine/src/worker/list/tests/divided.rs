@@ -65,7 +65,7 @@ impl Backend for View {
 
     async fn put(&self, name: &str, payload: &Payload, _: &Condition) -> Result<String, Fault> {
         let mut objects = self.0.0.lock().unwrap();
-        objects.insert(format!("{}{name}", self.1), payload.chunks.concat());
+        objects.insert(format!("{}{name}", self.1), payload.to_vec());
         Ok(String::new())
     }
 
