@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use skysort_core::input::CrcKind;
-use skysort_engine::store::Payload;
+use skysort_engine::store::{Chunk, Payload};
 
 /// A range beyond the end of any object. It stands for whichever records a worker wants.
 pub const PROBE: Range<u64> = 1 << 60..(1 << 60) + MARKER_BYTES as u64;
@@ -125,6 +125,17 @@ pub fn payload(bytes: u64, flaws: Flaws, memory: impl Send + 'static) -> Payload
         chunks.push(chunk);
     }
     Payload::new(chunks, crc32fast::hash(&marker.stand_in()))
+}
+
+/// The same `payload`, if it takes only `held_bytes` of memory.
+pub fn held_in(mut payload: Payload, held_bytes: u64) -> Payload {
+    let share = (held_bytes as f64 / payload.bytes() as f64).min(1.0);
+    for chunk in &mut payload.chunks[1..] {
+        let padding = chunk.contents();
+        let held_bytes = (padding.len() as f64 * share) as usize;
+        *chunk = Chunk::deferred(padding.len(), held_bytes, move || padding.clone());
+    }
+    payload
 }
 
 /// What a read of so many `bytes` of a piece gives. Its CRC-32 is [`crc32_of_zeros`].

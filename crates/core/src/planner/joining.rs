@@ -83,11 +83,16 @@ pub(super) fn at_once(
         merge.memory_bytes.unwrap_or(plan.memory_bytes),
     );
     let room = budget.merge_cell_bytes(merge.fan_in, merge.blocks.bytes) as f64;
-    let most_cells = (room * cells / bytes).floor().clamp(1.0, per_file);
-    let most_cells = per_file / (per_file / most_cells).ceil();
-    // A merger gains on its link by this many cells for each that it sends, and sends all that it is ahead.
-    let gain = speed.making / speed.steady() - 1.0;
-    let batch = (1.0 + gain * span_cells / 2.0).min(most_cells);
+    let batch = |(making, held_ratio): (f64, f64)| {
+        let most_cells = (held_ratio * room * cells / bytes)
+            .floor()
+            .clamp(1.0, per_file);
+        let most_cells = per_file / (per_file / most_cells).ceil();
+        // A merger gains on its link by this many cells for each that it sends, and sends all that it is ahead.
+        let gain = making / speed.steady() - 1.0;
+        (1.0 + gain * span_cells / 2.0).min(most_cells)
+    };
+    let batch = batch((speed.making, 1.0)).max(speed.holding.map_or(1.0, batch));
     let sends = (span_cells - alone) / batch + alone - stored;
 
     let (piece_bytes, file_bytes) = (pass.stored_bytes / cells, pass.stored_bytes / files);

@@ -44,13 +44,13 @@ impl AsRef<[u8]> for Counter {
     }
 }
 
-impl Unpacker {
-    /// Whether the cells of `group` are made by one of these.
-    pub fn serves(invocation: &Invocation, group: &Group) -> bool {
-        let is_plain = invocation.task.context.form.is_plain() && group.ties.are_ignored();
-        group.is_packed && group.is_last() && is_plain
-    }
+/// Whether the merge of `group` keeps its records packed until they go into the result.
+pub fn unpacks_late(invocation: &Invocation, group: &Group) -> bool {
+    let is_plain = invocation.task.context.form.is_plain() && group.ties.are_ignored();
+    group.is_packed && group.is_last() && is_plain && !group.has_ready_runs()
+}
 
+impl Unpacker {
     /// The cells take pages of `pool`, which hold whole plain records.
     pub fn new(packer: Packer, pool: &Pool) -> Self {
         let page_bytes = pool.page_bytes();

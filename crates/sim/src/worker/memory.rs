@@ -18,6 +18,11 @@ impl Pool {
         Self(Arc::new(Semaphore::new(bytes as usize)))
     }
 
+    /// How many shares there are.
+    pub fn shares(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+
     /// An empty share of the pool.
     pub fn hold(&self) -> Held {
         Held {
@@ -35,6 +40,10 @@ impl Held {
         let taken = 1 + self.pool.forget_permits(bytes as usize - 1) as u64;
         self.bytes += taken;
         taken
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     /// Gives back all but `bytes`.

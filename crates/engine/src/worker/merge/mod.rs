@@ -36,7 +36,7 @@ use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
 use super::part::PartWriter;
 use super::pool::Pool;
-use super::unpack::Unpacker;
+use super::unpack::{Unpacker, unpacks_late};
 
 pub(super) async fn run(
     invocation: &Invocation,
@@ -75,8 +75,7 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let cells = invocation.task.cells.clone();
     let last_cut = (cells.end.saturating_add(group.reach.cuts)).min(group.cells);
     // Packed records stay so until they go into the result.
-    let stays_packed = group.target.blocks.is_some()
-        || Unpacker::serves(invocation, group) && !group.has_ready_runs();
+    let stays_packed = group.target.blocks.is_some() || unpacks_late(invocation, group);
     let packed = Packed::new(&layout).filter(|_| group.is_packed && stays_packed);
     let packer = async {
         match group.is_packed && group.is_last() {
