@@ -71,6 +71,9 @@ pub struct MergePass {
     /// Whether mergers [join them at once](crate::task::Pieces::are_joined_at_once).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joins_at_once: bool,
+    /// Whether they may [hold them packed](crate::task::Pieces::may_stay_packed).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds_packed: bool,
     /// How fast a worker that does nothing else is expected to join them, in percent of its link's speed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub join_speed: Option<u32>,

@@ -22,7 +22,7 @@ pub const PACK_S: f64 = 1.5;
 /// To unpack them, in the last.
 pub const UNPACK_S: f64 = 0.6;
 /// To unpack them once more, if a cell was held packed.
-pub const UNPACK_AGAIN_S: f64 = 0.45;
+pub const UNPACK_AGAIN_S: f64 = 0.6;
 /// To write a result in zstd, whether it is text or fixed-width records.
 pub const WRITE_ZSTD_S: f64 = 2.0;
 

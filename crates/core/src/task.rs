@@ -213,6 +213,9 @@ pub struct Pieces {
     /// Whether the merger of a file's first piece tries to join it, which needs a store that copies.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub are_joined_at_once: bool,
+    /// Whether a merger has the processor time to hold pieces packed, and unpack them again as they are sent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_stay_packed: bool,
 }
 
 impl Pieces {
@@ -222,6 +225,7 @@ impl Pieces {
         Self {
             per_file,
             are_joined_at_once,
+            may_stay_packed: false,
         }
     }
 

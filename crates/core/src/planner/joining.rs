@@ -92,7 +92,12 @@ pub(super) fn at_once(
         let gain = making / speed.steady() - 1.0;
         (1.0 + gain * span_cells / 2.0).min(most_cells)
     };
-    let batch = batch((speed.making, 1.0)).max(speed.holding.map_or(1.0, batch));
+    let batch = batch((speed.making, 1.0)).max(
+        speed
+            .holding
+            .filter(|_| merge.holds_packed)
+            .map_or(1.0, batch),
+    );
     let sends = (span_cells - alone) / batch + alone - stored;
 
     let (piece_bytes, file_bytes) = (pass.stored_bytes / cells, pass.stored_bytes / files);

@@ -50,6 +50,7 @@ pub fn job() -> Job {
         file_bytes: None,
         join_speed: None,
         joins_at_once: false,
+        holds_packed: false,
         memory_bytes: None,
         shards: 0,
         fan_in: 2,

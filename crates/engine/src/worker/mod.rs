@@ -45,4 +45,3 @@ pub use pace::Processor;
 pub use pieces::resolve;
 pub use serve::{produce, serve_lambda, serve_stdio};
 pub use stop::{input_stop, intermediate_stop, store_stop};
-pub use unpack::unpacks_late;

@@ -3,9 +3,9 @@
 //! They are merged while they are packed, which moves a third of the bytes, and unpacked only as
 //! they go into a cell.
 //!
-//! A merger that is [ahead of its uploads](PLAIN_CELLS) is short of memory and not of processor
-//! time. It unpacks a cell only to check it, holds it packed, and unpacks it again as it is sent. So
-//! several times as many cells can wait, and share a write. A cell's bytes are the same either way.
+//! A merger that is [ahead of its uploads](PLAIN_CELLS) is short of memory. If its plan allows the
+//! processor time, it unpacks a cell only to check it, holds it packed, and unpacks it again as it is
+//! sent. So several times as many cells can wait, and share a write. A cell's bytes are the same either way.
 
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -26,6 +26,7 @@ pub(super) struct Unpacker {
     /// For the thread that uploads.
     sending: Arc<Mutex<Packer>>,
     pool: Pool,
+    may_hold_packed: bool,
     /// Room for as many records as fill a page when they are plain, in each form.
     packed: Vec<u8>,
     plain: Vec<u8>,
@@ -45,18 +46,19 @@ impl AsRef<[u8]> for Counter {
 }
 
 /// Whether the merge of `group` keeps its records packed until they go into the result.
-pub fn unpacks_late(invocation: &Invocation, group: &Group) -> bool {
+pub(super) fn unpacks_late(invocation: &Invocation, group: &Group) -> bool {
     let is_plain = invocation.task.context.form.is_plain() && group.ties.are_ignored();
     group.is_packed && group.is_last() && is_plain && !group.has_ready_runs()
 }
 
 impl Unpacker {
     /// The cells take pages of `pool`, which hold whole plain records.
-    pub fn new(packer: Packer, pool: &Pool) -> Self {
+    pub fn new(packer: Packer, may_hold_packed: bool, pool: &Pool) -> Self {
         let page_bytes = pool.page_bytes();
         Self {
             sending: Arc::new(Mutex::new(packer.clone())),
             pool: pool.clone(),
+            may_hold_packed,
             packed: vec![0; page_bytes + page_bytes / packer.packed().record_size()],
             plain: vec![0; page_bytes],
             packer,
@@ -91,7 +93,8 @@ impl Unpacker {
             Ok::<_, Stop>(bytes)
         };
         let mut cell = PlainCell::new(self.packer.packed().layout(), &self.pool);
-        let mut stays_packed = Arc::strong_count(&self.held_cells) > PLAIN_CELLS;
+        let mut stays_packed =
+            self.may_hold_packed && Arc::strong_count(&self.held_cells) > PLAIN_CELLS;
         while stays_packed {
             let (mut page, mut stretches) = (cell.page()?, Vec::new());
             while let bytes @ 1.. = merge(page.room())? {
@@ -143,4 +146,78 @@ fn deferred(packed: Bytes, plain_bytes: usize, packer: Arc<Mutex<Packer>>) -> Ch
         unpacked.expect("they were unpacked for their checksums");
         plain.into()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use skysort_core::records::{Generator, Keys, Layout, Model, Packed, Place};
+
+    use super::*;
+
+    const PAGE_BYTES: u64 = 20_000;
+    const CELL_BYTES: usize = 50 * PAGE_BYTES as usize;
+
+    fn records(keys: Keys) -> Vec<u8> {
+        let (mut records, seed) = (vec![0; CELL_BYTES], 1);
+        Generator {
+            keys,
+            seed,
+            records: 10_000,
+        }
+        .fill(&Layout::default(), 0, &mut records);
+        records
+    }
+
+    /// A writer that may hold cells packed, by the model of clicks.
+    fn unpacker(pages: u64) -> Unpacker {
+        let (layout, clicks) = (Layout::default(), records(Keys::Clickstream));
+        let packed = Packed::new(&layout).unwrap();
+        let model = Model::learn(packed, &Vec::from_iter(layout.records(&clicks).step_by(10)));
+        Unpacker::new(
+            Packer::new(packed, &model).unwrap(),
+            true,
+            &Pool::new(PAGE_BYTES, pages),
+        )
+    }
+
+    fn write(unpacker: &mut Unpacker, plain: &[u8]) -> Cell {
+        let records = unpacker.packer.pack(plain).to_vec();
+        let source = std::iter::once(Ok(Block {
+            place: Place::default(),
+            records,
+        }));
+        let mut merger = Merger::packed(unpacker.packer.packed(), [source]).unwrap();
+        unpacker.write(0, &mut merger, None, drop).unwrap()
+    }
+
+    #[test]
+    fn a_cell_is_held_packed_while_two_others_wait_and_has_the_same_bytes_each_time() {
+        let (mut unpacker, clicks) = (unpacker(200), records(Keys::Clickstream));
+        let cells = [(); 3].map(|()| write(&mut unpacker, &clicks));
+        let payloads = cells.each_ref().map(|it| it.object.as_ref().unwrap());
+        let held = payloads.map(|it| it.held_bytes() as usize);
+        assert!(
+            held[..2] == [CELL_BYTES; 2] && held[2] < CELL_BYTES / 2,
+            "{held:?}"
+        );
+        for payload in [payloads, payloads].concat() {
+            assert!(payload.to_vec() == clicks);
+            let checks =
+                |it: &crate::store::Payload| (it.bytes(), it.crc32, it.crc64, it.label.clone());
+            assert_eq!(checks(payload), checks(payloads[0]));
+        }
+
+        drop(cells);
+        let later = write(&mut unpacker, &clicks).object.unwrap();
+        assert_eq!(later.held_bytes(), CELL_BYTES as u64);
+    }
+
+    #[test]
+    fn records_that_do_not_shrink_take_one_page_more_than_plain_ones() {
+        let (mut unpacker, random) = (unpacker(200), records(Keys::Uniform));
+        let cells = [(); 3].map(|()| write(&mut unpacker, &random));
+        let free = Vec::from_iter(std::iter::from_fn(|| unpacker.pool.try_page()));
+        assert_eq!(free.len(), 200 - 3 * 50 - 1);
+        assert!(cells[2].object.as_ref().unwrap().to_vec() == random);
+    }
 }

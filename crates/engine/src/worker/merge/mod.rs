@@ -137,7 +137,8 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let room_bytes = invocation.budget.largest_block_bytes();
     let mut span_index = SpanIndex::new(job, group.id, cells.clone(), room_bytes);
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
-    let mut unpacker = packer.map(|packer| Unpacker::new(packer, &pool));
+    let may_hold_packed = pieces.is_some_and(|it| it.may_stay_packed);
+    let mut unpacker = packer.map(|packer| Unpacker::new(packer, may_hold_packed, &pool));
     compute(move || {
         let streams: Vec<Box<dyn Iterator<Item = _>>> = match ready {
             Some((group, runs, lead_bytes)) => {
