@@ -17,10 +17,11 @@ pub const TRANSFER_S: f64 = 1.3;
 /// To place cuts, for each GB of indexes. Samples go through a heap as records do, but are much
 /// smaller, so it is about five times a merge's. Assumed.
 pub const PLACE_S: f64 = 15.0;
-/// To pack records, in the first pass.
-pub const PACK_S: f64 = 1.5;
+/// To pack records, in the first pass. This, the next and the blocks of packed records are fitted to what whole passes of
+/// real workers gained (journal/the-size-of-a-worker.md).
+pub const PACK_S: f64 = 1.03;
 /// To unpack them, in the last.
-pub const UNPACK_S: f64 = 0.6;
+pub const UNPACK_S: f64 = 0.5;
 /// To unpack them once more, if a cell was held packed.
 pub const UNPACK_AGAIN_S: f64 = 0.6;
 /// To write a result in zstd, whether it is text or fixed-width records.
@@ -50,13 +51,12 @@ const WRITE_TEXT_S: f64 = 0.2;
 const WRITE_GZIP_S: f64 = 3.5;
 const WRITE_PARQUET_S: f64 = 3.7;
 
-/// To write blocks under `codec`, and to read them. Packed records stay packed in both.
+/// To write blocks under `codec`, and to read them. Packed records stay packed in both, which their quicker merge pays for.
 pub fn blocks_s(codec: Codec) -> (f64, f64) {
     match codec {
-        Codec::None => (0.0, 0.0),
+        Codec::None | Codec::Packed => (0.0, 0.0),
         Codec::Lz4 => (1.9, 0.3),
         Codec::Zstd => (3.5, 0.8),
-        Codec::Packed => (0.15, 0.1),
     }
 }
 
