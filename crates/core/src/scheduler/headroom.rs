@@ -85,7 +85,8 @@ impl Shortages {
         };
         let mut size = platform.billed_bytes(launch.memory_bytes);
         while platform.billed_bytes(size + 1) > size && is_too_small(size) {
-            size = platform.billed_bytes(size + 1);
+            // Sizes that lie closer than this are for the processor's sake, and would only cost another try.
+            size = platform.billed_bytes(size + size / 5);
         }
         size
     }
