@@ -37,7 +37,6 @@ const LONGEST_START: Duration = Duration::from_secs(10);
 
 /// Serves Lambda's invocations until the process is ended.
 pub fn serve_lambda() -> Result<()> {
-    experiment();
     let worker = Worker::default();
     let handler = lambda_runtime::service_fn(|event: LambdaEvent<Box<RawValue>>| {
         let left = event
@@ -100,39 +99,9 @@ fn say(line: &str) -> io::Result<()> {
     writeln!(io::stdout().lock(), "{line}")
 }
 
-/// Whether the program's name asks for the experiment `word`.
-pub(super) fn tries(word: &str) -> bool {
-    std::env::current_exe().is_ok_and(|it| it.to_string_lossy().contains(&format!("+{word}")))
-}
-
-#[expect(unsafe_code, reason = "an experiment")]
-fn experiment() {
-    // SAFETY: each call gets a whole structure of its own.
-    unsafe {
-        if tries("pin") {
-            let mut set: libc::cpu_set_t = std::mem::zeroed();
-            libc::CPU_SET(libc::sched_getcpu() as usize, &mut set);
-            libc::sched_setaffinity(0, size_of_val(&set), &set);
-        }
-        if tries("heap") {
-            libc::mallopt(libc::M_TRIM_THRESHOLD, 16 << 20);
-            libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-        }
-        if tries("batch") {
-            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
-        }
-    }
-}
-
 fn runtime() -> io::Result<tokio::runtime::Runtime> {
     // One thread to compute, and the others for writing files and looking up hosts.
-    let naps = tries("nap");
     tokio::runtime::Builder::new_current_thread()
-        .on_thread_park(move || {
-            if naps {
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        })
         .max_blocking_threads(5)
         .enable_all()
         .build()
@@ -330,6 +299,6 @@ fn tuning(task: &Task) -> Tuning {
     };
     Tuning {
         receive_buffer_bytes: Some(buffers.socket_bytes as usize),
-        read_buffer_bytes: Some(buffers.read_bytes as usize * if tries("big") { 4 } else { 1 }),
+        read_buffer_bytes: Some(buffers.read_bytes as usize),
     }
 }

@@ -94,7 +94,7 @@ impl Unpacker {
         };
         let mut cell = PlainCell::new(self.packer.packed().layout(), &self.pool);
         let mut stays_packed =
-            super::serve::tries("hold") && Arc::strong_count(&self.held_cells) > PLAIN_CELLS;
+            self.may_hold_packed && Arc::strong_count(&self.held_cells) > PLAIN_CELLS;
         while stays_packed {
             let (mut page, mut stretches) = (cell.page()?, Vec::new());
             while let bytes @ 1.. = merge(page.room())? {
