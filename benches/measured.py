@@ -22,7 +22,7 @@ DATA = {keys: f"--keys {keys}" for keys in KEYS} | {
     "tiny-files": "--file-size 25KB",
 }
 MISSION_FAULTS = "--kill 1% --slow 1%"
-WORKER_SIZES_MIB = [384, 448, 512, 576, 640, 768, 896, 1024, 1280, 1536, 2048]
+WORKER_SIZES_MIB = [384, 512, 576, 640, 768, 896, 1024, 1280, 1536, 2048]
 WORKER_DATA = {"uniform": ("uniform", "lz4")} | {codec: ("clickstream", codec) for codec in ("lz4", "zstd", "packed")}
 
 

@@ -193,7 +193,7 @@ def test_smaller_sizes_follow_the_function(deploy, worker, moto, tmp_path):
         assert len(functions.list_versions_by_function(FunctionName="skysort")["Versions"]) == len(offered) + 1
 
     deploy("--role", foreign_role(moto, "given"), "--memory", "768MiB")
-    assert_sizes(768, [384, 448, 512, 576, 640])
+    assert_sizes(768, [384, 512, 576, 640])
     assert deploy().stderr == ""
 
     functions.update_function_configuration(
@@ -202,7 +202,7 @@ def test_smaller_sizes_follow_the_function(deploy, worker, moto, tmp_path):
     rebuilt = tmp_path / "worker"
     rebuilt.write_bytes(Path(worker).read_bytes() + b"\0")
     deploy("--memory", "640MiB", binary=rebuilt)
-    assert_sizes(640, [384, 448, 512, 576])
+    assert_sizes(640, [384, 512, 576])
     assert variables(moto)["THEIRS"] == "kept"
 
 
@@ -215,7 +215,7 @@ def test_a_deploy_that_stops_among_the_sizes_offers_none_and_is_finished_by_the_
     assert "SKYSORT_SIZES" not in variables(moto)
     deploy()
     assert client("lambda", moto).get_function_configuration(FunctionName="skysort")["MemorySize"] == 2048
-    assert variables(moto) == {"SKYSORT_SIZES": "384,448,512,576,640,768,896,1024,1280,1536"}
+    assert variables(moto) == {"SKYSORT_SIZES": "384,512,576,640,768,896,1024,1280,1536"}
 
 
 def test_without_rights_on_aliases_there_is_one_size(deploy, moto):
@@ -717,7 +717,7 @@ def test_a_revision_that_is_out_of_date_stops_no_lone_deploy(deploy, moto, fault
         with faulty as env:
             deploy("--memory", "512MiB", env=env)
     assert memory_and_scratch(moto) == (512, 3, 3)
-    assert set(sizes(moto)) == {"mib-384", "mib-448"}
+    assert set(sizes(moto)) == {"mib-384"}
 
 
 def statements(said):
@@ -978,10 +978,10 @@ def losing_a_reply(moto, service, is_lost):
 def test_a_lost_reply_to_the_making_or_deleting_of_an_alias_stops_no_deploy(deploy, moto):
     with losing_a_reply(moto, "LAMBDA", lambda it: it.command == "POST" and "/aliases" in it.path) as env:
         deploy(*LOCATIONS, "--memory", "640MiB", "--scratch-buckets", 0, env=env)
-    assert set(sizes(moto)) == {"mib-384", "mib-448", "mib-512", "mib-576"}
+    assert set(sizes(moto)) == {"mib-384", "mib-512", "mib-576"}
     with losing_a_reply(moto, "LAMBDA", lambda it: it.command == "DELETE" and "/aliases" in it.path) as env:
         deploy("--memory", "512MiB", env=env)
-    assert set(sizes(moto)) == {"mib-384", "mib-448"}
+    assert set(sizes(moto)) == {"mib-384"}
 
 
 def test_a_lost_reply_to_the_deleting_of_a_bucket_stops_no_undeploy(deploy, skysort, moto):
@@ -997,7 +997,7 @@ def test_a_deploy_that_stops_before_it_withdraws_a_size_is_finished_by_its_repet
     with refusing(moto, lambda it: it.command == "DELETE") as url:
         deploy(*line, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, status=1)
     deploy(*line)
-    assert set(sizes(moto)) == {"mib-384", "mib-448"}
+    assert set(sizes(moto)) == {"mib-384"}
 
 
 def test_a_version_that_is_published_late_gives_no_alias_another_size(deploy, moto):
@@ -1008,9 +1008,7 @@ def test_a_version_that_is_published_late_gives_no_alias_another_size(deploy, mo
 
     with overtaken(moto, "LAMBDA", publishes, lambda: deploy("--memory", "640MiB")) as env:
         deploy("--memory", "640MiB", env=env)
-    assert {name: memory for name, (memory, _) in sizes(moto).items()} == {
-        f"mib-{mib}": mib for mib in (384, 448, 512, 576)
-    }
+    assert {name: memory for name, (memory, _) in sizes(moto).items()} == {f"mib-{mib}": mib for mib in (384, 512, 576)}
     assert "up to date" in deploy().stdout
 
 
@@ -1024,7 +1022,7 @@ def test_a_size_that_an_overtaking_deploy_has_published_is_not_withdrawn(deploy,
         said = deploy("--input", "s3://data/more/", "--memory", "512MiB", env=env).stderr
     # It has planned again, and withdrawn the size only once the function no longer offered it.
     assert said.rindex("its memory to 512 MiB") < said.rindex("delete the version with 512 MiB")
-    assert set(sizes(moto)) == {"mib-384", "mib-448"}
+    assert set(sizes(moto)) == {"mib-384"}
 
 
 @known_issue

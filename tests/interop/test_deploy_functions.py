@@ -61,8 +61,7 @@ def test_a_lone_function_gains_the_others_and_undeploy_removes_all(deploy, skyso
     driver = found.pop("skysort-driver")
     assert (driver["Role"].split("/")[-1], driver["MemorySize"], driver["Timeout"]) == (DRIVER_ROLE, 2048, 900)
     assert {(it["Role"].split("/")[-1], it["CodeSha256"]) for it in found.values()} == {(ROLE, driver["CodeSha256"])}
-    smaller = {f"mib-{mib}": (mib, driver["CodeSha256"]) for mib in (384, 448)}
-    assert [sizes(moto, name) for name in found] == [smaller] * 3
+    assert [sizes(moto, name) for name in found] == [{"mib-384": (384, driver["CodeSha256"])}] * 3
     events = functions.get_function_event_invoke_config(FunctionName="skysort-driver")
     assert (events["MaximumRetryAttempts"], events["MaximumEventAgeInSeconds"]) == (0, 60)
     assert recursion == {"skysort-driver": "Allow"}

@@ -46,8 +46,8 @@ fn it_measures_each_size_and_plans_then_go_by_that() {
     );
     let number = |value: &Value| value.as_f64().unwrap();
     let sizes = found["sizes"].as_array().unwrap();
-    assert_eq!(sizes.len(), 3);
-    for (size, link) in sizes.iter().zip([3e6, 3.5e6, 4e6]) {
+    assert_eq!(sizes.len(), 2);
+    for (size, link) in sizes.iter().zip([3e6, 4e6]) {
         let download = number(&size["link_bytes_per_s"]["download"]);
         assert!(download > 0.0 && download < 2.0 * link, "{size}");
         assert!(number(&size["processors"]) > 0.0 && number(&size["processor_speed"]) > 0.0);

@@ -114,7 +114,7 @@ mod tests {
             driver: Some("a-driver".to_owned()),
         };
         let variables = offer.variables();
-        assert_eq!(variables[SIZES], "384,448,512,576");
+        assert_eq!(variables[SIZES], "384,512,576");
         assert_eq!(variables[SCRATCH], "a-b-0,a-b-1");
         assert_eq!(Offer::from_variables(&variables), offer);
     }

@@ -16,7 +16,7 @@ pub async fn the_configuration_names_the_sizes_and_the_scratch_buckets() {
     let function = describe("skysort").await.unwrap();
     assert_eq!(function.architectures(), [Architecture::Arm64]);
     let variables = function.environment.unwrap().variables.unwrap();
-    assert_eq!(variables["SKYSORT_SIZES"], "384,448,512,576");
+    assert_eq!(variables["SKYSORT_SIZES"], "384,512,576");
     assert_eq!(
         variables["SKYSORT_SCRATCH"],
         "skysort-scratch-0,skysort-scratch-1"
