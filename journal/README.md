@@ -31,6 +31,8 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [One `Dataset`](one-dataset.md)
 - [One relay for each OUTPUT](one-relay-for-each-output.md)
 - [Pieces of a file](pieces-of-a-file.md)
+- [The size of a worker](the-size-of-a-worker.md)
+- [`cat` and look-ups](cat-and-look-ups.md)
 - [Reading old data, and re-enacting no old job](old-releases.md)
 - [Taking an earlier result as ready runs](sorted-input.md)
 - [The simulator](simulator.md)
@@ -46,6 +48,9 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Overlapping the passes](overlapping-passes.md)
 - [The empty minute between two merges](between-the-merges.md)
 - [The last seconds of the last pass](the-last-seconds.md)
+- [Idle slots](idle-slots.md)
+- [Slow processors](slow-processors.md)
+- [Control traffic](control-traffic.md)
 - [Control laws for the exchange](control-laws.md)
 - [Compressing intermediates](compression.md)
 - [Two codecs, and test data that does not flatter them](codecs.md)
@@ -53,11 +58,13 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Rows of any size in the one shuffle](rows-in-the-shuffle.md)
 - [Small jobs, and the ends of passes](small-jobs.md)
 - [A fixed-width result in zstd](zstd-result.md)
+- [Parquet's encodings](parquet-encodings.md)
 
 ## Scheduling
 
 - [Telling a mass loss from a straggler](mass-loss.md)
 - [Workers that hang at their memory limit](workers-that-hang.md)
+- [Limits that still broke](limits-that-still-broke.md)
 - [Costs that the bill left out](costs-that-were-left-out.md)
 - [Which of the scheduler's rules earn their place](scheduler-rules.md)
 - [Several worker functions, and one for drivers](several-functions.md)
