@@ -75,6 +75,15 @@ At 100 TB, 99% of the last mergers had ended by 357 s. Some 55 that started toge
 A last merger at 10 TB makes about 70 writes, where it made 100: 33 sends, 3 copies of straddling pieces, 4 for each of 4 to 5 files, 11 more ranges of its last checks, and 8 records.
 Its memory holds only two cells, so it sends them one by one. To hold them packed would save most of the 33.
 
+On real processes: 1.2 GB with a 30% key, in two passes on four workers of 128 MiB and 20 MiB/s, with `--kill 1% --slow 1%`. The three ran in turn, three times on new data, and each result was verified (measured).
+The machine had five times as many busy threads as cores, and the last row is a debug build, so the seconds show nothing.
+
+| files | build | writes of parts, pieces, labels and checks | cents | seconds |
+| --- | --- | --- | --- | --- |
+| whole, the default | 33f789ab | 500 | 0.425 to 0.435 | 33.7 to 39.5 |
+| `--file-size 64MB`, all intermediates | 33f789ab | 334 to 337 | 0.342 to 0.355 | 34.2 to 41.4 |
+| `--file-size 64MB`, streamed | before 0b678454 | 230 | 0.285 to 0.298 | 34.2 to 41.2 |
+
 ### Wrong guesses
 
 - That files of many pieces would make the writes negligible. A span has only 5 GB, and its last file must be checked in a second or two, so a span takes about 30 writes besides its sends.
