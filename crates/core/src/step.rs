@@ -59,7 +59,8 @@ impl Kind {
 pub struct Edges {
     /// The time to make its first cell, which waits for no upload.
     pub making_percent: u8,
-    /// What it takes longer because that making, and its last cell's upload, overlap nothing.
+    /// What it takes longer because that making, and its last cell's upload, overlap nothing. The
+    /// percent are of a cell as large as that last one.
     pub unshared_percent: u8,
 }
 

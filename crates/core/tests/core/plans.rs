@@ -297,7 +297,9 @@ fn splits_are_unequal_only_where_all_sorters_start_together() {
     let budget = Budget::new(problem.layout, plan.memory_bytes);
     assert!(largest <= budget.packed_split_bytes(ratios.held));
     // A packed run leaves sooner than it came. With the processor for it, a plain file is made sooner than it leaves.
-    assert!(plan.edges_of(0).unshared_percent < 50);
+    let unshared = f64::from(plan.edges_of(0).unshared_percent);
+    assert!(unshared < 100.0, "{plan:?}");
+    assert!(unshared * plan.contour.last_factor() < 50.0, "{plan:?}");
     let ample = planner::plan(&problem, &platform.with_processors(16.0)).unwrap();
     assert!(ample.edges_of(2).making_percent < 100, "{ample:?}");
 }
