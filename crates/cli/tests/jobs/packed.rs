@@ -116,3 +116,24 @@ fn a_split_that_is_made_again_spills_as_it_did_at_first() {
     world.run(SORT).ok();
     world.assert_result("out", &DATA.sorted(&input));
 }
+
+/// The merger reads a third of what it sends, so it gets ahead of its uploads.
+#[test]
+fn pieces_that_are_held_packed_make_the_same_file() {
+    let input = clicks().repeat(2);
+    let sort = "sort @in/ @out/ --workers 1 --worker-link 100KiB --passes 2";
+    let mut world = World::cloud("--memory 128MiB --link 20MB");
+    world.put("in/clicks", &input);
+    world.run_until_upload(sort, "/runs-");
+    world.edit(&format!("out/{}", Generation(1).job()), |bytes| {
+        let mut job: Job = unseal(bytes).unwrap();
+        let last = &mut job.plan.merges[0];
+        (last.cell_bytes, last.file_bytes) = (8_000_000, Some(96_000_000));
+        (last.joins_at_once, last.holds_packed) = (true, true);
+        assert!(job.plan.packs(), "{:?}", job.plan);
+        *bytes = seal(&job);
+    });
+    world.run(sort).ok();
+    world.assert_result("out", &DATA.sorted(&input));
+    world.assert_tidy();
+}
