@@ -3,7 +3,7 @@
 ## The problem
 
 Workers were $3.59 of the $5.53 that 10 TB of clicks cost. Lambda sells a processor with each 1,769 MiB, so a worker that takes *c* processor seconds
-for a GB on its link needs 139 × *c* MiB, and the planner adds a ninth. The aim was 512 MiB in every pass, or $2.60. **It came to 576, 768 and 512 MiB, and $2.89** (simulated).
+for a GB on its link needs 139 × *c* MiB, and the planner adds a ninth. The aim was 512 MiB in every pass, or $2.60. **It came to 576, 768 and 576 MiB, and $3.00 to $3.10** (simulated), which misses it.
 At 100 TB memory set the size of the last mergers instead.
 
 ## Where the time went
@@ -101,7 +101,10 @@ Once short repairs had the largest worker, both sizes together still took 165.4 
 OUTPUT takes 3,500 writes a second, so at 100 TB a write must carry about 300 MB, and a merger holds two. A merger that is two cells ahead of its uploads now unpacks a cell only for its checksums,
 keeps it packed, and unpacks it again as it is sent. A retry is served from the same pages. Cells are still planned to fit plain, and one that does not shrink goes back to plain after a page. So no input can run a worker out of memory this way.
 
-A real merger of 256 MiB that could hold its pieces so sorted 800 MB, with a refused write, and `verify --input` passed. Unpacking twice takes 0.6 s a GB (measured above: 3.88, 3.71 and 3.72, against 3.14, 3.05 and 3.12). Simulated with faults, before that was measured and so with 0.45, and with sizes every 64 MiB:
+A real merger of 128 MiB on a link of 8 MiB/s made three files of 134 MB in 8 sends of up to 116 MB, where it had needed 15 or 16 of up to 33 MB. Both took 99 s, and its peak rose from 116 to 120 MiB (measured, three seeds).
+With a quarter of its writes refused it took 106 s. `verify --input` passed each time.
+
+Unpacking twice takes 0.6 s a GB (the switch `+hold` above: 3.88, 3.71 and 3.72, against 3.14, 3.05 and 3.12). Simulated with faults, before that was measured and so with 0.45, and with sizes every 64 MiB:
 
 | clicks | plain | packed when ahead |
 | --- | --- | --- |
@@ -109,6 +112,19 @@ A real merger of 256 MiB that could hold its pieces so sorted 800 MB, with a ref
 | 10 TB; three seeds | 168.8, 174.0, 170.4 s; $4.35 | 174.4, 174.1, 172.2 s; $4.36 |
 
 The guess was that being ahead shows time to spare, so that no plan need decide. But a merger that is sized to its processor spends its whole lead that way, and saves no write. So the plan allows it only where the size has the time.
+
+## Together
+
+At 6d901371, which also has streamed pieces and a better scheduler. Simulated with faults:
+
+| 10 TB | sizes | seconds | dollars | of them for workers |
+| --- | --- | --- | --- | --- |
+| clicks, seeds 2 and 3 | 576, 768, 576 | 161.9, 164.2 | 4.78, 4.69 | 3.10, 3.00 |
+| the same with the old constants and sizes, a few commits earlier | 640, 768, 512 | 164.2, 165.8 | 4.60, 4.61 | 3.01, 3.02 |
+| random, seed 2 | 576, 512, 512 | 219.1 | 5.80 | 3.55 |
+
+So the planner spent the gain on two seconds. It takes last mergers of 576 MiB, where 512 would keep up, and smaller pieces. The likely reason is that they may then hold pieces packed, and the forecast
+expects fewer writes of that. The simulator shows no fewer. That has not been looked into, and is worth about $0.20.
 
 ## Not done
 
