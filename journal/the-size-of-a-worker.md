@@ -81,7 +81,8 @@ A record layer of our own, beneath rustls's handshake, would decrypt in hyper's 
 
 ## More sizes
 
-A worker pays for what it has beyond its need, and sizes were a quarter apart. Simulated with faults, the new constants and streamed pieces, on seeds 2 and 3:
+A worker pays for what it has beyond its need, and sizes were a quarter apart. Simulated with faults, the new constants and streamed pieces, on seeds 2 and 3.
+These runs, and those of the next section, had `LADDER_MIB` and the constants set from the environment, in a build that was never committed:
 
 | sizes offered | sizes chosen | seconds | dollars |
 | --- | --- | --- | --- |
