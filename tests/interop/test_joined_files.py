@@ -204,7 +204,9 @@ def test_a_resume_makes_only_a_harmed_piece_again(skysort, stand_in, harm):
         job.set_faults("")
     _, requests = job.watch(skysort, *job.sort)
     again = {f"out/{it}" for it in uploads(requests, "/pieces/")} & set(stored)
-    assert again == (set() if harm == "none" else {victim["Key"]})
+    # Whoever makes a file's first piece again may stream it, if the others are stored.
+    is_streamed = harm == "lost" and int(number) == 0 and uploads(requests, "/labels/00000000")
+    assert again == (set() if harm == "none" or is_streamed else {victim["Key"]})
     assert deliver(late, stand_in) == 404
     assert_result(job.s3, job.bucket, "out/", expected)
 
