@@ -119,6 +119,10 @@ impl Speculation {
             let began = attempt.started + attempt.wait + report.held_up;
             end = end.min(began + speeds.span_time(step, cells));
         }
+        // A record counts half of a send that is under way, and one send can be a whole file.
+        if let Some(pieces) = step.joins().filter(|_| report.streamed > 0) {
+            end += speeds.cell_time(step) * pieces.per_file.min(attempt.span.count()) / 2;
+        }
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = self.tuning.least_overdue + speeds.usual_span_time(step, 1) / 2 + unseen / 8;
