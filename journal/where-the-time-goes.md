@@ -79,6 +79,10 @@ To repeat it, with [the steps for a fleet](../docs/scale.md#across-machines):
 - `sort`: `--passes 3 --workers 200`
 - then `digest` on every machine, and `account --workers 200`
 
+## The same job, after the speed work
+
+The question, written before the run: **are the tails gone, now that backups are bounded, and do streamed files hold up on a store that is uneven?** Neither the simulator nor one machine has a store that is slower than the rest.
+
 ## The rehearsals, and a change of the stand-in
 
 Eight workers on eight machines, with no tail to speak of, one run each (measured). The first two passes kept their links 74 to 94% full.
