@@ -530,7 +530,6 @@ impl Shape {
             speedup: self.plan.speedup(group.id.pass.into()),
             edges: self.plan.edges_of(group.id.pass.into()),
             opens: fan_in + runs * u32::from(ready.probes),
-            input_opens: runs * (1 + u32::from(ready.probes)),
             // A merged source is many objects, and each is opened as a stream runs into it.
             cell_reads: (f64::from(u32::from(!is_first) * source_objects) + ready.files() as f64)
                 / f64::from(group.cells),

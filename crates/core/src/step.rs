@@ -94,8 +94,6 @@ pub struct Step {
     pub edges: Edges,
     /// How many reads an invocation makes before it gets going, however many cells it has.
     pub opens: u32,
-    /// How many of those go to the input's bucket, if it is a merge.
-    pub input_opens: u32,
     /// How many more reads it makes for each cell, on average.
     pub cell_reads: f64,
     /// Over how many connections it reads a split of the input. Those reads count only one of them.
@@ -133,7 +131,6 @@ impl Step {
             speedup: 1.0,
             edges: Edges::WHOLE,
             opens: 1,
-            input_opens: 0,
             cell_reads: 0.0,
             lanes: Lanes::ALL,
             overread_bytes: 0,

@@ -263,7 +263,7 @@ impl Search<'_> {
     }
 
     fn vary_probes(&self, choice: Choice) -> Vec<Choice> {
-        let counts = (0..=std::env::var("PROBES").map_or(MOST_PROBES, |it| it.parse().unwrap())).filter(|_| self.ready.len() > 1);
+        let counts = (0..=MOST_PROBES).filter(|_| self.ready.len() > 1);
         counts.map(|probes| Choice { probes, ..choice }).collect()
     }
 

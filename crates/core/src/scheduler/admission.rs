@@ -22,15 +22,12 @@ use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::{Kind, Step};
 
-static PACE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("PACE").map_or(0.0, |it| it.parse().unwrap()));
 #[derive(Debug)]
 pub(super) struct Admission {
     tuning: Tuning,
     congestion: Congestion,
     /// The input's bucket, if the intermediates are in others.
     pub input: Option<InputBucket>,
-    /// How many buckets those are in.
-    buckets: f64,
     /// The sum over the running attempts. Openings leave it when they are acknowledged.
     demand: Demand,
     /// The most that the window may be, in slow start.
@@ -66,7 +63,6 @@ impl Admission {
             congestion: Congestion::new(platform.reads_per_s * buckets, tuning),
             input: (platform.scratch_buckets > 0)
                 .then(|| InputBucket::new(platform.reads_per_s, tuning)),
-            buckets,
             demand: Demand::default(),
             proven_window: tuning.first_window * buckets,
             has_been_refused: false,
@@ -112,8 +108,8 @@ impl Admission {
         } else {
             0.0
         };
-        let can_open = self.openings(step) < self.tuning.least_paced.into()
-            || self.can_open(now, burst, step.opens);
+        let can_open =
+            step.opens < self.tuning.least_paced || self.can_open(now, burst, step.opens);
         // A merge that should need no more reads may still have to reopen streams.
         let reads_on = step.cell_reads > 0.0 || step.kind.is_bulk() && self.is_overloaded();
         let admits = can_open
@@ -173,11 +169,6 @@ impl Admission {
     /// How many reads a second the store is thought to have for this job.
     pub fn reads_per_s(&self) -> f64 {
         self.congestion.rate()
-    }
-
-    /// The openings of an attempt at `step`, as reads of all the buckets together. The input has only one.
-    pub fn openings(&self, step: &Step) -> f64 {
-        f64::from(step.opens).max(self.buckets * f64::from(step.input_opens) * *PACE)
     }
 
     /// How long the store is expected to take over `reads`.

@@ -209,9 +209,7 @@ impl Scheduler<'_> {
                 let later_cells = f64::from(self.table.running()) * f64::from(span.count() - 1);
                 input.on_start(self.now, step, later_cells / usual.as_secs_f64());
             }
-            None => self
-                .admission
-                .on_start(self.now, self.admission.openings(step), demand),
+            None => self.admission.on_start(self.now, step.opens.into(), demand),
         }
         if step.kind.is_bulk() {
             let size = self.concurrency.size_of(step);

@@ -195,7 +195,7 @@ impl Sizing {
         admission: &Admission,
     ) -> Duration {
         let work_s = share.as_secs_f64() * self.workers;
-        let opening_s = admission.time_for(admission.openings(step)).as_secs_f64();
+        let opening_s = admission.time_for(step.opens.into()).as_secs_f64();
         let paced = Duration::from_secs_f64((2.0 * work_s * opening_s).sqrt());
         let reading = admission.time_for(step.cell_reads * pass_cells);
         let shares = match quota_share < 1.0 {
@@ -253,7 +253,7 @@ fn level(
             reads += other.cell_reads * f64::from(open);
         }
     }
-    let opening = inputs.admission.time_for(inputs.admission.openings(step));
+    let opening = inputs.admission.time_for(step.opens.into());
     let handover = late::preparing_time(step, inputs).mul_f64(tuning.handover_cuts);
     let Slots {
         mut free_at,
