@@ -45,5 +45,5 @@ A table is looked for only after a folder has shown no job, so a lookup in a res
 ## What is left
 
 A job's input is still a `Roster`, pinned as `Files`, with `Results` beside it. Those are stored formats that every worker reads, and a listing's files have no keys, so a `Dataset` would add nothing to them today.
-They change when a sorted INPUT leaves the splits: [the design](sorted-input.md#the-survey) has the step.
+A sorted INPUT stays among them, [with marks](sorted-input.md#old-files-are-pinned-as-any-others).
 A file names one delete file that may apply, which is enough to refuse it. Applying deletes needs all of them.

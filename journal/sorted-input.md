@@ -1,102 +1,98 @@
 # Merging a sorted input in one pass
 
-Reasoned, not built. An earlier result among the INPUTs is still sorted again. This page is the design, against the code that has [`Dataset`](one-dataset.md) and [pieces](pieces-of-a-file.md).
-A *ready run* is an INPUT that is already in the job's order. It skips the first two passes, and is one more source of the last merge.
+A weekly job sorted last week's result again, with the new rows: 168 s and $5.53 for 9 TB and 1 TB of clicks (simulated).
+Now an INPUT that is a result in the job's own order is a *ready run*. It skips the first passes, and is one more source of the last merge.
+That is built for fixed-width records and text, plain or compressed. [The manual](../docs/input.md) says which INPUTs qualify.
 
-## What it can gain
+## What it gains
 
-These are whole jobs of 6d13babc, by `skysort simulate --kill 1% --slow 1%` with seed 0. The last pass runs from its first start to the manifest.
+**Measured** by `benches/sorted_input.py` on a quiet machine: 4 GB on 32 workers with links of 10 MiB/s, `--kill 5% --slow 1%`. 6d13babc and f268b11f took turns, on three seeds, and `verify --input` passed every result.
+One pass takes at least 11.9 s there. The target was 0.6 of the time, and the old bytes moved about once.
 
-| job | seconds | dollars | the last pass starts at | and takes |
-| --- | --- | --- | --- | --- |
-| `--size 10TB --keys clickstream`: 9 TB sorted and 1 TB new, today | 170.7 | 5.48 | 95.7 | 75.0 |
-| `--size 10TB --keys uniform`, whose last pass reads plain records, as a ready run's would | 223.2 | 6.50 | 147.0 | 76.2 |
-| `--size 10TB --keys clickstream --compress zstd` | 121.6 | 4.96 | 93.2 | 28.4 |
-| `--size 1TB --keys clickstream`: the new rows alone | 30.7 | 1.12 | 16.7 | 14.0 |
-| the same with `--passes 2` | 76.8 | 1.16 | 52.4 | 24.4 |
-| `--size 1TB --keys uniform` | 36.6 | 1.14 | 22.0 | 14.6 |
-| `--size 10TB --keys sorted`: input in key order, today | 220.0 | 6.15 | 147.0 | 73.0 |
+| job | | seconds | cents, median | reads of the old bytes | GB stored, median |
+| --- | --- | --- | --- | --- | --- |
+| a tenth of new clicks joins a result | before | 33.0, 34.9, 36.1 | 2.14 | 1.00 to 1.04, and again as runs | 5.5 |
+| | after | 20.1, 20.2, 21.6 | 1.52 | 1.02 to 1.03 | 4.1 |
+| ten results, in which one key has 30% | before | 35.7, 37.6, 37.6 | 2.09 | 1.00 to 1.03, and again as runs | 8.2 |
+| | after | 20.8, 20.1, 18.5 | 1.60 | 1.07 to 1.10 | 4.0 |
 
-So reading plain records costs the last pass about a second: its upload is the limit, at a floor of 63.6 s. The options for 9 TB and 1 TB add up from those rows (arithmetic):
+The medians' ratios are 0.58 and 0.53. The first is narrow: one of its three pairs has 0.61. The later build also has the other changes since 6d13babc, so this is not the merge's gain alone.
 
-| option | seconds | verdict |
-| --- | --- | --- |
-| the new rows' two passes, then one merge with the ready run | 16.7 + 76.2 = 93 | **Build this.** |
-| the same, with an old and a new result in zstd | 16.7 + 28.4 = 45, if expanding costs no more than unpacking | The user's choice of format. It needs step 3. |
-| the new rows' runs go straight into that merge | 52.4 + 76.2 = 129 | A merger's streams allow only 761 runs, so only as many workers sort. |
-| download the old files while the new rows are sorted | no gain | Every range of keys needs all the new rows, and the upload is the limit. |
+**Simulated** with `--size 10TB --keys clickstream --kill 1% --slow 1%` and one seed, at f268b11f. Both targets are missed.
 
-The target of 82 s is not reached by the merge alone. 11 s must come from the small job's start and barriers (16.7 s, where the links need 8) and from the last pass's edges and repairs (12.6 s over its floor). Those are every job's losses too.
-Ten ready runs of 1 TB need no first pass: about 3 s of start and cuts, and 76 s.
-
-## The survey
-
-An INPUT is ready if it is a whole result, and `Dataset::of_result` gives the job's own order:
-
-| records | must be equal |
-| --- | --- |
-| fixed-width | the record's size, and the key's offset and size |
-| rows | the format, the keys with their pins, the partitions, `Table::order_version`, and the dialect or the Parquet profile. No option may change a row: `--where`, `--select`, `--drop`, `--type`, `--null`, folder columns. |
-
-Any other is sorted, and the plan says which and why. The planner also rates sorting a small ready run, since each source costs every merger a stream.
-
-`Inputs::choose` already finds each result's manifest. A ready one's files leave the `Roster`. The job's record gets `ready: Vec<ReadyRun>`: the folder, the manifest's `Hashed`, its totals, and how many pinned files come before it.
-That pins a million files in 100 bytes, since the manifest has each file's CRC. Workers read it in pages, through `Indexed`, as `Output::within` does. A resume compares the `Hashed`.
-
-Equal keys go by source, so no split, batch or group may span a ready run's place. `Splits` must end a split there, and `StagePlanner` a group. With the ready run first or last, as in a weekly merge, nothing changes.
-
-## The last merge
-
-`Sources` gets a variant that lists sources in order, each a merged group, a run or a ready run. Only the last stage uses it. `Group::totals` and `bytes` include the ready runs', and `Expected::read` their totals.
-With no other INPUT the job has no first pass, and this is its only stage. If the sources exceed a worker's streams, neighbours are first merged into groups by the same code.
-
-A ready run is a `Window` like any other for `cuts::place`. Its blocks are the files' pieces, or whole files. `Place::object` numbers them through the run.
-A manifest has only the start of a long key, so for a key that was cut the placing worker reads that piece's first record.
-
-The trouble is that these blocks have 130 to 630 MB, and all that follows from that:
-
-| how cuts meet large blocks | extra reading | verdict |
-| --- | --- | --- |
-| even cuts, and a merger reads each straddled block from its start | half a block for each ready run and each invocation: 2% of a span of 5 GB for one run of 222 MB files, 13% for ten of 132 MB | Cells are no longer even, so they need spills anyway. |
-| a fine index beside every result, as merged groups have | none | Every sort pays for it, and no stored result has one. |
-| the placing worker samples the old files | a read for each cell: 45,000, or 8 s of the input bucket's rate | Only plain fixed-width records can be sampled. |
-| **cuts only at blocks' starts, and a cell stores as many pieces as it needs** | none for one ready run. For several, as in the first row, unless the merger can seek | **Chosen.** |
-
-- A cell is at most its share and one block of each source, which may not fit in memory. So it stores a piece whenever it has the planned size, as a partitioned cell stores its spills, and its last object lists them.
-  It divides its bytes evenly where its size is known, so that files do not drift from week to week. Its bytes still depend only on what was stored before.
-- New rows that all fall in one old block are cut by their own index. Each such cell that starts an invocation reads that block up to its cut, and `take_while` drops those records.
-- A key with 30% of both sides is divided as today, since a point names a source and a place, and needs no key.
-- In plain fixed-width records a merger seeks: an interpolation search finds a place just before its cut in three or four small reads. The place need only be early enough, so it changes no byte.
-
-A new `worker/merge/ready.rs` gives `Merger` blocks, as `source.rs` does. It reuses `Stream`, whose striping lets one source fill most of the link. The last merge unpacks its other sources as they arrive, so all its blocks are plain.
-
-| step | records | a block is made by | memory for each ready run |
+| job | seconds | dollars | target |
 | --- | --- | --- | --- |
-| 2 | fixed-width | reading | two blocks |
-| 3 | the same in zstd | expanding; each piece is whole frames | and zstd's window |
-| 4 | text | a `Decoder`, on a computing thread | and the decoder's |
-| 5 | Parquet | the same, from a row group's start | and a row group, so `Budget` must limit the fan-in |
+| `--sorted 9TB` | 92.8 | 2.59 | 82 s, $2.30 |
+| `--sorted 10x1TB --sorted-file-size 132MB` | 106.7 | 2.28 | 75 s, $2 |
+
+The last pass cannot take under 63.6 s, because of its uploads. In the first job it starts at 20.0 s, after the new rows' two passes, and takes 72 s. So the target needs shorter barriers in the small job.
+The second job starts to merge at 3.4 s, and is bound by the rate of one bucket: [see below](#ten-runs-in-one-bucket).
+
+Sending the new rows' runs straight into the last merge would be slower, since a merger's streams allow only 761 runs, and so only as many sorters: 129 s, by adding up simulated passes.
+Downloading old files early gains nothing, since the upload is the limit.
+
+## Old files are pinned as any others
+
+I had planned a record of its own for a ready run, which pointed to its manifest. Instead its files stay in the job's `Files`, and splits go around them. So a resume, `verify --input` and the check for changed files needed nothing new.
+Each file and piece gets a *mark*: a key, an offset and a CRC. The bytes between two marks are a *stretch*.
+
+Mergers first read those pins from the job's list. That is in one bucket, so the pins now follow each shard of the cuts, in the scratch buckets.
+
+Equal keys go by source, so no split or group spans a ready run's place. The planner rates merging all ready runs, the largest half of them, and so on down to none, and sorts the rest. It prefers merging by 10%.
+
+## Cells are defined by rank
+
+Marks are over 100 MB apart, which is too far to cut at.
+
+| option | verdict |
+| --- | --- |
+| cut only at marks, and let a cell store as many pieces as it needs | My first choice, not built. It needs spills in every cell, and files' sizes would drift from week to week. |
+| a fine index beside every result | Reasoned. Every sort would pay for it, and no stored result has one. |
+| guess a place by interpolating keys | Reasoned. Clicks' keys are lumpy hexadecimal text. |
+| **cell *n* is the records from one exact rank to the next** | **Built.** |
+
+A merger starts each source at a place that is surely early enough. It knows how many records lie before those places, drops the *lead* that is missing to its rank, and counts from there.
+So cells are as even as in a sort, a hot key needs no special case, and a cell's bytes do not depend on where its merger started.
+
+The lead is the price. One plain run needs none to speak of, since its place follows from the others' by arithmetic. Several plain runs are probed by bisection, a key from each in a round.
+I guessed that a round would leave 0.6 of the lead. In a unit test it goes from 45,904 to 41,974, 21,271, 12,001, 7,154, 4,532 and 3,082, so the planner takes 0.55.
+Compressed files and text can start only at a mark. Text has a decoder on a thread for each run, and counts rows where records count bytes.
+
+## Ten runs in one bucket
+
+Some 2,400 mergers each open ten files and probe them three times. That is about 100,000 reads of one bucket, or 19 s of its rate. All these are simulated, with one seed, on the builds of their time:
+
+| try | seconds | dollars |
+| --- | --- | --- |
+| pins read from the job's list, with 303,000 requests throttled | 103.7 | 2.77 |
+| pins beside the cuts, and larger result files | 95.7 | 2.24 |
+| starts paced by the input's bucket, `PACE=1`, before the larger files | 107.3 | 2.63 |
+| `PACE=1.5` | 118.1 | 3.08 |
+| the same with `PROBES=2` | 123.2 | 3.19 |
+
+Pacing failed, and is reverted ("Try pacing mergers' starts by the input's bucket", which was simulated on an earlier base).
+The 106.7 s above came later than the 95.7 s. In between, the planner's estimate of that queue was doubled and other work landed. I have not found which of them, or chance, lost the 11 s.
+Keys eight times as close in the manifest would need no probes, and give about 76 s (arithmetic).
 
 ## The proof
 
-The tally already fails unless the parts add up to `Expected::read`, and each part's summary and the seams show any disorder. So a changed, damaged or unsorted old file can never be committed. It remains to name it, and to get past a misreading.
+I took it that the commit's proof was enough: the records' checksums must add up, and parts and seams must be in order. A tester (a model) swapped two old records with equal keys. Sum and order held, and the result was not the stable sort.
+So each stretch is held to its CRC before its last chunk is merged. A merger that starts within a stretch asks the store for the file's CRC, or else reads the stretch whole.
 
-Each cell's receipt gets the totals of the records that it took from each old file, of which there are at most two for each ready run. The record's checksum is computed for the part anyway.
-The tally adds them up by file, and compares with `DataFile::checksum`. If one differs, the cells that read it are made again as a new edition. The same wrong sum twice fails the job with that file's name, as a missing file does at once.
-A ready run is never repaired, so its reader gives `Stop::Abort` where `source.rs` gives `Stop::Repair`.
+If the commit's proof still fails, the last pass is made again by workers that prove the old bytes first. That tells a misreading from damage, and names the file.
+One such round was too few in 4 of 400 fault histories, so there are up to three.
 
-A Parquet result's checksums are of converted rows, and hold only while no column widens. The last stage's profile is the sum of the splits' and the manifests'. If it differs from a ready run's, that run's rows are converted, and its sum is taken before that.
-Keys are pinned before the first pass, so widening cannot change the order.
+A file whose bytes are proved and whose rows this job cannot read is not called damaged. That happens when an earlier sort had `:number` or `--quote`, and this one has not.
 
-## Moving no byte that need not move
+Testers (models) compared 650 random merges of fixed-width records and 500 of text with independent sorts, and found no other wrong answer.
 
-A file in which no other source has a key is one cell, which the store copies, with a label made from its entry. In clicks by user that never happens, and in logs by time nearly always.
-`compact` needs no copy: it merges only the files whose keys late rows fall in, and keeps the others in the snapshot. Its partitions then have parts of several jobs, so `Scan::dataset` must also chain files whose bounds are strictly apart.
+## What is left
 
-Input that is nearly in order is another matter: its runs are the job's own. `after_batch` can see from the splits' first and last keys that they barely overlap, and skip the middle pass. A merger already opens no source whose range is empty. Only the cut table, with a column for each source, must become sparse.
-
-## The order of work
-
-1. `ReadyRun`, the survey, the planner and the simulator: `Input` gets ready bytes, which only the last pass's model counts, and `simulate` an option for them.
-2. Plain fixed-width records, with the proof. Test against a stable sort of the INPUTs: the run first, last and in the middle, all new rows in one file, a hot key, kills, and each kind of damage.
-3. zstd. 4. Text. 5. Parquet, and then `compact`.
+- **Parquet** results are sorted again. Their checksums are of converted rows, which change when a column widens or text joins them, and a decoder needs each file's profile.
+- So are **partitioned** results, and text whose key was only guessed to be text, as with `--by user_id` of hashes.
+- `--max-bad-rows` cannot set aside an old row that this job reads more strictly: the job fails.
+- **`compact`** still rewrites whole partitions. It could merge only the files that late rows fall in.
+- A file in which no other source has a key could be **copied by the store**. In logs by time that is nearly every file.
+- The repair of one new part proves each old file that it touches whole, where its stretches would do.
+- Ready runs have no **middle pass**: those past half of a merger's streams are sorted.
+- The simulator has sorted input only of fixed-width records.
