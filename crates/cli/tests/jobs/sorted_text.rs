@@ -225,3 +225,17 @@ fn a_damaged_file_of_text_is_named_and_a_misread_one_is_read_again() {
         world.run(&line("damaged")).fails(1, &[&part]);
     }
 }
+
+#[test]
+fn a_sound_file_that_this_sort_reads_otherwise_is_not_called_damaged() {
+    let world = World::cloud("");
+    let rows = String::from_iter((0..40_000).map(|key| format!("{{\"k\":{key}}}\n")));
+    world.put("raw/a.jsonl", (rows + "{\"k\":\"999999\"}\n").as_bytes());
+    world
+        .run(&format!("sort @raw/ @old/ --by k:number {WORKERS}"))
+        .ok();
+    let line = format!("sort @old/ @out/ --by k {WORKERS} --passes 1");
+    let ran = world.run(&line);
+    assert!(!ran.err.contains("damaged"), "{}", ran.err);
+    ran.fails(1, &["old/part-", "matches its checksum"]);
+}

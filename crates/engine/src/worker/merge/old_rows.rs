@@ -82,11 +82,11 @@ impl Decoding {
             ..
         } in files
         {
-            let damaged = |symptom: &str| damage_stop(file.damaged(symptom), self.is_checked);
-            let miscounted = || damaged("it does not have the rows that its manifest lists");
+            let refuse = |symptom: &str| self.refusal(file, symptom);
+            let miscounted = || refuse("it does not have the rows that its manifest lists");
             let mut left_rows = self.layout.count(*record_bytes);
             let mut deliver = |chunk: &mut Vec<u8>| {
-                let rows = order.count(chunk).map_err(damaged);
+                let rows = order.count(chunk).map_err(refuse);
                 let sent = rows.and_then(|rows| {
                     left_rows = left_rows.checked_sub(rows).ok_or_else(miscounted)?;
                     send(std::mem::replace(chunk, Vec::with_capacity(chunk.capacity())).into())
@@ -100,7 +100,7 @@ impl Decoding {
             let mut stored = Read::chain(&head[..], body.take(stored_bytes));
             let decoded = decoder.decode(&whole, 0..bytes, &mut stored, &mut rows);
             match decoded.and_then(|()| Ok(rows.flush()?)) {
-                Err(Error::Input(error) | Error::Memory { error, .. }) => Err(damaged(&error)),
+                Err(Error::Input(error) | Error::Memory { error, .. }) => Err(refuse(&error)),
                 other => other.map_err(table_stop),
             }?;
             if left_rows > 0 {
@@ -108,6 +108,18 @@ impl Decoding {
             }
         }
         Ok(())
+    }
+
+    /// Why the rows of `file` cannot be merged. Once its bytes are proved, the cause is how this job reads them.
+    fn refusal(&self, file: &OldFile, symptom: &str) -> Stop {
+        match self.is_checked {
+            true => Stop::Abort(format!(
+                "{} matches its checksum, but this sort reads it otherwise than the one that made it, \
+                 whose key types and options it needs: {symptom}",
+                file.url()
+            )),
+            false => damage_stop(file.damaged(symptom), false),
+        }
     }
 
     /// What must precede the pieces at these `bytes` of `file`, for them to be a file.
