@@ -29,7 +29,7 @@ The checker was given three more forms of input: earlier results among the INPUT
 | streamed files, and both, under mixtures, damage, `cancel` and races | 947102ba | 165 | 4: the functions of 6 s, and three whose scenarios do not fit such input |
 | all workers hang | 947102ba | 9 | 8: the bill and the patience, as above. In three the cloud drivers hung too. |
 | merges of text and records, with misreadings, and `merges.py` | f268b11f | 74 | 0 |
-| the checker's own scenarios with new seeds, and the mixtures again | 6d901371 | 167 | 4, all errors of the checker; see below |
+| the checker's own scenarios with new seeds, and the mixtures again | 6d901371 | 168 | 4, all errors of the checker; see below |
 | stalls, dead buckets and lost replies | a draft of the new request policy | 57 | 0 |
 
 Apart from the first find, no result differed from the stable sort.
