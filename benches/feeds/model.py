@@ -5,6 +5,7 @@ import json
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from decimal import Decimal
+from functools import cache
 from itertools import combinations
 from typing import Any
 
@@ -89,9 +90,9 @@ class Model:
             stored = float(stored)
         return bool(stored == cell.value) and isinstance(stored, bool) == isinstance(cell.value, bool)
 
-    def is_blank(self, name: str, row: Row) -> bool:
-        """Whether the row's job has only its tool's null in a column, which then has no values."""
-        own = self.feed.weeks[row["row"].value // WEEK_STRIDE]
+    def is_blank(self, name: str, week_number: int) -> bool:
+        """Whether the job of that week has only its tool's null in a column, which then has no values."""
+        own = self.feed.weeks[week_number]
         rows = [it for week in self.feed.weeks if week is own or self.feed.workflow == "convert" for it in week.rows]
         kept = [it for it in rows if all(self.passes(condition, it) for condition in self.feed.conditions)]
         null, is_table = TOOLS[self.feed.tool][0], self.feed.workflow in ("append", "compact")
@@ -107,6 +108,7 @@ class Model:
         if sorted(found) != sorted(wanted):
             lost, extra = sorted(set(wanted) - set(found)), sorted(set(found) - set(wanted))
             return f"rows: {len(found)} for {len(wanted)}, lost {lost[:3]}, extra {extra[:3]}"
+        is_blank = cache(self.is_blank)
         for run in runs:
             its_rows = [rows[int(it["row"])] for it in run]
             for record, row in zip(run, its_rows, strict=True):
@@ -114,7 +116,7 @@ class Model:
                     stored = record.get(name)
                     stored = json.loads(stored) if stored and name in json_columns else stored
                     is_right = self.holds(stored, row.get(name, MISSING))
-                    if not (is_right or (stored is None and self.is_blank(name, row))):
+                    if not (is_right or (stored is None and is_blank(name, row["row"].value // WEEK_STRIDE))):
                         return f"value: {name} of row {record['row']} is {stored!r}, for {row.get(name)}"
             # `compact` promises no order among equal keys.
             start = its_rows if self.feed.workflow == "compact" else sorted(its_rows, key=lambda it: it["row"].value)

@@ -8,6 +8,7 @@ import shlex
 import shutil
 import subprocess
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -27,7 +28,7 @@ ENVIRONMENT = os.environ | {
 FOLDER_VALUES = {"__HIVE_DEFAULT_PARTITION__": None, "true": True, "false": False}
 MOST_WAYS_ON = 4
 WAY_ON = re.compile(r"(--type(?= \S+=)|--null(?! is )|--by|--max-bad-rows) ('[^']*'|[^\s`]*[^\s`,.;])")
-QUOTED_NULL = re.compile(r"""(['"]?)--null=\S+?\1(?=[;.,]?(\s|$))""")
+QUOTED_NULL = re.compile(r"""(['"]?)--null=\S*?\1(?=[;.,]?(\s|$))""")
 
 
 @dataclass
@@ -158,12 +159,12 @@ def read_table(feed: Feed, path: Path, outcome: Outcome) -> set[str]:
 
 
 def rejected_rows(feed: Feed, folder: Path) -> set[int]:
-    numbers = set()
+    numbers, rows_of = set(), cache(lambda name: read_parquet(Path(name), {}))
     for path in folder.glob("**/_rejected/*.jsonl"):
         if (path.parent.parent / "_manifest.json").exists():
             for bad in map(json.loads, path.read_text().splitlines()):
                 if bad["file"].endswith(".parquet"):
-                    numbers.add(read_parquet(Path(bad["file"]), {})[bad["line"] - 1]["row"])
+                    numbers.add(rows_of(bad["file"])[bad["line"] - 1]["row"])
                 elif found := re.search(r"raw/week(\d)", bad["file"]):
                     week = feed.weeks[int(found[1])]
                     numbers.add(week.rows[bad["line"] - (2 if week.format in ("csv", "tsv") else 1)]["row"].value)
