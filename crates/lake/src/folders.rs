@@ -27,9 +27,7 @@ pub async fn narrow(
         .fields();
     let has_column = |name: &String| fields.iter().any(|it| is_same_name(&it.name, name));
     let request = job.table_request().unwrap_or_default();
-    let is_open = |name: &String| {
-        request.edits.keeps(name) && request.types.iter().all(|it| !is_same_name(&it.name, name))
-    };
+    let is_open = |name: &String| request.types.iter().all(|it| !is_same_name(&it.name, name));
     if let Some(target) = &mut job.sink.target {
         // A folder above INPUT gives its column, unless the table has only ever passed over such folders.
         let List {
@@ -46,7 +44,7 @@ pub async fn narrow(
         };
         target.root_folders = all
             .unused_folders()
-            .filter(|it| has_column(it) && is_open(it) && may_give(it))
+            .filter(|it| has_column(it) && is_open(it) && request.edits.keeps(it) && may_give(it))
             .collect();
         let names = all
             .folder_names()
