@@ -66,13 +66,6 @@ def test_a_column_of_one_word_has_no_values_unless_that_may_be_a_name(place, wor
         assert values(place, inputs=["0", "1"]) == values(place, inputs=["0", "in/1"], output="all") == [None, None, 10]
 
 
-def test_so_it_has_as_a_key(place):
-    for number, value in enumerate(["NULL", 10, 9]):
-        place.put(f"{number}.csv", f"id,x\n{number},{value}\n")
-        place.sort("--by x --to parquet", inputs=[f"in/{number}.csv"], output=str(number))
-    assert values(place, "--by x", inputs=["0", "1", "2"]) == [9, 10, None]
-
-
 @pytest.mark.parametrize("first", ["in/a.csv", "week"])
 @pytest.mark.parametrize("options", [CONVERT, f"{CONVERT} --partition-by x"])
 def test_given_booleans_take_the_words_as_any_given_type_does(place, first, options):

@@ -40,8 +40,6 @@ struct Column {
     values: Option<BTreeSet<String>>,
     has_placeholder: bool,
     has_null_word: bool,
-    /// Whether one of those words may be a value, as `NA` and `""` may.
-    may_be_value: bool,
     /// That of its timestamps, unless they are all dates.
     clock: Option<Clock>,
 }
@@ -63,11 +61,7 @@ impl Column {
         self.add_stored(value);
         match value {
             Value::Null | Value::Nested => {}
-            Value::Untyped(text) | Value::String(text) if value.is_null_word() => {
-                self.has_null_word = true;
-                self.may_be_value |=
-                    text.trim_ascii() == b"NA" || matches!(value, Value::String(_));
-            }
+            _ if value.is_null_word() => self.has_null_word = true,
             Value::Untyped(text) | Value::String(text)
                 if lookalike::is_placeholder(text.trim_ascii()) =>
             {
@@ -102,12 +96,11 @@ impl Column {
     /// The type of its values, if it has any. A placeholder does not make text of numbers. It is refused in whichever
     /// file it is. Words for a null are text if these are the `whole` input's values, and there is no other.
     ///
-    /// Parquet stores a column of such words as nulls, and an Iceberg table sorts codes as the strings that it stores.
+    /// An Iceberg table must store a key as it was sorted. It gives a column of such words no type, and codes are strings.
     fn column_type(&self, table: &Table, is_whole: bool) -> Option<ColumnType> {
         let joins_table = table.target.is_some();
         let Some(types) = self.types else {
-            let are_nulls = joins_table || table.output == Format::Parquet && !self.may_be_value;
-            let of_words = if are_nulls {
+            let of_words = if joins_table {
                 ColumnType::Int64
             } else {
                 ColumnType::Text
@@ -237,11 +230,9 @@ fn sample_keys<'a>(
                 for (column, written) in columns.iter_mut().zip(record.values()) {
                     // A quoted empty field is text or a null, as a word for a null is.
                     let value = Value::new(written, table, KeyType::Number);
-                    let is_quotes = written == b"\"\""
+                    column.has_null_word |= written == b"\"\""
                         && !table.edits.is_null(b"")
                         && matches!(value, Value::Null);
-                    column.has_null_word |= is_quotes;
-                    column.may_be_value |= is_quotes;
                     column.add(&value);
                 }
             }
