@@ -96,6 +96,8 @@ Each way is right for the types that its input has stored. Still, `--unique` on 
 
 ## What is left
 
+[Later work](one-type-for-a-folder.md) did the first of these, and [stopped those drops](spellings-across-weeks.md).
+
 - Give merges a `Description` in place of a `Table`.
 - `Schema.kinds`, the kinds of a table's new columns, is a second list beside the pins, in a vocabulary of its own. `types::Type`, `Meaning` and the filter's `Kind` remain beneath `ColumnType`.
 - There are two tables of widenings: `ColumnType::widen` for pins, and `cast::wider` for Parquet's physical types.
