@@ -18,15 +18,19 @@ One pass takes at least 11.9 s there. The target was 0.6 of the time, and the ol
 
 The medians' ratios are 0.58 and 0.53. The first is narrow: one of its three pairs has 0.61. The later build also has the other changes since 6d13babc, so this is not the merge's gain alone.
 
-**Simulated** with `--size 10TB --keys clickstream --kill 1% --slow 1%` and one seed, at f268b11f. Both targets are missed.
+Text gains less where the processor is the limit. A tester (a model) measured 398 MB of CSV and 30 MB of new rows on three local workers, twice each: 2.4 processor seconds against 3.2 for sorting again, and in gzip 5.5 against 5.7.
 
-| job | seconds | dollars | target |
+**Simulated** with `--size 10TB --keys clickstream --kill 1% --slow 1%` and one seed. Both targets are missed.
+
+| job | at f268b11f | at a46171bd | target |
 | --- | --- | --- | --- |
-| `--sorted 9TB` | 92.8 | 2.59 | 82 s, $2.30 |
-| `--sorted 10x1TB --sorted-file-size 132MB` | 106.7 | 2.28 | 75 s, $2 |
+| `--sorted 9TB` | 92.8 s, $2.59 | 92.2 s, $2.80 | 82 s, $2.30 |
+| `--sorted 10x1TB --sorted-file-size 132MB` | 106.7 s, $2.28 | 94.9 s, $2.25 | 75 s, $2 |
 
-The last pass cannot take under 63.6 s, because of its uploads. In the first job it starts at 20.0 s, after the new rows' two passes, and takes 72 s. So the target needs shorter barriers in the small job.
-The second job starts to merge at 3.4 s, and is bound by the rate of one bucket: [see below](#ten-runs-in-one-bucket).
+The first job became dearer as its plan changed: last mergers of 576 MiB with pieces of 105 MB, where they had 512 MiB and 158 MB. I have not looked into why.
+
+The last pass cannot take under 63.6 s, because of its uploads. In the first job it starts at 20 s, after the new rows' two passes, and takes 72 s. So the target needs shorter barriers in the small job.
+The second job starts to merge at 3 s, and is bound by the rate of one bucket: [see below](#ten-runs-in-one-bucket).
 
 Sending the new rows' runs straight into the last merge would be slower, since a merger's streams allow only 761 runs, and so only as many sorters: 129 s, by adding up simulated passes.
 Downloading old files early gains nothing, since the upload is the limit.
@@ -71,7 +75,7 @@ Some 2,400 mergers each open ten files and probe them three times. That is about
 | the same with `PROBES=2` | 123.2 | 3.19 |
 
 Pacing failed, and is reverted ("Try pacing mergers' starts by the input's bucket", which was simulated on an earlier base).
-The 106.7 s above came later than the 95.7 s. In between, the planner's estimate of that queue was doubled and other work landed. I have not found which of them, or chance, lost the 11 s.
+This job took 95.7, 106.7 and 94.9 s on three builds in a row, so one seed cannot show a gain of less than 10 s.
 Keys eight times as close in the manifest would need no probes, and give about 76 s (arithmetic).
 
 ## The proof
