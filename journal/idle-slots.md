@@ -43,6 +43,23 @@ The figure is the second at which the last pass starts, since its end varies by 
 - **Cuts on the largest worker** take 0.6 and 0.7 s, not 0.65 and 0.9. At 100 GB their cold starts cost 0.4 s, so the size follows the work.
 - **Short repairs of the last pass on the largest worker** (`X_BIG=2`): seed 102's last merger ended at 161.5 s, not 165.3. That is mostly luck. The first cell's making is 1 s shorter, by arithmetic.
 
+## The result
+
+On new seeds, at a46171bd. That also has streamed files and the faster kernels, so only the start of the last pass is this page's gain.
+
+| | seconds | dollars | target |
+| --- | --- | --- | --- |
+| clicks, seeds 301 to 303 | 162.3, 165.4, 161.8 | 4.75, 4.71, 4.73 | 156 s |
+| their last pass starts at | 91.7, 91.9, 91.5 | | |
+| random records, seed 204, at ed08e8d1 | 218.4 | 5.85 | 205 s |
+| 1 GB, mean and worst of 20 | 4.0, 4.5 | 0.008 | 3 s |
+| 100 GB, of 5 | 12.5, 13.0 | 0.21 | 9 s |
+
+In those runs of clicks, 330 to 380 workers were copied as overdue, and in seed 302 nearly all just before the end. A merger that holds its cells packed sends most of a file at once,
+and its record counts half of that send. The wait now allows for it (789df12a). That mended a job of 200 GB that showed the same, and 10 TB has not been run since.
+
+None of this page's levers has been timed on real processes, and 100 TB was not run again.
+
 ## What failed
 
 | try | result |
@@ -76,7 +93,12 @@ Means of 4 to 8 seeds, before and after:
 | 500 GB on 100 workers, two passes | 166.9, 166.2 | 213, 187 | 179.3, 180.4 |
 | 1 TB on 200, three passes | 168.5, 167.0 | | 195.6, 195.7 |
 
-The first two figures of 500 GB are with two small splits.
+These are of the commit with the switches. The first two figures of 500 GB are with two small splits.
+
+## Backups that bred
+
+On real machines, 18 workers once read one part from a slow server. A backup that took its overdue owner's place got a backup of its own, and no try was counted.
+It now inherits the count, and cells that were slow for two workers get no backup. This was found by reading, and has no test of its own.
 
 ## What stands in the way of 156 s
 
