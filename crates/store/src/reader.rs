@@ -127,7 +127,7 @@ impl Reader {
     /// Gets at least one byte, on as many streams as that takes.
     async fn receive(&mut self, sink: &mut Sink<'_>) -> Result<u64> {
         let policy = self.store.stores.policy.clone();
-        let mut limit = policy.download_silence.get();
+        let mut limit = policy.harmless_pause();
         let mut backoff: Option<Backoff<'_>> = None;
         loop {
             limit = limit.min(policy.time_limit());
@@ -175,8 +175,7 @@ impl Reader {
             if let Some(answer) = until_stalled(policy, arrivals, limit, next).await {
                 break answer;
             }
-            let mut backoff = Backoff::new(policy);
-            backoff.hold_up();
+            let _stall = policy.hold_up();
             let stalled = Instant::now();
             let silence = || limit + stalled.elapsed().min(limit);
             tokio::select! {
@@ -226,7 +225,7 @@ async fn until_stalled<T>(
             return Some((value, silence + took));
         }
         // What other streams have learnt since this wait began counts too.
-        limit = (limit.max(policy.download_silence.get())).min(policy.time_limit());
+        limit = (limit.max(policy.harmless_pause())).min(policy.time_limit());
         if arrivals.on_connection() != own_before {
             policy
                 .download_silence

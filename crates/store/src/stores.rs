@@ -64,10 +64,11 @@ impl Stores {
         notify: Notify,
         seed: u64,
     ) -> Self {
+        let policy = Policy::new(patience, notify, seed);
         Self {
             backends: Arc::new(backends),
-            policy: Arc::new(Policy::new(patience, notify, seed)),
-            side_policy: Arc::new(Policy::aside(patience, !seed)),
+            side_policy: Arc::new(policy.aside(!seed)),
+            policy: Arc::new(policy),
         }
     }
 
