@@ -1,7 +1,7 @@
 //! Reading and writing the objects of one folder.
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use skysort_core::formats::Damage;
 use skysort_core::names::{JobId, Scratch};
@@ -31,6 +31,7 @@ impl Store {
             work: None,
             moved: Mutex::default(),
             has_searched: tokio::sync::Mutex::default(),
+            standby: OnceLock::new(),
         };
         Self {
             stores: stores.clone(),
@@ -61,6 +62,7 @@ impl Store {
             work: (!self.is_local()).then(|| job.work_folder()),
             moved: Mutex::default(),
             has_searched: tokio::sync::Mutex::default(),
+            standby: OnceLock::new(),
         };
         Self {
             stripes: Arc::new(stripes),
@@ -68,12 +70,27 @@ impl Store {
         }
     }
 
-    /// The root of the first of the `scratch` buckets, by the same client.
+    /// The root of the first of the `scratch` buckets, by the same client. The second is its [standby](Self::standby).
     pub fn first_of(&self, scratch: &Scratch) -> Option<Self> {
-        let bucket = scratch.buckets().next().filter(|_| !self.is_local())?;
-        let root = self.other(&Location::bucket(&bucket));
-        root.stripes.own.expect_owner_of(scratch);
-        Some(root)
+        let buckets = scratch.buckets().filter(|_| !self.is_local());
+        let mut roots = buckets.map(|bucket| {
+            let root = self.other(&Location::bucket(&bucket));
+            root.stripes.own.expect_owner_of(scratch);
+            root
+        });
+        let first = roots.next()?;
+        if let Some(second) = roots.next() {
+            first.stripes.standby.get_or_init(|| second.stripes);
+        }
+        Some(first)
+    }
+
+    /// The folder that stands in for this one while it fails, if any does.
+    pub fn standby(&self) -> Option<Self> {
+        Some(Self {
+            stripes: self.stripes.standby.get()?.clone(),
+            ..self.clone()
+        })
     }
 
     /// Another `folder`, by the same client.

@@ -90,6 +90,8 @@ pub(super) struct Stripes {
     pub moved: Mutex<BTreeMap<String, usize>>,
     /// Whether a reader has begun to search the later homes of a name that its first home lacks.
     pub has_searched: tokio::sync::Mutex<bool>,
+    /// Those of the folder's [standby](super::Store::standby).
+    pub standby: OnceLock<Arc<Self>>,
 }
 
 /// One place where an object may lie.

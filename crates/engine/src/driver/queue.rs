@@ -3,9 +3,11 @@
 //! Entries lie in the first scratch bucket, so a deployment without one has no queue. In each
 //! *round* a driver rewrites its entry and reads the others'. Nothing waits for a round, and one
 //! that fails changes nothing: what was read before lapses, and the job goes on as if it were alone.
+//! While the first bucket fails, drivers make their rounds in the second too.
 //!
 //! An entry stays until its job has ended, which is how `jobs` finds the abandoned ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -37,6 +39,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const WRITE_PATIENCE: Duration = Duration::from_secs(7);
 /// How long a job that has ended waits for such writes, and then for the deletion of its entry.
 const LEAVING_PATIENCE: Duration = Duration::from_secs(13);
+/// A bucket whose round has taken this long is failing.
+const LATE_ROUND: Duration = Duration::from_secs(1);
 /// An entry of this age counts no more. That allows for one request that is given up.
 pub(super) const LAPSE: Duration = Duration::from_secs(8);
 /// An entry of this age has no driver, even one whose rounds are rare.
@@ -54,12 +58,20 @@ const LONG_JOB_S: f64 = 30.0;
 const CALL: &str = ".call.json";
 
 pub(super) struct Queue {
-    store: Store,
     clock: Clock,
     /// This job's entry as it was last written, once the job has joined.
     own: Option<QueueEntry>,
+    first: Bucket,
+    standby: Option<Bucket>,
+}
+
+/// One bucket's copy of the queue.
+struct Bucket {
+    store: Store,
     view: View,
     round: Option<AbortOnDropHandle<View>>,
+    /// When the latest round began.
+    began: Duration,
     /// The writes of the entry that are under way.
     writes: Vec<AbortOnDropHandle<()>>,
     /// When the job last began a round with its entry.
@@ -74,6 +86,8 @@ struct View {
     etag: Option<String>,
     /// Whether a round has tried to write it.
     has_written: bool,
+    /// Whether the last round could not list the entries.
+    has_failed: bool,
     /// The other jobs' entries, by name.
     others: BTreeMap<String, Seen>,
 }
@@ -88,17 +102,16 @@ struct Seen {
 impl Queue {
     /// Starts to read the queue in `store`, so that a job knows its turn by the time it can start.
     pub fn watch(store: Store, clock: Clock) -> Self {
-        let mut queue = Self {
-            store: store.aside(),
+        let store = store.aside();
+        let standby = store.standby().map(Bucket::new);
+        let mut first = Bucket::new(store);
+        first.start_round(&clock, None);
+        Self {
             clock,
             own: None,
-            view: View::default(),
-            round: None,
-            writes: Vec::new(),
-            last_round: None,
-        };
-        queue.start_round();
-        queue
+            first,
+            standby,
+        }
     }
 
     /// Makes this the place of `job`.
@@ -115,69 +128,107 @@ impl Queue {
     /// `need`. So an entry is renewed only while its driver is at work.
     pub fn turn(&mut self, need: Need, quota: u32, is_refused: bool) -> Option<Turn> {
         let now = self.clock.now();
-        if let Some(view) = take_finished(&mut self.round) {
-            self.view = view;
+        self.first.update(now);
+        if let Some(standby) = &mut self.standby {
+            standby.update(now);
         }
-        self.view.others.retain(|_, it| now < it.lapses_at);
+        let jobs = self.others().count() as u32;
         let own = self.own.as_mut()?;
         let slots = (need.wanted).saturating_add(u32::from(need.has_relay) * DRIVER_SLOTS);
         // Its first round may have been too early to show the jobs that began with it.
         let is_first = |at: Duration| at.as_secs_f64() < own.since + FIRST_ROUND_S;
-        let is_unsure = need.work_s > LONG_JOB_S && self.last_round.is_some_and(is_first);
-        let period = match self.view.others.len() as u32 {
+        let is_unsure = need.work_s > LONG_JOB_S && self.first.last_round.is_some_and(is_first);
+        let period = match jobs {
             0 if slots <= quota / 2 && !is_refused && !is_unsure => RARE_PERIOD,
             0 => QUIET_PERIOD,
             jobs => BUSY_PERIOD + PERIOD_PER_JOB * jobs,
         };
-        let is_due = self.round.is_none() && self.last_round.is_none_or(|at| now >= at + period);
         // Between rounds the job goes by the entry that the others see, so that all agree.
-        if is_due || self.last_round.is_none() {
+        if self.first.last_round.is_none() {
             own.need = need;
         }
-        if is_due {
-            tracing::debug!(job = %own.job, ?need, others = self.view.others.len(), "renewing the entry");
-            self.last_round = Some(now);
-            self.start_round();
+        let standby = self.standby.as_mut().filter(|_| self.first.is_failing(now));
+        for bucket in [&mut self.first].into_iter().chain(standby) {
+            if bucket.round.is_none() && bucket.last_round.is_none_or(|at| now >= at + period) {
+                tracing::debug!(job = %own.job, ?need, others = jobs, "renewing the entry");
+                own.need = need;
+                bucket.last_round = Some(now);
+                bucket.start_round(&self.clock, Some(own));
+            }
         }
-        let others = self.view.others.values().map(|it| &it.entry);
         let own = self.own.as_ref()?;
-        let mut turn = own.turn(others, quota);
-        let is_new = !self.view.has_written && now.as_secs_f64() < own.since + FIRST_ROUND_S;
+        let mut turn = own.turn(self.others(), quota);
+        let is_new = !self.first.view.has_written && now.as_secs_f64() < own.since + FIRST_ROUND_S;
         if is_new && own.need.work_s > LONG_JOB_S {
             turn.slots = (turn.slots).min(quota.div_ceil(FIRST_ROUND_PARTS).max(need.running));
         }
         Some(turn)
     }
 
+    /// The newest entry of each other job.
+    fn others(&self) -> impl Iterator<Item = &QueueEntry> + Clone {
+        let buckets = self.standby.iter().chain([&self.first]);
+        let mut seen = Vec::from_iter(buckets.flat_map(|it| &it.view.others));
+        seen.sort_by_key(|(name, it)| (*name, Reverse(it.lapses_at)));
+        seen.dedup_by_key(|(name, _)| *name);
+        seen.into_iter().map(|(_, it)| &it.entry)
+    }
+
     /// What the relays that joined before this job leave its own of `quota`.
     pub fn room(&self, quota: u32) -> Room {
         let arrival = |it: &QueueEntry| ((it.since * 1e3).round(), it.job.0);
         let own = self.own.as_ref().map(arrival);
-        let others = self.view.others.values().map(|it| &it.entry);
         let earlier =
-            others.filter(|it| it.need.has_relay && !it.need.is_call && Some(arrival(it)) < own);
+            self.others().filter(|it| it.need.has_relay && !it.need.is_call && Some(arrival(it)) < own);
         Room::after(earlier.count() as u32, quota)
     }
 
     /// Deletes the entry of the `job`, which has ended, once no write of it is under way.
     pub async fn leave(self, job: JobId) {
+        let name = self.own.as_ref().map_or(QueueEntry::name(job), name_of);
+        let standby = self.standby.filter(|it| it.last_round.is_some());
+        let buckets = [self.first].into_iter().chain(standby);
+        join_all(Vec::from_iter(buckets.map(|it| it.leave(name.clone())))).await;
+    }
+}
+
+impl Bucket {
+    fn new(store: Store) -> Self {
+        Self {
+            store,
+            view: View::default(),
+            round: None,
+            began: Duration::ZERO,
+            writes: Vec::new(),
+            last_round: None,
+        }
+    }
+
+    fn update(&mut self, now: Duration) {
+        if let Some(view) = take_finished(&mut self.round) {
+            self.view = view;
+        }
+        self.view.others.retain(|_, it| now < it.lapses_at);
+    }
+
+    fn is_failing(&self, now: Duration) -> bool {
+        self.view.has_failed || self.round.is_some() && now >= self.began + LATE_ROUND
+    }
+
+    async fn leave(self, name: String) {
         drop(self.round);
         let leave = async {
             join_all(self.writes).await;
-            let name = self.own.as_ref().map_or(QueueEntry::name(job), name_of);
             self.store.delete(&[name]).await
         };
         let _ = timeout(LEAVING_PATIENCE, leave).await;
     }
 
-    fn start_round(&mut self) {
-        let (store, clock) = (self.store.clone(), self.clock.clone());
-        let own = self
-            .own
-            .clone()
-            .map(|it| (name_of(&it), self.start_write(&it)));
-        let round = round(store, clock, own, self.view.clone());
+    fn start_round(&mut self, clock: &Clock, own: Option<&QueueEntry>) {
+        let own = own.map(|it| (name_of(it), self.start_write(it)));
+        let round = round(self.store.clone(), clock.clone(), own, self.view.clone());
         self.round = Some(AbortOnDropHandle::new(tokio::spawn(round)));
+        self.began = clock.now();
     }
 
     /// Gives the ETag of `entry`, if it is stored.
@@ -242,6 +293,7 @@ async fn round(
     // In this order, of two jobs that join at once, at least one sees the other.
     let written = write.await;
     let found = look.await;
+    view.has_failed = found.is_none();
     if let Some(found) = found {
         (view.etag, view.others) = found;
     }
