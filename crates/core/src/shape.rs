@@ -557,6 +557,7 @@ impl Shape {
         let work = Work::Audit {
             group: group.clone(),
             series: own.collect(),
+            merged: Vec::new(),
         };
         self.push(audit, work);
 

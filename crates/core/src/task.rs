@@ -44,6 +44,9 @@ pub struct Task {
     /// How fast it may start reads, if the store is known to be busy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads_per_s: Option<f64>,
+    /// Whether many workers have met a queue in the store, so that it should send no second try beside a silent one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expects_queue: bool,
     /// What it may cost, if the job's cost is limited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowance: Option<Allowance>,
@@ -187,6 +190,8 @@ pub enum Work {
         group: Group,
         /// Those of its runs, cuts, cells and digest that have all been stored.
         series: Vec<Series>,
+        /// Those of its cells that have been stored, if not all have.
+        merged: Vec<Range<u32>>,
     },
     /// Check that the result's files are all stored, and perhaps store the manifest.
     Commit(CommitTask),

@@ -14,7 +14,7 @@ use crate::describe;
 use crate::http::Arrivals;
 
 /// A new stream that is silent too more likely means a slow link than a second stall, so the limit
-/// grows fast.
+/// grows fast, unless requests are known to stall.
 const LIMIT_GROWTH: u32 = 4;
 /// A stream may be silent this many times as long while others are receiving.
 const BUSY_LINK_FACTOR: u32 = 4;
@@ -129,6 +129,10 @@ impl Reader {
         let policy = self.store.stores.policy.clone();
         let mut limit = policy.harmless_pause();
         let mut backoff: Option<Backoff<'_>> = None;
+        let growth = match policy.hedging.has_won() {
+            true => LIMIT_GROWTH / 2,
+            false => LIMIT_GROWTH,
+        };
         loop {
             limit = limit.min(policy.time_limit());
             if let Some(backoff) = &backoff {
@@ -140,7 +144,7 @@ impl Reader {
                 Wait::Received(bytes) => return Ok(*bytes),
                 Wait::Broken(cause) => cause.clone(),
                 Wait::Replaced => {
-                    limit *= LIMIT_GROWTH;
+                    limit *= growth;
                     "a download stalled".to_owned()
                 }
             };
@@ -184,7 +188,7 @@ impl Reader {
                 () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
                 download = Box::pin(self.store.get(&self.name, rest, self.etag.as_deref())) => {
                     self.download = download?;
-                    policy.hedging.note_win();
+                    policy.hedging.note_win(0);
                     return Ok(Wait::Replaced);
                 }
             }

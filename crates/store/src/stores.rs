@@ -146,6 +146,22 @@ impl Stores {
         arrived.max(self.traffic().read_bytes)
     }
 
+    /// Whether this client's silent requests have lately been found to wait in a queue, which a second try only lengthens.
+    pub fn has_met_queue(&self) -> bool {
+        self.policy.hedging.has_met_queue()
+    }
+
+    /// Takes in whether another client [has met a queue](Self::has_met_queue). A worker lives too briefly to profit
+    /// by what it finds itself, so its driver gathers that from all.
+    pub fn hear(&self, has_met_queue: bool) {
+        self.policy.hedging.hear(has_met_queue);
+    }
+
+    /// Whether many of those clients have.
+    pub fn has_heard_of_queue(&self) -> bool {
+        self.policy.hedging.has_heard_of_queue()
+    }
+
     /// The object and the cause, if a request has been failing for some seconds and still is.
     pub fn trouble(&self) -> Option<String> {
         (self.policy.meter.trouble()).or_else(|| self.side_policy.meter.trouble())

@@ -19,6 +19,12 @@ use super::{Backend, Fault, Location, Stores};
 /// none left.
 pub(super) const HOMES: usize = 8;
 
+/// So many merged cells in a row lie in one bucket. If that dies, one worker makes them all again, and opens their
+/// sources only once.
+const MERGED_TOGETHER: usize = 4;
+/// What their names contain.
+const MERGED: &str = "/merged-";
+
 /// A folder in one bucket, or on this machine.
 #[derive(Clone)]
 pub(super) struct Stripe {
@@ -162,6 +168,10 @@ fn position(name: &str, home: usize, stripes: usize) -> usize {
     let cell =
         (name.rsplit_once('/')).and_then(|(series, cell)| Some((series, cell.parse().ok()?)));
     let (hashed, turn): (_, usize) = cell.unwrap_or((name, 0));
+    let turn = match hashed.contains(MERGED) {
+        true => turn / crate::policy::knob!("X_BLOCK", MERGED_TOGETHER as f64) as usize,
+        false => turn,
+    };
     // A CRC is linear, so names that count up would fall into patterns. Multiplying by 2^32 / φ
     // breaks them.
     let hash = crc32fast::hash(hashed.as_bytes()).wrapping_mul(0x9e37_79b1);

@@ -4,6 +4,8 @@
 //! wanted one does. So a resumed job skips whatever has served its purpose, even if it has been
 //! deleted, and the repair of one lost object reaches back just as far as it must.
 
+mod repairs;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -42,6 +44,8 @@ enum Urgency {
     Returned,
     /// Brief steps hold up long ones.
     Brief,
+    /// The repairs of this pass hold up those of later ones.
+    Repair(u8),
     Usual,
 }
 
@@ -95,6 +99,8 @@ pub(super) struct Board {
     completed: VecDeque<StepId>,
     /// Cells that were found damaged, and when each was made again.
     repairs: BTreeMap<(StepId, u32), Option<Duration>>,
+    /// The audits that are to be repeated, since their groups were still being merged.
+    early_audits: BTreeSet<StepId>,
 }
 
 impl Cells {
@@ -127,6 +133,7 @@ impl Board {
             releases: Vec::new(),
             completed: VecDeque::new(),
             repairs: BTreeMap::new(),
+            early_audits: BTreeSet::new(),
         };
         board.add_steps(steps, stored);
         board
@@ -211,7 +218,7 @@ impl Board {
     pub fn ready(&self) -> impl Iterator<Item = (StepId, bool)> {
         self.ready
             .iter()
-            .map(|&(urgency, _, step)| (step, urgency != Urgency::Usual))
+            .map(|&(urgency, _, step)| (step, urgency <= Urgency::Brief))
     }
 
     /// How many cells could be handed out now.
@@ -269,7 +276,7 @@ impl Board {
     /// differ from that by the share `tolerance`, for the sake of dividing the stretch evenly.
     pub fn claim(&mut self, step: StepId, wanted: f64, tolerance: f64) -> Claim {
         let start = self.first_open(step);
-        let sound = self.count_undamaged(step, start);
+        let (sound, replace) = self.stretch_at(step, start);
         // Dividing the stretch evenly leaves no scrap at its end, which is worth it if spans change
         // only a little.
         let spans = (f64::from(sound) / wanted.max(1.0)).round().max(1.0);
@@ -284,7 +291,6 @@ impl Board {
             contour => cells_for(contour, start, wanted, sound),
         };
         let len = len.min(sound).clamp(1, self.steps[step].max_span);
-        let replace = sound == 0;
         let cells = &self.cells[step];
         Claim {
             tries: cells.tries[start as usize].into(),
@@ -317,15 +323,6 @@ impl Board {
         self.requeue(step);
         let cells = span.cells.start..last + 1;
         Some(Span { step, cells })
-    }
-
-    fn count_undamaged(&self, step: StepId, start: u32) -> u32 {
-        let cells = self.cells[step].states[start as usize..]
-            .iter()
-            .zip(start..);
-        cells
-            .take_while(|&(&state, cell)| state == State::Open && !self.is_damaged(step, cell))
-            .count() as u32
     }
 
     fn take(&mut self, step: StepId, cells: Range<u32>) -> Span {
@@ -392,18 +389,6 @@ impl Board {
         self.requeue(step);
         self.refresh();
         true
-    }
-
-    /// Calls for every audit that is not under way, and was not called for within the last `pause`.
-    pub fn call_audits(&mut self, now: Duration, pause: Duration) {
-        for (step, cells) in self.steps.iter().zip(&mut self.cells) {
-            let is_due = cells.called.is_none_or(|called| now >= called + pause);
-            if step.kind == Kind::Audit && cells.is_complete() && is_due {
-                cells.called = Some(now);
-                cells.set(0, State::Open);
-            }
-        }
-        self.refresh();
     }
 
     pub fn take_completed(&mut self) -> Option<StepId> {
@@ -489,12 +474,13 @@ impl Board {
     fn requeue(&mut self, id: StepId) {
         let (step, cells) = (&self.steps[id], &self.cells[id]);
         let first_try = if step.kind.is_bulk() && step.gathers().is_none() {
-            Urgency::Usual
+            self.urgency_of_bulk(id)
         } else {
             Urgency::Brief
         };
         let place = |urgency| (urgency, Reverse(step.pass), id);
         self.ready.remove(&place(first_try));
+        self.ready.remove(&place(Urgency::Usual));
         self.ready.remove(&place(Urgency::Returned));
         if cells.runnable && cells.open > 0 {
             self.ready.insert(place(if cells.returned > 0 {

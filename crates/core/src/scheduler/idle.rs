@@ -175,7 +175,8 @@ impl Scheduler<'_> {
 
     /// When `attempt` will end, if it has cells that another could take.
     fn end_of_victim(&self, attempt: &Attempt) -> Option<Duration> {
-        let has_cells = attempt.report.phase == Phase::Working && unstarted(attempt) > 0;
+        let has_cells =
+            attempt.report.phase == Phase::Working && unstarted(attempt) > 0 && !attempt.replace;
         (has_cells && self.is_comparable(attempt))
             .then(|| attempt.estimated_end(&self.board.steps()[attempt.span.step], &self.speeds))
     }

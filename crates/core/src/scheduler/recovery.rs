@@ -3,6 +3,7 @@
 //! A record can be a few cells out of date, so the store is first asked for the next few by name.
 //! A lost object calls for audits, in which workers look for all the others.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tracing::{info, warn};
@@ -86,6 +87,12 @@ impl Scheduler<'_> {
         }
     }
 
+    /// The cells of `series` that are known to be stored, unless all are.
+    pub fn stored_so_far(&self, series: Series) -> Vec<Range<u32>> {
+        let step = self.board.maker(series, 0);
+        step.map_or_else(Vec::new, |step| self.board.stored_so_far(step))
+    }
+
     /// Marks `cells` as stored. A damaged object is listed, and refuses a write, just as a sound
     /// one does, so only an attempt that `has_replaced` it can say that it is done.
     pub(super) fn mark_done(&mut self, step: StepId, cells: &[u32], has_replaced: bool) {
@@ -106,6 +113,7 @@ impl Scheduler<'_> {
         if self.board.mark_done(self.now, step, &sound) {
             (self.patience).before_outage(outage, |it| it.on_stored(step, &sound));
         }
+        self.board.repeat_audits(self.now, self.tuning.audit_pause);
     }
 
     /// Ends the claim of attempt `ticket` to its cells. Its worker has ended if there is a `stop`.

@@ -178,8 +178,9 @@ impl Queue {
     pub fn room(&self, quota: u32) -> Room {
         let arrival = |it: &QueueEntry| ((it.since * 1e3).round(), it.job.0);
         let own = self.own.as_ref().map(arrival);
-        let earlier =
-            self.others().filter(|it| it.need.has_relay && !it.need.is_call && Some(arrival(it)) < own);
+        let earlier = self
+            .others()
+            .filter(|it| it.need.has_relay && !it.need.is_call && Some(arrival(it)) < own);
         Room::after(earlier.count() as u32, quota)
     }
 

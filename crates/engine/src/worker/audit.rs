@@ -3,6 +3,8 @@
 //! Losses come together, as when a bucket dies. Left to their readers, they would be found and made
 //! again one after another. A listing would not do, since it shows names that are dead.
 
+use std::ops::Range;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::names::Series;
 use skysort_core::task::{Group, Stop};
@@ -15,11 +17,12 @@ use crate::store::READS_AT_ONCE;
 /// Most of an audit's time goes in giving up dead homes, which it can do side by side.
 const LOOKS_AT_ONCE: usize = 2 * READS_AT_ONCE;
 
-/// Reports the lost objects among those of `group` that are of these `series`.
+/// Reports the lost objects among those of `group` that are of these `series`, or among its `merged` cells.
 pub(super) async fn run(
     invocation: &Invocation,
     group: &Group,
     series: &[Series],
+    merged: &[Range<u32>],
     outbox: Outbox,
 ) -> Result<(), Stop> {
     let job = invocation.task.context.job;
@@ -34,6 +37,9 @@ pub(super) async fn run(
         Series::Digest(_) => cells(series, 1).collect(),
         Series::Pieces | Series::Parts | Series::Blanks | Series::Generated => Vec::new(),
     });
+    let merged = merged.iter().cloned().flatten();
+    let objects = objects
+        .chain(merged.map(|it| Intermediate::of_cell(invocation, Series::Merged(group.id), it)));
     // A store can describe an object whose bytes it has lost, so one of them is read.
     let look = |object: Intermediate| async move {
         match object.fetch(invocation, 0..1, |_, _| Ok(())).await {

@@ -269,7 +269,11 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
         Work::Digest { group, spans } => digest::run(invocation, group, spans, outbox).await,
         Work::Join(pieces) => super::join::run(invocation, *pieces, outbox).await,
-        Work::Audit { group, series } => super::audit::run(invocation, group, series, outbox).await,
+        Work::Audit {
+            group,
+            series,
+            merged,
+        } => super::audit::run(invocation, group, series, merged, outbox).await,
         Work::Commit(task) => crate::commit::serve(invocation, task, outbox).await,
         Work::Inspect(task) => crate::commit::inspect(invocation, task, outbox).await,
         Work::Footers(files) => crate::footers::serve(invocation, files, outbox).await,

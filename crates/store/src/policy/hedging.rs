@@ -24,6 +24,9 @@ const TRIES_PER_HEDGE: u64 = 20;
 const QUIET_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 /// How long a win counts as a sign that requests stall, and a queue as a sign that they do not.
 const MEMORY: Duration = Duration::from_secs(30);
+/// A queue is expected once over this share of the last `HEARD` clients have met one. One alone may have a slow link.
+const QUEUED_SHARE: f64 = 0.1;
+const HEARD: u32 = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct Hedging {
@@ -49,6 +52,8 @@ struct Seen {
 struct Signs {
     last_win: Option<Instant>,
     last_queue: Option<Instant>,
+    /// How many other clients have been heard from, the share of the latest that have met a queue, and when one last had.
+    heard: (u32, f64, Option<Instant>),
 }
 
 impl Hedging {
@@ -96,10 +101,10 @@ impl Hedging {
         }
     }
 
-    /// Takes in that a later try has been answered before an earlier one.
-    pub fn note_win(&self) {
+    /// Takes in that a later try has been answered before an earlier one, which took so many `hedges`.
+    pub fn note_win(&self, hedges: u32) {
         let mut seen = lock(&self.seen);
-        seen.hedges = seen.hedges.saturating_sub(knob!("X_REFUND", 2.0) as u64);
+        seen.hedges = seen.hedges.saturating_sub(u64::from(hedges) + 1);
         lock(&self.signs).last_win = Some(Instant::now());
     }
 
@@ -113,9 +118,28 @@ impl Hedging {
         is_recent(lock(&self.signs).last_win)
     }
 
-    /// Whether a queue has been met lately, and no later try has won.
+    /// Whether this client has met a queue lately, and no later try has won.
     pub fn has_met_queue(&self) -> bool {
-        !self.has_won() && (is_recent(lock(&self.signs).last_queue) || knob!("X_QUEUE", 0.0) > 0.0)
+        !self.has_won() && is_recent(lock(&self.signs).last_queue)
+    }
+
+    /// Takes in whether another client `has_met_queue`.
+    pub fn hear(&self, has_met_queue: bool) {
+        let (count, share, latest) = &mut lock(&self.signs).heard;
+        *count = (*count + 1).min(HEARD);
+        *share += (f64::from(has_met_queue) - *share) / f64::from(*count);
+        *latest = has_met_queue.then(Instant::now).or(*latest);
+    }
+
+    /// Whether many other clients have met a queue lately.
+    pub fn has_heard_of_queue(&self) -> bool {
+        let (_, share, latest) = lock(&self.signs).heard;
+        share > knob!("X_SHARE", QUEUED_SHARE) && is_recent(latest)
+    }
+
+    /// Whether a silence is most likely a queue, even before a second try has shown it.
+    pub fn expects_queue(&self) -> bool {
+        self.has_met_queue() || self.has_heard_of_queue() && !self.has_won()
     }
 
     /// How many tries have ended.
@@ -131,7 +155,7 @@ impl Hedging {
 
     /// Counts a hedge of `op`, if one may be made now.
     pub(super) fn try_take(&self, op: Op) -> bool {
-        let is_queued = self.has_met_queue();
+        let is_queued = self.expects_queue();
         let mut seen = lock(&self.seen);
         let refused = *seen.last_refused(op);
         let may = refused.is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)

@@ -26,14 +26,14 @@ pub(super) use doubt::{Doubt, Proof};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hedging::Hedging;
-use meter::{Holdup, Meter};
 pub use meter::Traffic;
+use meter::{Holdup, Meter};
 use pacer::Pacer;
 use race::{After, Race};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-pub(super) use silence::within;
 use silence::SilenceLimit;
+pub(super) use silence::within;
 use tokio::time::Instant;
 pub(super) use upload::Upload;
 use window::{Turn, Window};
@@ -73,6 +73,8 @@ const MOST_LESSON: u32 = 2;
 /// silent costs this much more (`journal/silence-is-load.md`).
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 const AFTER_QUEUE: Duration = Duration::from_secs(20);
+/// A request that takes longer is logged.
+const SLOW_REQUEST: Duration = Duration::from_secs(8);
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
 const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
 
@@ -176,7 +178,11 @@ impl Policy {
     /// How long a silent read is taken to wait in a queue. Enough of the patience is left to find
     /// that its home is dead.
     fn longest_queue(&self) -> Duration {
-        self.patience.saturating_sub(AFTER_QUEUE).min(LONGEST_QUEUE)
+        let longest = self.patience.saturating_sub(AFTER_QUEUE);
+        match self.hedging.expects_queue() {
+            true => longest,
+            false => longest.min(LONGEST_QUEUE),
+        }
     }
 
     /// Calls `attempt` until it succeeds, fails for good, or has failed for as long as patience
@@ -211,7 +217,7 @@ impl Policy {
     ) -> Result<T> {
         let (op, upload) = (race.op, race.upload);
         let is_read = matches!(op, Op::Get | Op::List | Op::Post);
-        let mut turn = self.window.turn(backoff.request);
+        let (mut turn, started) = (self.window.turn(backoff.request), Instant::now());
         loop {
             let queued = match is_read {
                 true => self.queue(&mut turn, &mut backoff).await,
@@ -233,6 +239,9 @@ impl Policy {
             }
             let fault = match result {
                 Ok(value) => {
+                    if started.elapsed() > SLOW_REQUEST {
+                        tracing::debug!(?op, url = url(), took = ?started.elapsed(), "a request was slow");
+                    }
                     backoff.succeed();
                     return Ok(value);
                 }
@@ -251,18 +260,28 @@ impl Policy {
 
     /// How long a request may be silent before it gets a second try.
     fn harmless_silence(&self, op: Op) -> Duration {
-        let answer = || self.hedging.hastened(ANSWER_SILENCE, knob!("X_ANSWER", 5.0));
+        let answer = || {
+            self.hedging
+                .hastened(ANSWER_SILENCE, knob!("X_ANSWER", 5.0))
+        };
         match op {
-            Op::Get => self.hedging.hastened(self.hedging.delay(), knob!("X_GET", 4.0)),
+            Op::Get => self
+                .hedging
+                .hastened(self.hedging.delay(), knob!("X_GET", 4.0)),
             Op::Put => self.upload_silence.get(answer()),
-            Op::Delete { keys } => self.bulk_silence.get(answer()) + TIME_PER_DELETED_KEY * keys as u32,
+            Op::Delete { keys } => {
+                self.bulk_silence.get(answer()) + TIME_PER_DELETED_KEY * keys as u32
+            }
             _ => self.bulk_silence.get(answer()),
         }
     }
 
     /// How long a download may be silent before it is opened again.
     pub fn harmless_pause(&self) -> Duration {
-        (self.download_silence).get(self.hedging.hastened(DOWNLOAD_SILENCE, knob!("X_BODY", 2.0)))
+        (self.download_silence).get(
+            self.hedging
+                .hastened(DOWNLOAD_SILENCE, knob!("X_BODY", 2.0)),
+        )
     }
 
     /// Takes in that one try `took` so long over its `answer`.
@@ -272,7 +291,11 @@ impl Policy {
         match (answer, op) {
             (Ok(_) | Err(Fault::Missing), Op::Get) => {
                 // Streams that wait this long for their first bytes wait as long for their next.
-                (self.download_silence).observe(self.hedging.note_latency(took).mul_f64(knob!("X_TEACH", 1.0)));
+                (self.download_silence).observe(
+                    self.hedging
+                        .note_latency(took)
+                        .mul_f64(knob!("X_TEACH", 1.0)),
+                );
             }
             (Ok(_), Op::List | Op::Post | Op::Delete { .. }) => {
                 let most = self.harmless_silence(Op::List) * MOST_LESSON;
@@ -300,7 +323,10 @@ impl Policy {
     fn limit(&self, op: Op, failures: u32) -> Duration {
         match op {
             Op::Get => {
-                let usual = self.hedging.latency().map(|_| self.hedging.delay() * GIVE_UP_FACTOR);
+                let usual = self
+                    .hedging
+                    .latency()
+                    .map(|_| self.hedging.delay() * GIVE_UP_FACTOR);
                 (usual.unwrap_or(FIRST_LIMIT) * (1 << failures.min(4))).min(self.time_limit())
             }
             // These cannot be taken up where they stopped, so on a slow link one limit would cut

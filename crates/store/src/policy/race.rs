@@ -135,7 +135,8 @@ where
             if silence >= arrived.1 {
                 // Other reads may since have shown this wait to be usual, or the link to be crowded.
                 let bytes = self.policy.meter.arrived_bytes();
-                let awaits_share = silence < limit * CROWDED_LIMITS && is_crowded(bytes - arrived.0);
+                let awaits_share =
+                    silence < limit * CROWDED_LIMITS && is_crowded(bytes - arrived.0);
                 if self.op != Op::Get || silence >= harmless && !awaits_share {
                     let lost = if self.upload.is_some() { silence } else { took };
                     return (Err(self.time_out()), lost);
@@ -144,7 +145,7 @@ where
             }
             if is_watched && silence >= harmless {
                 self.note_stall(backoff, silence >= JAM.max(2 * harmless), url);
-                if unhedged >= harmless * (1 << self.hedges.min(8)) && self.may_hedge() {
+                if unhedged >= self.wait_before_hedge(harmless) && self.may_hedge() {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
                 }
@@ -195,7 +196,7 @@ where
         let (answer, is_later) = self.answer.take().expect("a try has been answered");
         let was_jammed = self.stall.take().is_some_and(|it| it.is_jammed());
         if is_later && self.settles(&answer) {
-            self.policy.hedging.note_win();
+            self.policy.hedging.note_win(self.hedges);
         } else if self.settles(&answer) {
             self.learn_silence(silence, harmless);
             if was_jammed && self.later.is_some() {
@@ -274,6 +275,15 @@ where
         }
     }
 
+    /// A hedge that is silent too has met another stall, if requests stall. Otherwise it needs more time.
+    fn wait_before_hedge(&self, harmless: Duration) -> Duration {
+        let doublings = match self.policy.hedging.has_won() {
+            true => self.hedges / 3,
+            false => self.hedges,
+        };
+        harmless * (1 << doublings.min(8))
+    }
+
     /// Whether to add a hedge now. If so, it is counted.
     fn may_hedge(&self) -> bool {
         let hedging = &self.policy.hedging;
@@ -289,7 +299,7 @@ where
     /// Whether a request that has timed out most likely waits in a queue, where another try would only add load.
     fn keeps_its_place(&self, backoff: &Backoff<'_>) -> bool {
         let hedging = &self.policy.hedging;
-        (self.later.is_some() || hedging.has_met_queue())
+        (self.later.is_some() || hedging.expects_queue())
             && hedging.suspects_queue(self.tries_before)
             && backoff.waited < self.policy.longest_queue()
             && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)

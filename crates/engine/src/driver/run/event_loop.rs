@@ -339,7 +339,16 @@ impl<'a, 'l> EventLoop<'a, 'l> {
 
     fn invoke(&mut self, assignment: Assignment) {
         let (ticket, step) = (assignment.ticket, assignment.span.step);
-        let work = self.workflow.work(&assignment.span);
+        let mut work = self.workflow.work(&assignment.span);
+        if let Work::Audit {
+            group,
+            series,
+            merged,
+        } = &mut work
+            && !series.contains(&Series::Merged(group.id))
+        {
+            *merged = self.scheduler.stored_so_far(Series::Merged(group.id));
+        }
         let made = (!assignment.replace).then(Instant::now);
         let reply = self.send(assignment, work);
         let sent = Some(Instant::now());
@@ -378,6 +387,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let task = Task {
             allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
             reads_per_s,
+            expects_queue: self.reads.output.client().has_heard_of_queue(),
             destinations: destinations.map(|(&cell, it)| (cell, it.clone())).collect(),
             context: Context {
                 memory_bytes,
@@ -521,6 +531,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             return;
         };
         invocation.sent = None;
+        self.reads.output.client().hear(report.has_met_queue);
         self.workflow.handle_report(invocation.step, report);
         self.results.add(report);
         report.notices.iter().for_each(|it| self.show_notice(it));
