@@ -12,6 +12,7 @@ use super::speculation::SLOW_FOR_ANY;
 use super::speeds::Basis;
 use super::{Action, Reason, Scheduler};
 use crate::attempts::{Attempt, Role};
+use crate::names::Series;
 use crate::report::Phase;
 use crate::step::Span;
 use crate::tuning::UPLOADS_AT_ONCE;
@@ -73,7 +74,7 @@ impl Scheduler<'_> {
             (self.has_faults || self.board.steps()[attempt.span.step].is_backed_up)
                 && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= self.tuning.most_backup_cells
-                && !attempt.replace
+                && (!attempt.replace || matches!(attempt.launch.series, Some(Series::Merged(_))))
                 && attempt.slow_tries < SLOW_FOR_ANY
                 && self.board.count_done(&attempt.span) == 0
         })?;
@@ -89,7 +90,7 @@ impl Scheduler<'_> {
             tries: owner.tries + 1,
             slow_tries: owner.slow_tries,
             reason: Reason::Speculation,
-            replace: false,
+            replace: owner.replace,
         };
         Some(self.start(claim, Role::Backup))
     }

@@ -7,7 +7,7 @@
 
 use skysort_core::names::Series;
 use skysort_core::safeguard::Safeguard;
-use skysort_core::task::Stop;
+use skysort_core::task::{Stop, Work};
 use tokio::sync::mpsc;
 
 use super::Invocation;
@@ -19,7 +19,16 @@ impl Invocation {
     pub(super) fn needs_rehearsal(&self) -> bool {
         self.task.replace
             && matches!(self.task.work.series(), Some(Series::Runs(_)))
+            && !self.checks_its_runs()
             && !Safeguard::Rehearsal.is_removed()
+    }
+
+    /// Whether each object that it stores is a whole split's, and so is first compared with the accepted reading.
+    fn checks_its_runs(&self) -> bool {
+        matches!(&self.task.work, Work::Sort { expected, .. }
+            if self.task.context.form.table().is_none()
+                && expected.len() == self.task.cells.len()
+                && expected.iter().all(|it| it.spills == 0))
     }
 
     /// Notes the CRCs of all that comes from `queue`, and stores nothing.
