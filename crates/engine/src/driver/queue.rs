@@ -187,8 +187,7 @@ impl Queue {
     /// Deletes the entry of the `job`, which has ended, once no write of it is under way.
     pub async fn leave(self, job: JobId) {
         let name = self.own.as_ref().map_or(QueueEntry::name(job), name_of);
-        let standby = self.standby.filter(|it| it.last_round.is_some());
-        let buckets = [self.first].into_iter().chain(standby);
+        let buckets = [self.first].into_iter().chain(self.standby);
         join_all(Vec::from_iter(buckets.map(|it| it.leave(name.clone())))).await;
     }
 }
@@ -330,7 +329,9 @@ pub(super) async fn output_of(store: &Store, job: JobId) -> Option<String> {
 
 /// Deletes the entry of a `job` that has ended. One that stays holds up nobody, and expires.
 pub(super) async fn delete(store: &Store, job: JobId) {
-    briefly(store.aside().delete(&[QueueEntry::name(job)])).await;
+    let (store, names) = (store.aside(), [QueueEntry::name(job)]);
+    let standby = async { briefly(store.standby()?.delete(&names)).await };
+    tokio::join!(briefly(store.delete(&names)), standby);
 }
 
 async fn briefly<T, E>(request: impl Future<Output = Result<T, E>>) -> Option<T> {
