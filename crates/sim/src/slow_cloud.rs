@@ -7,8 +7,9 @@ use rayon::prelude::*;
 use skysort_core::cost::{Architecture, Prices};
 use skysort_local_cloud::from_arguments;
 
+use crate::history::Family;
 use crate::laptop::Command;
-use crate::scenario::{Scenario, simulate};
+use crate::scenario::{Arrival, Scenario, simulate};
 use crate::tenant::{Event, Tenant};
 use crate::time::{run, sleep};
 use crate::world::{Faults, World};
@@ -130,6 +131,28 @@ fn workers_that_vanish_in_numbers_are_replaced_at_once() {
 fn requests_that_stall_get_second_tries_however_many_they_are() {
     let ratio = slowest(week, "--stall 10% --fault-keys _work/");
     assert!(ratio < 1.3, "{ratio}");
+}
+
+#[test]
+fn the_promises_hold_while_part_of_the_store_is_slow() {
+    let seeds = Family::Busy.standing_seeds().into_par_iter();
+    let failures: Vec<_> = (seeds.filter_map(|seed| Family::Busy.replay(seed).err())).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn jobs_take_turns_while_the_first_bucket_is_dead() {
+    let small_job_s = |options: &str| {
+        let (bytes, at) = (2_000_000_000, Duration::from_secs(30));
+        let also = vec![Arrival { bytes, at }];
+        let scenario = Scenario {
+            also,
+            ..week(options)
+        };
+        simulate(&scenario).unwrap().job_seconds[1]
+    };
+    let (calm, struck) = (small_job_s(""), small_job_s("--dead-buckets 1"));
+    assert!(struck < calm + 10.0, "{struck} s, and {calm} s when calm");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::policy::{Backoff, Policy, within};
+use super::policy::{Backoff, Op, Policy, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::describe;
 use crate::http::Arrivals;
@@ -188,7 +188,7 @@ impl Reader {
                 () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
                 download = Box::pin(self.store.get(&self.name, rest, self.etag.as_deref())) => {
                     self.download = download?;
-                    policy.hedging.note_win(0);
+                    policy.hedging.note_win(Op::Get, 0);
                     return Ok(Wait::Replaced);
                 }
             }

@@ -169,7 +169,7 @@ fn position(name: &str, home: usize, stripes: usize) -> usize {
         (name.rsplit_once('/')).and_then(|(series, cell)| Some((series, cell.parse().ok()?)));
     let (hashed, turn): (_, usize) = cell.unwrap_or((name, 0));
     let turn = match hashed.contains(MERGED) {
-        true => turn / crate::policy::knob!("X_BLOCK", MERGED_TOGETHER as f64) as usize,
+        true => turn / MERGED_TOGETHER,
         false => turn,
     };
     // A CRC is linear, so names that count up would fall into patterns. Multiplying by 2^32 / φ

@@ -2,6 +2,7 @@
 //! the faults stop, and the job must end, with a result that is right or an error that was earned.
 
 mod aftermath;
+mod busy;
 mod draw;
 mod judge;
 mod play;
@@ -73,11 +74,13 @@ pub enum Family {
     Slow,
     /// A plain, misread, dead or relayed history whose input has earlier results, first, last or in the middle.
     Merged,
+    /// A plain history in which some names wait at one overloaded server, many requests hang, or both.
+    Busy,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 15] = [
+    pub const ALL: [(&str, Self); 16] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -93,6 +96,7 @@ impl Family {
         ("streamed", Self::Streamed),
         ("slow", Self::Slow),
         ("merged", Self::Merged),
+        ("busy", Self::Busy),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -103,7 +107,7 @@ impl Family {
             Self::Misread | Self::Scattered | Self::Garbled | Self::Dead | Self::Split => 400,
             Self::Merged => 400,
             Self::Billed => 40,
-            Self::Relayed | Self::Joined | Self::Slow => 200,
+            Self::Relayed | Self::Joined | Self::Slow | Self::Busy => 200,
             Self::Streamed => 60,
             Self::RelayedBilled => 20,
         }
@@ -127,6 +131,7 @@ impl Family {
             Self::Streamed => Script::draw_streamed(seed),
             Self::Slow => Script::draw_slow(seed).relayed(seed),
             Self::Merged => Script::draw_merged(seed),
+            Self::Busy => Script::draw_busy(seed),
         };
         play(seed, script)
     }

@@ -9,23 +9,24 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Op, knob, lock};
+use super::{Op, lock};
 
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST`.
 const FACTOR: u32 = 5;
 const EARLIEST: Duration = Duration::from_millis(200);
 /// The usual latency is a mean over about this many reads.
 const SAMPLES: u32 = 8;
-/// After a few to begin with, one try in this many may be a hedge that does not win, so that a slow store does not
+/// After a few to begin with, one try in this many may be a read's hedge that does not win, and one a write's, so that a slow store does not
 /// get twice the load.
 const TRIES_PER_HEDGE: u64 = 20;
+const FIRST_HEDGES: u64 = 3;
 /// No hedge is made for this long after a refusal. It is twice the longest pause of a request that
 /// is being refused.
 const QUIET_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 /// How long a win counts as a sign that requests stall, and a queue as a sign that they do not.
 const MEMORY: Duration = Duration::from_secs(30);
 /// A queue is expected once over this share of the last `HEARD` clients have met one. One alone may have a slow link.
-const QUEUED_SHARE: f64 = 0.1;
+const QUEUED_SHARE: f64 = 0.05;
 const HEARD: u32 = 32;
 
 #[derive(Debug, Default)]
@@ -40,11 +41,16 @@ struct Seen {
     log_latency: f64,
     samples: u32,
     tries: u64,
+    /// The store limits reads and writes separately. And reads are many, so they would use up a shared budget.
+    reads: Budget,
+    writes: Budget,
+}
+
+#[derive(Debug, Default)]
+struct Budget {
     /// How many hedges have not won.
     hedges: u64,
-    /// The store limits reads and writes separately.
-    last_refused_read: Option<Instant>,
-    last_refused_write: Option<Instant>,
+    last_refusal: Option<Instant>,
 }
 
 /// What the store's silences have turned out to be.
@@ -69,7 +75,7 @@ impl Hedging {
         let mut seen = lock(&self.seen);
         seen.tries += 1;
         if was_refused {
-            *seen.last_refused(op) = Some(Instant::now());
+            seen.budget(op).last_refusal = Some(Instant::now());
         }
     }
 
@@ -94,23 +100,26 @@ impl Hedging {
     }
 
     /// A `wait` before a second try, cut to so many usual `latencies` while requests stall.
-    pub fn hastened(&self, wait: Duration, latencies: f64) -> Duration {
+    pub fn hastened(&self, wait: Duration, latencies: u32) -> Duration {
         match self.latency().filter(|_| self.has_won()) {
-            Some(usual) => wait.min(usual.mul_f64(latencies).max(EARLIEST / 4)),
+            Some(usual) => wait.min((usual * latencies).max(EARLIEST / 4)),
             None => wait,
         }
     }
 
     /// Takes in that a later try has been answered before an earlier one, which took so many `hedges`.
-    pub fn note_win(&self, hedges: u32) {
+    pub fn note_win(&self, op: Op, hedges: u32) {
         let mut seen = lock(&self.seen);
-        seen.hedges = seen.hedges.saturating_sub(u64::from(hedges) + 1);
+        let budget = seen.budget(op);
+        budget.hedges = budget.hedges.saturating_sub(u64::from(hedges) + 1);
         lock(&self.signs).last_win = Some(Instant::now());
     }
 
-    /// Takes in that two tries were silent for long, and the earlier was then answered first.
+    /// Takes in that two tries were silent for long, and the earlier was then answered first. Where requests stall, both did.
     pub fn note_queue(&self) {
-        lock(&self.signs).last_queue = Some(Instant::now());
+        if !self.has_won() {
+            lock(&self.signs).last_queue = Some(Instant::now());
+        }
     }
 
     /// Whether a later try has won lately.
@@ -134,7 +143,7 @@ impl Hedging {
     /// Whether many other clients have met a queue lately.
     pub fn has_heard_of_queue(&self) -> bool {
         let (_, share, latest) = lock(&self.signs).heard;
-        share > knob!("X_SHARE", QUEUED_SHARE) && is_recent(latest)
+        share > QUEUED_SHARE && is_recent(latest)
     }
 
     /// Whether a silence is most likely a queue, even before a second try has shown it.
@@ -157,11 +166,12 @@ impl Hedging {
     pub(super) fn try_take(&self, op: Op) -> bool {
         let is_queued = self.expects_queue();
         let mut seen = lock(&self.seen);
-        let refused = *seen.last_refused(op);
-        let may = refused.is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)
+        let most = FIRST_HEDGES + seen.tries / TRIES_PER_HEDGE;
+        let budget = seen.budget(op);
+        let may = (budget.last_refusal).is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)
             && !is_queued
-            && seen.hedges < knob!("X_FIRST", 3.0) as u64 + seen.tries / TRIES_PER_HEDGE;
-        seen.hedges += u64::from(may);
+            && budget.hedges < most;
+        budget.hedges += u64::from(may);
         may
     }
 }
@@ -171,10 +181,10 @@ fn is_recent(moment: Option<Instant>) -> bool {
 }
 
 impl Seen {
-    fn last_refused(&mut self, op: Op) -> &mut Option<Instant> {
+    fn budget(&mut self, op: Op) -> &mut Budget {
         match op {
-            Op::Get | Op::List => &mut self.last_refused_read,
-            _ => &mut self.last_refused_write,
+            Op::Get | Op::List => &mut self.reads,
+            _ => &mut self.writes,
         }
     }
 }

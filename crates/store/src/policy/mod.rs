@@ -40,17 +40,6 @@ use window::{Turn, Window};
 
 use super::{Fault, Progress, Result};
 
-/// An experiment's setting.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-pub(crate) use knob;
-
 /// A third of the patience, within these bounds, is the longest that a try may go without an
 /// answer. S3's slowest first bytes take about 10 s.
 const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs(30);
@@ -73,6 +62,8 @@ const MOST_LESSON: u32 = 2;
 /// silent costs this much more (`journal/silence-is-load.md`).
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 const AFTER_QUEUE: Duration = Duration::from_secs(20);
+/// The bytes a second of a copy within the store, likewise on the slow side.
+const COPY_RATE: f64 = 20e6;
 /// A request that takes longer is logged.
 const SLOW_REQUEST: Duration = Duration::from_secs(8);
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
@@ -86,6 +77,10 @@ pub(super) enum Op {
     Put,
     /// The opening or the completion of an upload. It is billed as a write, and may be made twice.
     Post,
+    /// A copy within the store into an upload. It too is billed as a write, and may be made twice.
+    Copy {
+        bytes: u64,
+    },
     Delete {
         keys: u64,
     },
@@ -120,6 +115,8 @@ pub(super) struct Policy {
     /// Whether a silent create gets a second try, which can land after the object's deletion.
     hedges_creates: bool,
     started: Instant,
+    /// The most bytes a second at which an upload has been stored.
+    fastest_upload: AtomicU64,
     random: Mutex<SmallRng>,
 }
 
@@ -141,6 +138,7 @@ impl Policy {
             hedging: Hedging::default(),
             hedges_creates: true,
             started: Instant::now(),
+            fastest_upload: AtomicU64::new(0),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
     }
@@ -223,14 +221,7 @@ impl Policy {
                 true => self.queue(&mut turn, &mut backoff).await,
                 false => Duration::ZERO,
             };
-            let limit = backoff.within_patience(self.limit(op, backoff.failures));
-            let limit = match (op, upload) {
-                (_, Some(upload)) => upload.limit(self, &backoff),
-                (Op::Get, _) => backoff.within_doubt(limit, Duration::ZERO),
-                (Op::List, _) => backoff.within_doubt(limit, self.harmless_silence(op) * SILENCES),
-                _ => limit,
-            };
-            let (result, took) = race.round(&backoff, limit, &url).await;
+            let (result, took) = race.round(&backoff, &url).await;
             match result {
                 Err(Fault::Throttled) if is_read => self.window.refused(),
                 Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
@@ -260,15 +251,13 @@ impl Policy {
 
     /// How long a request may be silent before it gets a second try.
     fn harmless_silence(&self, op: Op) -> Duration {
-        let answer = || {
-            self.hedging
-                .hastened(ANSWER_SILENCE, knob!("X_ANSWER", 5.0))
-        };
+        let answer = || self.hedging.hastened(ANSWER_SILENCE, 5);
         match op {
-            Op::Get => self
-                .hedging
-                .hastened(self.hedging.delay(), knob!("X_GET", 4.0)),
+            Op::Get => self.hedging.hastened(self.hedging.delay(), 4),
             Op::Put => self.upload_silence.get(answer()),
+            Op::Copy { bytes } => {
+                ANSWER_SILENCE + Duration::from_secs_f64(bytes as f64 / COPY_RATE)
+            }
             Op::Delete { keys } => {
                 self.bulk_silence.get(answer()) + TIME_PER_DELETED_KEY * keys as u32
             }
@@ -278,10 +267,7 @@ impl Policy {
 
     /// How long a download may be silent before it is opened again.
     pub fn harmless_pause(&self) -> Duration {
-        (self.download_silence).get(
-            self.hedging
-                .hastened(DOWNLOAD_SILENCE, knob!("X_BODY", 2.0)),
-        )
+        (self.download_silence).get(self.hedging.hastened(DOWNLOAD_SILENCE, 2))
     }
 
     /// Takes in that one try `took` so long over its `answer`.
@@ -291,11 +277,7 @@ impl Policy {
         match (answer, op) {
             (Ok(_) | Err(Fault::Missing), Op::Get) => {
                 // Streams that wait this long for their first bytes wait as long for their next.
-                (self.download_silence).observe(
-                    self.hedging
-                        .note_latency(took)
-                        .mul_f64(knob!("X_TEACH", 1.0)),
-                );
+                (self.download_silence).observe(self.hedging.note_latency(took));
             }
             (Ok(_), Op::List | Op::Post | Op::Delete { .. }) => {
                 let most = self.harmless_silence(Op::List) * MOST_LESSON;
@@ -313,7 +295,7 @@ impl Policy {
     /// A denied deletion is not repeated, since no result depends on one.
     fn repeats_denied(&self, op: Op) -> bool {
         match op {
-            Op::Put | Op::Post => true,
+            Op::Put | Op::Post | Op::Copy { .. } => true,
             Op::Get | Op::List => self.awaits_permission.load(Relaxed),
             Op::Delete { .. } | Op::Chore => false,
         }
@@ -331,7 +313,9 @@ impl Policy {
             }
             // These cannot be taken up where they stopped, so on a slow link one limit would cut
             // them off every time.
-            Op::List | Op::Put | Op::Post => self.time_limit() * (1 + failures.min(3)),
+            Op::List | Op::Put | Op::Post | Op::Copy { .. } => {
+                self.time_limit() * (1 + failures.min(3))
+            }
             _ => self.time_limit(),
         }
     }

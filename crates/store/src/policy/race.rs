@@ -1,8 +1,8 @@
 //! The tries of one request that are under way together.
 //!
 //! One rule serves reads, writes, listings and deletions. When a request has been silent for longer than is
-//! harmless, a later try starts beside its first, if [`Hedging`](super::Hedging) allows, and again whenever that
-//! wait has passed twice over. The first try is never dropped for silence, since it may have a place in a queue.
+//! harmless, a later try starts beside its first, if [`Hedging`](super::Hedging) allows, and more follow, the
+//! sooner the more they have won. The first try is never dropped for silence, since it may have a place in a queue.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -13,14 +13,16 @@ use tokio::time::{Instant, sleep};
 
 use super::meter::Holdup;
 use super::silence::{TICKS, is_crowded};
-use super::{Backoff, Doubt, MOST_LESSON, Op, Policy, Upload, timed_out};
+use super::{Backoff, Doubt, MOST_LESSON, Op, Policy, SILENCES, Upload, timed_out};
 use crate::http::Awaited;
+use crate::uploads::ABANDONED;
 use crate::{Fault, Progress};
 
 /// A read may be silent for this many time limits, while it may only be waiting for its share of the link.
 const CROWDED_LIMITS: u32 = 4;
 /// A request that has been silent for this long, and for twice what is harmless, is jammed.
 const JAM: Duration = Duration::from_secs(1);
+const STALLED: &str = "an upload stalled";
 
 /// What went before a try.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +55,8 @@ pub(super) struct Race<'a, 'r, T, A> {
     /// An answer that has come, and whether it is the later try's.
     answer: Option<(Result<T, Fault>, bool)>,
     after: After,
+    /// Whether the first try's silences can be told from the time that it takes.
+    is_watched: bool,
     /// Whether a failure has been counted since the first try began.
     is_late: bool,
     /// How many hedges have been made since then.
@@ -78,6 +82,7 @@ where
             awaited: Awaited::default(),
             answer: None,
             after: After::Nothing,
+            is_watched: false,
             is_late: false,
             hedges: 0,
             tries_before: 0,
@@ -85,34 +90,27 @@ where
         }
     }
 
-    /// Makes any try that is due, and waits for an answer or for a silence of `limit`. Also returns the time lost.
+    /// Makes any try that is due, and waits for an answer or for a silence that counts as a failure. Also returns the time lost.
     pub async fn round(
         &mut self,
         backoff: &Backoff<'_>,
-        limit: Duration,
         url: &impl Fn() -> String,
     ) -> (Result<T, Fault>, Duration) {
-        let is_watched = self.is_watched();
-        if self.answer.is_some() {
-        } else if self.first.is_none() || !self.may_overlap() {
-            let after = std::mem::replace(&mut self.after, After::Nothing);
-            (self.is_late, self.hedges) = (false, 0);
-            self.tries_before = self.policy.hedging.tries();
-            self.first = Some(self.start(after));
-        } else if !self.keeps_its_place(backoff) {
-            self.later = Some(self.start(After::Silence));
+        if self.answer.is_none() {
+            self.start_round(backoff);
         }
+        let limit = self.limit(backoff);
         let [mut took, mut silence, mut unhedged] = [Duration::ZERO; 3];
-        let mut arrived = (self.policy.meter.arrived_bytes(), limit);
+        let (mut arrived_bytes, mut deadline) = (self.policy.meter.arrived_bytes(), limit);
         loop {
             let harmless = self.harmless_silence(limit);
             // Each step wakes the process, and counts as its length even if the process was suspended in it.
             let step = match self.upload {
-                _ if !is_watched => limit,
+                _ if !self.is_watched => limit,
                 None if took == Duration::ZERO => harmless * 3 / 4,
                 _ => harmless.max(unhedged) / 4,
             };
-            let step = step.min(limit / TICKS);
+            let step = step.min(limit / TICKS).min(deadline - silence);
             let started = Instant::now();
             tokio::select! {
                 biased;
@@ -132,20 +130,20 @@ where
             if self.upload.is_none() && took >= limit.max(self.policy.time_limit()) {
                 return (Err(self.time_out()), took);
             }
-            if silence >= arrived.1 {
+            if silence >= deadline {
                 // Other reads may since have shown this wait to be usual, or the link to be crowded.
                 let bytes = self.policy.meter.arrived_bytes();
                 let awaits_share =
-                    silence < limit * CROWDED_LIMITS && is_crowded(bytes - arrived.0);
+                    silence < limit * CROWDED_LIMITS && is_crowded(bytes - arrived_bytes);
                 if self.op != Op::Get || silence >= harmless && !awaits_share {
                     let lost = if self.upload.is_some() { silence } else { took };
                     return (Err(self.time_out()), lost);
                 }
-                arrived = (bytes, silence + limit);
+                (arrived_bytes, deadline) = (bytes, silence + limit);
             }
-            if is_watched && silence >= harmless {
+            if self.is_watched && silence >= harmless {
                 self.note_stall(backoff, silence >= JAM.max(2 * harmless), url);
-                if unhedged >= self.wait_before_hedge(harmless) && self.may_hedge() {
+                if self.may_hedge(unhedged, harmless) {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
                 }
@@ -182,6 +180,21 @@ where
         awaited.watch(poll).await;
     }
 
+    fn start_round(&mut self, backoff: &Backoff<'_>) {
+        if self.first.is_none() || !self.may_overlap() {
+            let after = std::mem::replace(&mut self.after, After::Nothing);
+            self.is_watched = match self.upload {
+                Some(upload) => upload.backend.shows_progress(),
+                None => !matches!(self.op, Op::Put | Op::Chore),
+            };
+            (self.is_late, self.hedges) = (false, 0);
+            self.tries_before = self.policy.hedging.tries();
+            self.first = Some(self.start(after));
+        } else if !self.keeps_its_place(backoff) {
+            self.later = Some(self.start(After::Silence));
+        }
+    }
+
     fn start(&self, after: After) -> Try<'a, T> {
         let progress = Progress::default();
         Try {
@@ -196,7 +209,7 @@ where
         let (answer, is_later) = self.answer.take().expect("a try has been answered");
         let was_jammed = self.stall.take().is_some_and(|it| it.is_jammed());
         if is_later && self.settles(&answer) {
-            self.policy.hedging.note_win(self.hedges);
+            self.policy.hedging.note_win(self.op, self.hedges);
         } else if self.settles(&answer) {
             self.learn_silence(silence, harmless);
             if was_jammed && self.later.is_some() {
@@ -214,8 +227,9 @@ where
     fn time_out(&mut self) -> Fault {
         (self.is_late, self.after) = (true, After::Break);
         match self.upload {
-            Some(upload) => upload.silent_fault(),
-            None => timed_out(),
+            Some(upload) if upload.is_abandoned() => Fault::Refused(ABANDONED.to_owned()),
+            Some(_) if self.is_watched => Fault::Unanswered(STALLED.to_owned()),
+            _ => timed_out(),
         }
     }
 
@@ -248,21 +262,30 @@ where
 
     fn learn_silence(&self, silence: Duration, harmless: Duration) {
         if self.upload.is_some() && silence >= harmless {
-            (self.policy.upload_silence).observe(silence.min(harmless * MOST_LESSON));
+            let draining = harmless.saturating_sub(self.policy.harmless_silence(Op::Put));
+            (self.policy.upload_silence).observe(silence.min(harmless * MOST_LESSON) - draining);
         }
     }
 
-    /// Whether its silences can be told from the time that it takes.
-    fn is_watched(&self) -> bool {
-        match self.upload {
-            Some(upload) => upload.backend.shows_progress(),
-            None => !matches!(self.op, Op::Put | Op::Chore),
+    /// The silence that counts as a failure.
+    fn limit(&self, backoff: &Backoff<'_>) -> Duration {
+        let limit = backoff.within_patience(self.policy.limit(self.op, backoff.failures));
+        match (self.op, self.upload) {
+            (_, Some(upload)) if self.is_watched => {
+                upload.silence_limit(self.policy, backoff, limit)
+            }
+            (_, Some(upload)) => limit + upload.longest_time(),
+            (Op::Get, _) => backoff.within_doubt(limit, Duration::ZERO),
+            (Op::List, _) => {
+                backoff.within_doubt(limit, self.policy.harmless_silence(Op::List) * SILENCES)
+            }
+            _ => limit,
         }
     }
 
     /// Whether two tries may both take effect, in any order.
     fn may_overlap(&self) -> bool {
-        self.is_watched() && self.upload.is_none_or(|it| it.may_overlap(self.policy))
+        self.is_watched && self.upload.is_none_or(|it| it.may_overlap(self.policy))
     }
 
     fn harmless_silence(&self, limit: Duration) -> Duration {
@@ -275,25 +298,22 @@ where
         }
     }
 
-    /// A hedge that is silent too has met another stall, if requests stall. Otherwise it needs more time.
-    fn wait_before_hedge(&self, harmless: Duration) -> Duration {
-        let doublings = match self.policy.hedging.has_won() {
-            true => self.hedges / 3,
-            false => self.hedges,
-        };
-        harmless * (1 << doublings.min(8))
-    }
-
-    /// Whether to add a hedge now. If so, it is counted.
-    fn may_hedge(&self) -> bool {
+    /// Whether to add a hedge to a request that has had no new try for `unhedged`. If so, it is counted.
+    fn may_hedge(&self, unhedged: Duration, harmless: Duration) -> bool {
         let hedging = &self.policy.hedging;
-        let is_worth_it = match self.op {
-            _ if self.hedges == 0 && !self.is_late => true,
+        let hedges = self.hedges.max(self.is_late.into());
+        // A hedge that is silent too has met another stall, if requests stall. Otherwise it needs more time.
+        let doublings = match self.op {
+            _ if hedges == 0 || hedging.has_won() => hedges / 3,
             // A read's time limit is short, and brings its own further tries.
-            Op::Get => hedging.has_won(),
-            _ => !hedging.suspects_queue(self.tries_before),
+            Op::Get => return false,
+            // A worker whose record is late is replaced.
+            Op::Put if !hedging.suspects_queue(self.tries_before) => hedges,
+            _ => 3 * hedges,
         };
-        self.may_overlap() && is_worth_it && hedging.try_take(self.op)
+        unhedged >= harmless * (1 << doublings.min(8))
+            && self.may_overlap()
+            && hedging.try_take(self.op)
     }
 
     /// Whether a request that has timed out most likely waits in a queue, where another try would only add load.
@@ -309,7 +329,7 @@ where
         if self.stall.is_none() && (is_jammed || self.upload.is_some()) {
             let stall = self.stall.insert(self.policy.hold_up());
             if self.upload.is_some() && backoff.failures == 0 {
-                stall.report(format!("{}: {}", url(), super::upload::STALLED));
+                stall.report(format!("{}: {STALLED}", url()));
             }
         }
         if let Some(stall) = self.stall.as_mut().filter(|_| is_jammed) {

@@ -1,12 +1,14 @@
 //! Writes, which are timed by their progress and not by their size.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use skysort_core::tuning::UPLOADS_AT_ONCE;
+use tokio::time::Instant;
 
 use super::race::{After, Race};
-use super::{Backoff, Doubt, Op, Policy, SILENCES, timed_out};
+use super::{Backoff, Doubt, Op, Policy, SILENCES};
 use crate::uploads::ABANDONED;
 use crate::{Backend, Condition, Fault, Payload, Progress, Result};
 
@@ -22,7 +24,6 @@ const SMALL_BYTES: u64 = 64 << 10;
 
 /// However short the patience, an upload's first try may be silent this long.
 const SHORTEST_LIMIT: Duration = Duration::from_secs(4);
-pub(super) const STALLED: &str = "an upload stalled";
 
 /// One object to write.
 pub(crate) struct Upload<'a> {
@@ -43,8 +44,12 @@ impl Policy {
     ) -> Result<String> {
         let attempt = |after, progress| upload.send(self, after, progress).boxed();
         let race = Race::new(self, Op::Put, Some(upload), attempt);
+        let started = Instant::now();
         let etag = (self.finish(race, Backoff::new(self).doubting(doubt), url)).await?;
-        self.meter.add_written(upload.payload.bytes());
+        let bytes = upload.payload.bytes();
+        self.meter.add_written(bytes);
+        let rate = bytes as f64 / started.elapsed().as_secs_f64().max(1e-3);
+        self.fastest_upload.fetch_max(rate as u64, Relaxed);
         Ok(etag)
     }
 }
@@ -99,23 +104,20 @@ impl Upload<'_> {
         }
     }
 
-    /// The silence after which a try counts as failed.
-    pub(super) fn limit(&self, policy: &Policy, backoff: &Backoff<'_>) -> Duration {
-        let limit = backoff.within_patience(policy.limit(Op::Put, backoff.failures));
-        if !self.backend.shows_progress() {
-            return limit + Duration::from_secs(self.payload.bytes() / SLOWEST_BYTES_PER_S);
-        }
+    /// The silence after which a try counts as failed, which is at most `limit`.
+    pub(super) fn silence_limit(
+        &self,
+        policy: &Policy,
+        backoff: &Backoff<'_>,
+        limit: Duration,
+    ) -> Duration {
         let least = self.harmless_silence(policy, Default::default()) * SILENCES;
         backoff.within_doubt(limit.min(policy.patience.max(SHORTEST_LIMIT)), least)
     }
 
-    /// What such a silence comes to.
-    pub(super) fn silent_fault(&self) -> Fault {
-        match self.backend.shows_progress() {
-            _ if self.is_abandoned() => Fault::Refused(ABANDONED.to_owned()),
-            true => Fault::Unanswered(STALLED.to_owned()),
-            false => timed_out(),
-        }
+    /// The time that its bytes are given, if their progress cannot be seen.
+    pub(super) fn longest_time(&self) -> Duration {
+        Duration::from_secs(self.payload.bytes() / SLOWEST_BYTES_PER_S)
     }
 
     /// How long an upload that is well may seem to stand still, if it has `sent` so many bytes in such a time. Its
@@ -124,7 +126,8 @@ impl Upload<'_> {
         let traffic = policy.meter.traffic();
         let moved_bytes = traffic.read_bytes.max(traffic.written_bytes) as f64;
         // The link is at least as fast as this, and is shared by a few uploads.
-        let shared = moved_bytes / policy.started.elapsed().as_secs_f64() / UPLOADS_AT_ONCE as f64;
+        let mean = moved_bytes / policy.started.elapsed().as_secs_f64();
+        let shared = mean.max(policy.fastest_upload.load(Relaxed) as f64) / UPLOADS_AT_ONCE as f64;
         let own = sent.0.saturating_sub(MOST_BUFFERED_BYTES) as f64 / sent.1.as_secs_f64();
         let bytes_per_s = shared.max(own).max(SLOWEST_BYTES_PER_S as f64);
         let draining = self.payload.bytes().min(BUFFERED_BYTES) as f64 / bytes_per_s;
