@@ -227,10 +227,6 @@ fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
 }
 
 impl Holdup<'_> {
-    pub(super) fn is_jammed(&self) -> bool {
-        self.is_jammed
-    }
-
     /// Says whether it counts among the [`jammed`](Traffic::jammed).
     pub(super) fn set_jammed(&mut self, is_jammed: bool) {
         let was_jammed = std::mem::replace(&mut self.is_jammed, is_jammed);

@@ -63,6 +63,8 @@ pub(super) struct Race<'a, 'r, T, A> {
     hedges: u32,
     /// How many tries of any request had ended by then.
     tries_before: u64,
+    /// How long the first try has been silent, whatever the later one has done.
+    first_silence: Duration,
     /// Held while the request is silent for longer than is harmless.
     stall: Option<Holdup<'r>>,
 }
@@ -86,6 +88,7 @@ where
             is_late: false,
             hedges: 0,
             tries_before: 0,
+            first_silence: Duration::ZERO,
             stall: None,
         }
     }
@@ -113,14 +116,15 @@ where
             let step = step.min(limit / TICKS).min(deadline - silence);
             let started = Instant::now();
             tokio::select! {
-                biased;
-                () = self.answered() => {
-                    let more = started.elapsed().min(step);
-                    return (self.settle(silence + more, harmless), (took + more).min(limit));
-                }
-                () = sleep(step) => took += step,
-            }
-            if self.has_moved(silence, harmless) {
+                           biased;
+                           () = self.answered() => {
+                               let more = started.elapsed().min(step);
+                               self.first_silence += more;
+            return (self.settle(harmless), (took + more).min(limit));
+                           }
+                           () = sleep(step) => took += step,
+                       }
+            if self.has_moved(step, harmless) {
                 (silence, unhedged) = Default::default();
                 self.stall = None;
             } else {
@@ -142,7 +146,7 @@ where
                 (arrived_bytes, deadline) = (bytes, silence + limit);
             }
             if self.is_watched && silence >= harmless {
-                self.note_stall(backoff, silence >= JAM.max(2 * harmless), url);
+                self.note_stall(backoff, is_long(silence, harmless), url);
                 if self.may_hedge(unhedged, harmless) {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
@@ -167,8 +171,17 @@ where
                     let took = it.started.elapsed();
                     *slot = None;
                     self.policy.learn(self.op, &answer, took);
-                    if !is_later || self.is_late || self.settles(&answer) {
+                    // Either try of a completion may be what has ended its upload, so the other is heard too.
+                    let is_ended = matches!(answer, Err(Fault::Missing | Fault::Condition));
+                    let awaits_other = match is_later {
+                        true => !self.settles(&answer),
+                        false => is_ended && self.op == Op::Post && self.later.is_some(),
+                    };
+                    if self.is_late || !awaits_other {
                         self.answer = Some((answer, is_later));
+                    } else if !is_later {
+                        self.first = self.later.take();
+                        context.waker().wake_by_ref();
                     }
                 }
             }
@@ -187,7 +200,7 @@ where
                 Some(upload) => upload.backend.shows_progress(),
                 None => !matches!(self.op, Op::Put | Op::Chore),
             };
-            (self.is_late, self.hedges) = (false, 0);
+            (self.is_late, self.hedges, self.first_silence) = (false, 0, Duration::ZERO);
             self.tries_before = self.policy.hedging.tries();
             self.first = Some(self.start(after));
         } else if !self.keeps_its_place(backoff) {
@@ -204,15 +217,15 @@ where
         }
     }
 
-    /// Takes the answer that has come after a `silence`, and learns from who gave it.
-    fn settle(&mut self, silence: Duration, harmless: Duration) -> Result<T, Fault> {
+    /// Takes the answer that has come, and learns from who gave it.
+    fn settle(&mut self, harmless: Duration) -> Result<T, Fault> {
         let (answer, is_later) = self.answer.take().expect("a try has been answered");
-        let was_jammed = self.stall.take().is_some_and(|it| it.is_jammed());
+        self.stall = None;
         if is_later && self.settles(&answer) {
             self.policy.hedging.note_win(self.op, self.hedges);
         } else if self.settles(&answer) {
-            self.learn_silence(silence, harmless);
-            if was_jammed && self.later.is_some() {
+            self.learn_silence(harmless);
+            if is_long(self.first_silence, harmless) && self.later.is_some() {
                 self.policy.hedging.note_queue();
             }
         }
@@ -233,8 +246,7 @@ where
         }
     }
 
-    /// Whether `answer` is about the object, and so would be the other try's too. The first try of a
-    /// completion may be what has ended its upload.
+    /// Whether `answer` is about the object, and so would be the other try's too.
     fn settles(&self, answer: &Result<T, Fault>) -> bool {
         match answer {
             Ok(_) => true,
@@ -243,9 +255,9 @@ where
         }
     }
 
-    /// Whether any try has sent or received bytes since the last call. If the first try of an upload has, its
-    /// `silence` was harmless, and a second body would only share its link.
-    fn has_moved(&mut self, silence: Duration, harmless: Duration) -> bool {
+    /// Whether any try has sent or received bytes in the last `step`. If the first try of an upload has, its
+    /// silence was harmless, and a second body would only share its link.
+    fn has_moved(&mut self, step: Duration, harmless: Duration) -> bool {
         let has_sent = |it: &mut Option<Try<'a, T>>| {
             it.as_mut().is_some_and(|Try { sent, .. }| {
                 let bytes = sent.0.bytes();
@@ -253,14 +265,16 @@ where
             })
         };
         if has_sent(&mut self.first) {
-            self.learn_silence(silence, harmless);
-            (self.later, self.hedges) = (None, 0);
+            self.learn_silence(harmless);
+            (self.later, self.hedges, self.first_silence) = (None, 0, Duration::ZERO);
             return true;
         }
+        self.first_silence += step;
         has_sent(&mut self.later) || self.upload.is_none() && self.awaited.has_moved()
     }
 
-    fn learn_silence(&self, silence: Duration, harmless: Duration) {
+    fn learn_silence(&self, harmless: Duration) {
+        let silence = self.first_silence;
         if self.upload.is_some() && silence >= harmless {
             let draining = harmless.saturating_sub(self.policy.harmless_silence(Op::Put));
             (self.policy.upload_silence).observe(silence.min(harmless * MOST_LESSON) - draining);
@@ -336,4 +350,9 @@ where
             stall.set_jammed(true);
         }
     }
+}
+
+/// Whether a `silence` is more than an answer that is a little late.
+fn is_long(silence: Duration, harmless: Duration) -> bool {
+    silence >= JAM.max(2 * harmless)
 }

@@ -566,3 +566,18 @@ async fn a_silent_copy_is_made_again() {
     let (result, took) = timed(store.policy().run(op, String::new, copy)).await;
     assert!(result.is_ok() && took < SECOND, "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_that_its_own_second_try_has_beaten_succeeds() {
+    let (_, store) = Scripted::new([], Fate::Served).client(0);
+    let tries = Mutex::new(vec![(SECOND, Ok(())), (SECOND, Err(Fault::Condition))]);
+    let complete = || {
+        let (wait, answer) = tries.lock().unwrap().pop().unwrap();
+        futures::FutureExt::boxed(async move {
+            sleep(wait).await;
+            answer
+        })
+    };
+    let completed = store.policy().run(super::Op::Post, String::new, complete);
+    completed.await.unwrap();
+}
