@@ -134,6 +134,12 @@ fn requests_that_stall_get_second_tries_however_many_they_are() {
 }
 
 #[test]
+fn a_bucket_that_dies_between_the_merges_costs_little_more_than_its_share() {
+    let ratio = slowest(week, "--dead-buckets 1 --dead-after 135s");
+    assert!(ratio < 1.25, "{ratio}");
+}
+
+#[test]
 fn the_promises_hold_while_part_of_the_store_is_slow() {
     let seeds = Family::Busy.standing_seeds().into_par_iter();
     let failures: Vec<_> = (seeds.filter_map(|seed| Family::Busy.replay(seed).err())).collect();
@@ -160,7 +166,7 @@ fn a_server_with_a_queue_gets_little_more_load_than_its_share() {
     // The server needs twice the calm job's time for one try of each of its requests.
     let job = |options: &str| small_job(50, &format!("--concurrency 24 {options}"));
     let ratio = slowest(job, "--busy-names 4% --busy-rate 250KB");
-    assert!(ratio < 5.0, "{ratio}");
+    assert!(ratio < 3.5, "{ratio}");
 }
 
 #[test]
