@@ -44,8 +44,8 @@ fn a_driver_that_takes_over_a_job_as_it_is_cancelled_starts_no_worker() {
 
 /// A job whose driver is killed as it starts the mergers, before its session lists them. Their first
 /// records are so late that the next driver has taken over. Gives the most workers that ran at once,
-/// and how many ran once those records had come.
-fn workers_beside_unknown_ones(link: f64) -> (u32, usize) {
+/// and how many ran once those records had come. Unless `all` of that driver's records are late, only one is.
+fn workers_beside_unknown_ones(link: f64, all: bool) -> (u32, usize) {
     const LATE: Duration = Duration::from_secs(10);
     let merger = |event| match event {
         Event::Started { worker, names } if names.iter().any(|it| it.starts_with(PART)) => {
@@ -67,7 +67,10 @@ fn workers_beside_unknown_ones(link: f64) -> (u32, usize) {
         let mut stalled = calm.clone();
         stalled.store.stall = 1.0;
         stalled.store.stall_time = LATE;
-        stalled.store.fault_keys = record.rsplit_once('-').unwrap().0.to_owned();
+        stalled.store.fault_keys = match all {
+            true => record.rsplit_once('-').unwrap().0.to_owned(),
+            false => record,
+        };
         job.world.set_faults(stalled);
         within(SECOND / 10, sort).await;
         let watch = async {
@@ -86,16 +89,16 @@ fn workers_beside_unknown_ones(link: f64) -> (u32, usize) {
 
 #[test]
 fn workers_whose_first_records_come_after_a_takeover_stop() {
-    for (_, running) in LINKS.map(workers_beside_unknown_ones) {
+    for (_, running) in LINKS.map(|link| workers_beside_unknown_ones(link, true)) {
         assert!(running <= WORKERS as usize, "{running} workers ran on");
     }
 }
 
-/// Nothing in the store shows them until then.
+/// Nothing in the store shows them until then. If all records were late, the takeover could be as late.
 #[test]
 #[should_panic(expected = "known issue")]
 fn workers_that_have_no_record_yet_count_against_the_next_drivers_limit() {
-    for (most, _) in LINKS.map(workers_beside_unknown_ones) {
+    for (most, _) in LINKS.map(|link| workers_beside_unknown_ones(link, false)) {
         assert!(most <= WORKERS, "known issue: {most} workers ran at once");
     }
 }
