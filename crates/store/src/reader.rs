@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::policy::{Backoff, Op, Policy, within};
+use super::policy::{Backoff, DOWNLOAD_SILENCE, Op, Policy, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::describe;
 use crate::http::Arrivals;
 
 /// A new stream that is silent too more likely means a slow link than a second stall, so the limit
-/// grows fast, unless requests are known to stall.
+/// grows fast.
 const LIMIT_GROWTH: u32 = 4;
 /// A stream may be silent this many times as long while others are receiving.
 const BUSY_LINK_FACTOR: u32 = 4;
@@ -129,10 +129,6 @@ impl Reader {
         let policy = self.store.stores.policy.clone();
         let mut limit = policy.harmless_pause();
         let mut backoff: Option<Backoff<'_>> = None;
-        let growth = match policy.hedging.has_won() {
-            true => LIMIT_GROWTH / 2,
-            false => LIMIT_GROWTH,
-        };
         loop {
             limit = limit.min(policy.time_limit());
             if let Some(backoff) = &backoff {
@@ -144,7 +140,7 @@ impl Reader {
                 Wait::Received(bytes) => return Ok(*bytes),
                 Wait::Broken(cause) => cause.clone(),
                 Wait::Replaced => {
-                    limit *= growth;
+                    limit = limit.max(DOWNLOAD_SILENCE) * LIMIT_GROWTH;
                     "a download stalled".to_owned()
                 }
             };

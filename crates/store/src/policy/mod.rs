@@ -46,7 +46,7 @@ const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs
 /// The shortest silence after which a download is reopened: TCP repairs a loss in 0.2 s. A merge
 /// meets its stalls one after another, so each tenth of a second here counts several times
 /// (`journal/silent-transfers.md`).
-const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
+pub(super) const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
 /// The same for an upload, a listing or a deletion, whose second try costs more.
 const ANSWER_SILENCE: Duration = Duration::from_millis(500);
 /// A read is given up when it has taken this many times as long as a hedge waits.
