@@ -140,7 +140,10 @@ impl Reader {
                 Wait::Received(bytes) => return Ok(*bytes),
                 Wait::Broken(cause) => cause.clone(),
                 Wait::Replaced => {
-                    limit = limit.max(DOWNLOAD_SILENCE) * LIMIT_GROWTH;
+                    limit = match limit < DOWNLOAD_SILENCE {
+                        true => DOWNLOAD_SILENCE,
+                        false => limit * LIMIT_GROWTH,
+                    };
                     "a download stalled".to_owned()
                 }
             };
