@@ -58,7 +58,6 @@ fn task(allowance: Allowance) -> Task {
             keeps_receipts: false,
         }),
         reads_per_s: None,
-        expects_queue: false,
         allowance: Some(allowance),
         work: Work::Generate {
             generator: Generator {
