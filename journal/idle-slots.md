@@ -80,7 +80,11 @@ None of this page's levers has been timed on real processes, and 100 TB was not 
 | **flags from 32 workers on, a trial of 0.15 s, and no excuse for a worker that is far behind** | 3.97, 5.10 | 0.0082 |
 | and half the wait for an overdue worker (`X_SLACK=0.2`) | 3.95, 4.74 | 0.0082 |
 
-The last was not kept: it gains only in the worst seed, and has silent copies copied sooner. 100 GB still takes about 12.2 s, of which faults are 1 s. Its plan uses 533 workers, since more would cost more.
+Flags below 64 workers were taken back afterwards. On 40 workers with 10% of requests stalling, four seeds took up to 271.5 s with them and 261.2 s without, and the fault test allows 265.
+That is within the seeds' spread, and the figures of 1 GB were not taken again. What that job really waits for is a join whose copy has stalled, which [the race of tries](one-race-for-every-request.md) mends.
+A geometric mean of the latency, taken alone from that race, was tried first and not committed. It left the stalls at 1.31 times the calm job, and took a server with a queue to 9.2.
+
+The last row was not kept: it gains only in the worst seed, and has silent copies copied sooner. 100 GB still takes about 12.2 s, of which faults are 1 s. Its plan uses 533 workers, since more would cost more.
 So 3 s and 9 s need dearer plans, and not a better scheduler.
 
 ## Heavy faults

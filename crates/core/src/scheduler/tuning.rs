@@ -294,8 +294,8 @@ tuning! {
 
     // Flags
 
-    /// Among fewer workers than this, few passes have a slow one, and flags are not worth their requests.
-    least_flagging_workers: u32 = 32,
+    /// With fewer workers than this, reading all their records is as quick as a listing of flags.
+    least_flagging_workers: u32 = 64,
     /// The share of its span that a worker's trial lasts.
     trial_share: Share = 1.0 / 16.0,
     /// The least that it lasts, which is enough to make up for one late request.
