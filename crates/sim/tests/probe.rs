@@ -1,7 +1,7 @@
 //! The driver measures a worker's share of a processor, where the choice of codec hangs on it.
 
 use skysort_core::formats::frame::Codec;
-use skysort_core::records::Keys;
+use skysort_core::records::{Keys, Layout};
 use skysort_local_cloud::from_arguments;
 use skysort_sim::{Figures, Scenario, simulate};
 
@@ -13,7 +13,9 @@ fn run(keys: Keys, whole_cores: bool, faults: &str) -> Figures {
     let scenario = Scenario {
         keys,
         whole_cores,
-        ..Scenario::new(2_000_000_000, from_arguments(options).unwrap())
+        // Shorter records can be packed, which pays on any processor.
+        layout: Layout::new(300, 0, 10).unwrap(),
+        ..Scenario::new(2_100_000_000, from_arguments(options).unwrap())
     };
     simulate(&scenario).unwrap()
 }
