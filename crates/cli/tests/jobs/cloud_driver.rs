@@ -167,6 +167,7 @@ fn ctrl_c_stops_every_driver_of_the_job_and_leaves_it_to_resume() {
     drop(start(&world, &sort));
     let again = world.start(&sort);
     await_join(&world);
+    until(|| again.has_said("another driver"));
     again.signal(Signal::INT);
     again
         .wait()

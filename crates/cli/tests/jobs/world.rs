@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Seek};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -644,6 +645,14 @@ impl Running {
     pub fn wake(self) -> Ran {
         self.signal(Signal::CONT);
         self.wait()
+    }
+
+    /// Whether its standard error has these `words` so far.
+    pub fn has_said(&self, words: &str) -> bool {
+        let mut bytes = vec![0; self.err.metadata().unwrap().len() as usize];
+        // The command shares the file's position, which a plain read would move.
+        self.err.read_exact_at(&mut bytes, 0).unwrap();
+        String::from_utf8_lossy(&bytes).contains(words)
     }
 
     pub fn has_ended(&mut self) -> bool {
