@@ -28,13 +28,15 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Appending to a year of files](appending-to-a-year.md)
 - [Partitions: a cell with many files](partitions.md)
 - [One schema](one-schema.md)
+- [Spellings across weeks](spellings-across-weeks.md)
+- [One type for a folder](one-type-for-a-folder.md)
 - [One `Dataset`](one-dataset.md)
 - [One relay for each OUTPUT](one-relay-for-each-output.md)
 - [Pieces of a file](pieces-of-a-file.md)
 - [The size of a worker](the-size-of-a-worker.md)
 - [`cat` and look-ups](cat-and-look-ups.md)
 - [Reading old data, and re-enacting no old job](old-releases.md)
-- [Taking an earlier result as ready runs](sorted-input.md)
+- [Merging a sorted input in one pass](sorted-input.md)
 - [The simulator](simulator.md)
 
 ## The plan and the exchange
@@ -64,6 +66,9 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 - [Telling a mass loss from a straggler](mass-loss.md)
 - [Workers that hang at their memory limit](workers-that-hang.md)
+- [One race for every request](one-race-for-every-request.md)
+- [A bucket that dies between the merges](a-bucket-that-dies.md)
+- [Checking the faster exchange](checking-the-faster-exchange.md)
 - [Limits that still broke](limits-that-still-broke.md)
 - [Costs that the bill left out](costs-that-were-left-out.md)
 - [Which of the scheduler's rules earn their place](scheduler-rules.md)

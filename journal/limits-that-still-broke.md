@@ -45,6 +45,8 @@ Up to the moment of the bill the two histories are the same. Only a figure that 
 
 So the judge was wrong for such histories. It now judges the sort's figure as that of the twin whose workers vanished, and in every history also asks a later `status` for the whole truth.
 [A second author checked that](checking-the-faster-exchange.md) with planted errors, and tightened it twice. One seed in 600 still misses, at 94.9%.
+Any change moves the draws. At 6d901371 the standing seed 921002148 missed at 94.2%, and it passes now only because its draws moved again. A variant of it with 95.6% lacked about five freezes even in the later `status`.
+The likely cause is that `with_unseen_freezes` takes its mean from the replies that came, and the frozen are the ones whose replies do not. That is not mended.
 
 ## The patience
 

@@ -83,6 +83,63 @@ To repeat it, with [the steps for a fleet](../docs/scale.md#across-machines):
 
 The question, written before the run: **are the tails gone, now that backups are bounded, and do streamed files hold up on a store that is uneven?** Neither the simulator nor one machine has a store that is slower than the rest.
 
+**No. It took 510 s and $1.34,** where the simulator gives 157 s and $0.48. That is one run of 6d901371 on 250 other machines, with the same options (measured). It committed, and so passed its own proof, but `verify --input` was not run, to spare the budget.
+
+**The two runs cannot be compared.** These machines were far more uneven: the median lost 10% of its processors to its host, 64 lost over 15%, and the worst 44%. The first run had 2%, 8 and 35%.
+So this shows neither a gain nor a loss. Running both builds on one cluster would have, and I did not. The logs of one machine were not fetched, and are missing below.
+
+|  | sort | middle merge | last merge |
+| --- | --- | --- | --- |
+| first start, s | 0.9 | 100.5 | 209.2 |
+| half, 90%, all had finished, s | 111.9, 137.0, 189.2 | 197.5, 201.1, 210.8 | 363.1, 459.9, 465.6 |
+| the long tail, s | 52.2 | 9.8 | 5.8 |
+| GB in the busier direction; the other | 1053; 293 | 303; 277 | 1021; 551 |
+| sending: the link's busier direction is full | 51.7% | 24.0% | 25.0% |
+| waiting for a first read, or for a first cell to upload | 0.1% | 0.4% | 1.4% |
+| waiting in mid-span for the processor | 0.7% | 0.0% | 0.0% |
+| waiting in mid-span for a store that refused or failed | 0.2% | 0.3% | 6.4% |
+| waiting in mid-span for other reasons | 31.0% | 8.7% | 8.9% |
+| waiting for a last upload, checks and records | 2.7% | 4.9% | 19.7% |
+| made slow by a fault | 0.3% | 0.4% | 0.4% |
+| cuts, digests, joins and inspections | 0.1% | 0.3% | 17.4% |
+| no worker in the slot | 13.2% | 60.9% | 20.7% |
+| computing meanwhile, of a worker's share of a processor | 47% | 25% | 23% |
+| why the last were last | 14 took over another's work; 5 had more work; 1 struck by `--slow` | 14 took over another's work; 2 had more work; 2 struck by `--slow`; 1 ran slower | 19 took over another's work |
+
+The manifest came 44 s after the last merger had ended.
+
+| request | count | median, s | 99%, s |
+| --- | --- | --- | --- |
+| get of records | 65,976 | 5.207 | 77.478 |
+| get | 26,762 | 0.055 | 0.387 |
+| put | 20,030 | 0.078 | 0.317 |
+| copy-part | 19,494 | 6.050 | 70.105 |
+| put of records | 9,531 | 1.649 | 11.023 |
+| head | 9,167 | 0.047 | 0.235 |
+| put-part of records | 3,226 | 5.755 | 49.402 |
+| complete-multipart | 2,114 | 4.482 | 22.198 |
+| create-multipart | 1,812 | 0.082 | 0.350 |
+
+### Why the last were last
+
+| where | what the logs show |
+| --- | --- |
+| the sort | The last reads were of input files on the slowest stores, as before. Sorters still waited 31% of the time in mid-span, with half of their processors idle. A split is one stretch of one file, so its whole link hangs on one store. |
+| the last merge | A file of 840 MB is completed on one store and then copied for its check. 3,943 of 19,494 copies were given up as late, and **315 GB of the result were read back**, against 70 GB with small files. Three quarters of the slots' time went to other things than sending. |
+| backups | Over 1,100 of 2,118 invocations were backups, so a slow store still draws them. |
+| sizes | 66 workers reported that their processor held them back, so later passes took 768 to 1,280 MiB and used a quarter of their processors. The machines' hosts were the likely cause. |
+
+### What stands in the way
+
+Twice the limit is 290 s, and neither run reached it. The store here is machines that differ severalfold, and each object lies on one. S3 spreads an object over many, so these runs are harsher than it is likely to be (not measured).
+But the product makes a slow store worse, in three ways, and they come next:
+
+1. A late check turns into a read of the whole file, from the same slow store. It should wait for its copy, or check each send as it goes.
+2. A sorter reads one file at a time. Reading several splits' files at once would let quick stores fill the link.
+3. Backups should stop when most of them lose.
+
+The simulator and the stand-in on one machine need stores of uneven speed first, so that these can be tried without a cluster.
+
 ## The rehearsals, and a change of the stand-in
 
 Eight workers on eight machines, with no tail to speak of, one run each (measured). The first two passes kept their links 74 to 94% full.
@@ -95,4 +152,4 @@ Eight workers on eight machines, with no tail to speak of, one run each (measure
 The stand-in kept an upload's pieces on any store, and at the completion sent them through the endpoint to the object's. With the copy that checks it, each byte of a result crossed the network four times.
 Pieces now lie with their object, so it crosses twice. That is no gain of the product. A completion still copies the bytes on one disk. Hard links would end that (reasoned, not built).
 
-The runs took 347 core-hours. I had planned 230: the start, the three dead machines and the two tails took the rest.
+The first run and the rehearsals took 347 core-hours, and the second 259. I had planned 230 for each: the start, three dead machines and the tails took the rest. That leaves 394, and not the half that was meant.
