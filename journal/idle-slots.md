@@ -81,7 +81,8 @@ None of this page's levers has been timed on real processes, and 100 TB was not 
 | and half the wait for an overdue worker (`X_SLACK=0.2`) | 3.95, 4.74 | 0.0082 |
 
 Flags below 64 workers were taken back afterwards. On 40 workers with 10% of requests stalling, four seeds took up to 271.5 s with them and 261.2 s without, and the fault test allows 265.
-That is within the seeds' spread, and the figures of 1 GB were not taken again. What that job really waits for is a join whose copy has stalled, which [the race of tries](one-race-for-every-request.md) mends.
+That was within the seeds' spread: on the next build the same test failed at 268.1 s without them. The figures of 1 GB were not taken again.
+What that job really waited for was a join whose check had stalled. A worker's first copy had no speed to be held to, and so no second try, and a joiner makes no other. It is now held to 40 MB/s, and a second try can have a third. With that the test passes.
 A geometric mean of the latency, taken alone from that race, was tried first and not committed. It left the stalls at 1.31 times the calm job, and took a server with a queue to 9.2.
 
 The last row was not kept: it gains only in the worst seed, and has silent copies copied sooner. 100 GB still takes about 12.2 s, of which faults are 1 s. Its plan uses 533 workers, since more would cost more.
