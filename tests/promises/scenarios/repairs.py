@@ -69,7 +69,8 @@ def _write_late_editions(trial: Trial, megabytes: int, file_size: str) -> None:
     job.record.damaged = True
     trial.cloud.set_faults("--corrupt-object 50% --damage-keys part-")
     frozen = freeze_workers(trial, job, "part-")
-    job.succeeds(job.run("resume"))
+    # With slots of its own it ends within the minute after which the kernel kills a frozen worker.
+    job.succeeds(job.run("resume", "--workers 8"))
     woken = time.time()
     signal_workers(frozen, signal.SIGCONT)
     job.settle()
