@@ -77,3 +77,14 @@ These were judged by reading.
 | a large upload in a slow store | succeeds at every lag | Stricter. |
 | workers with no record yet | one record is late, and not all | It pins a known issue, and its passing sibling is unchanged. |
 | turns while the first bucket is dead | the worst of three arrivals on both sides, after it had failed with one | Fair, as one arrival varies by 7 s, but up to that much looser. |
+
+## Changed at the end
+
+A second model read these four, and ran nothing.
+
+| test | why it changed | verdict |
+| --- | --- | --- |
+| the simulator's probe tests | Packing now pays on any processor, so their job needed no probe. Their records now have 300 bytes. | as strict |
+| Ctrl-C of a command that has joined | The signal could come before the message that it demanded. | as strict |
+| late editions | Its frozen workers were killed by their timers before they woke, six seeds in a row. The resume now has slots of its own, and so ends sooner. | as strict. The zombies' scenario had the same gap, and has the same change. The large variant still does not demand a late write. |
+| a look-up reads one piece | It counted a hedged read twice. | It let any number of repeats pass, so they are now bounded. |

@@ -92,9 +92,9 @@ def test_records_are_joined_and_a_look_up_reads_one_piece(skysort, request, stor
     done, requests = job.watch(run_binary, "cat", job.output, f"--key=0x{record[:10].hex()}")
     assert record in done.stdout
     ranges = [it.headers["Range"] for it in requests if it.command == "GET" and "/part-" in it.path]
-    # A slow read is sent twice.
+    # A slow read is sent again.
     sizes = [int(last) + 1 - int(first) for first, last in re.findall(r"(\d+)-(\d+)", str(set(ranges)))]
-    assert sum(sizes) == files[1]["pieces"][-1]["bytes"]
+    assert sum(sizes) == files[1]["pieces"][-1]["bytes"] and len(ranges) <= 3 * len(sizes)
 
 
 @pytest.fixture(scope="module")

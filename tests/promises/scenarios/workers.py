@@ -79,7 +79,8 @@ def zombies_wake_after_the_end(trial: Trial) -> None:
         job.succeeds(cancel_in_time(trial, job))
         job.succeeds(job.run("clean"))
     else:
-        job.succeeds(job.run("sort", "--restart" if ending == "restart" else ""))
+        # With slots of its own it ends within the minute after which the kernel kills a frozen worker.
+        job.succeeds(job.run("sort", "--workers 16" + " --restart" * (ending == "restart")))
     already = len(trial.cloud.requests())
     signal_workers(frozen, signal.SIGCONT)
     job.settle()
