@@ -14,6 +14,7 @@
 //! | 10 | 0.9 | other rules for storing parts and for typing columns |
 //! | 11 | 0.9.1 | other rules for cancelling and for typing folders |
 //! | 12 | 0.10 | the manifest's format 9, and that no job of an earlier protocol is resumed or mended |
+//! | 13 | 0.11 | |
 //!
 //! A field that an earlier protocol lacks has a default where it is declared. Such a job is read and cleaned up
 //! after, but never resumed, mended or compared with its input.
