@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the simulator, and prints the tables of docs/simulation.md.
+"""Runs the simulator, and prints the tables of docs/internals/simulation.md.
 
 With no names it runs every table. --write puts whole tables, and the plot, into that page. Names choose tables or rows:
 
@@ -21,7 +21,7 @@ from simulation.plot import Plot
 from simulation.runs import Simulator
 from simulation.tables import TABLES
 
-DOCS = Path(__file__).parent.parent / "docs"
+DOCS = Path(__file__).parent.parent / "docs" / "internals"
 SEEDS = 10
 LOTTERY_JOBS = 500
 

@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline`, `91dd623`, is the first commit that does the whole job. Later versions are measured against it in
-`docs/performance.md`. `sort-merge-merge.md` says why this design was chosen.
+`docs/internals/performance.md`. `sort-merge-merge.md` says why this design was chosen.
 
 ## Its times
 
@@ -20,7 +20,7 @@ no benchmark script, so a later one ran it: `benches/measured.py --binary BASELI
 | the links' floor | 59.6 | | | 89.4 | | |
 
 \* These three ran together with a fourth benchmark, while other tenants took much of the host's
-processor time. They probably overstate the baseline's time: `docs/performance.md` has quieter runs of the first.
+processor time. They probably overstate the baseline's time: `docs/internals/performance.md` has quieter runs of the first.
 
 ## The bottleneck
 

@@ -17,7 +17,7 @@ All real runs are measured, on 32 cores under a load of 80 to 230. Only `tests/p
 
 The docs admitted the first and the third as limits. Both were losses against 33f789ab.
 
-A resume among hung workers stopped after 117 to 130 s with `--patience 70s`. That was taken for a bug, but [the wait for an earlier driver's workers does not count](../docs/scheduling.md#patience).
+A resume among hung workers stopped after 117 to 130 s with `--patience 70s`. That was taken for a bug, but [the wait for an earlier driver's workers does not count](../docs/internals/scheduling.md#patience).
 
 ## What held
 

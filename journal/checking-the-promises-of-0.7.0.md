@@ -1,6 +1,6 @@
 # Checking the promises of 0.7.0
 
-An auditor (a model) that wrote none of the product listed what the brief and the docs promise, and judged real jobs against that with [the checker](../docs/checker.md).
+An auditor (a model) that wrote none of the product listed what the brief and the docs promise, and judged real jobs against that with [the checker](../docs/internals/checker.md).
 All figures are measured, on the stand-in and one machine of 32 cores that had other work. It ran no Rust test and no simulated history.
 
 ## The promises and their rules

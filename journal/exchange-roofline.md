@@ -1,8 +1,8 @@
 # The exchange's roofline
 
 One pass over W links of B bytes a second takes T = size ÷ (W × B). All input is read before any output is written, so no design beats 2T. Three
-passes take T × (2 + 1 ÷ r), where r is the intermediates' ratio. This page says where the rest goes. [The simulator's page](../docs/simulation.md) and
-[the page on scale](../docs/scale.md) have the current figures.
+passes take T × (2 + 1 ÷ r), where r is the intermediates' ratio. This page says where the rest goes. [The simulator's page](../docs/internals/simulation.md) and
+[the page on scale](../docs/internals/scale.md) have the current figures.
 
 ## 10 TB on 2,000 links of 75 MiB/s
 

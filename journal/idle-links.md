@@ -25,7 +25,7 @@ The forecast now counts a span's overhead once for each batch or group that a wo
 | 20 GB on 10, with faults | 86.4, 81.5 | 65.4, 62.1 |
 | 50 GB on 7, with faults | 297.8, 281.5 | 220.1, 213.2 |
 
-Each is also 5 to 12% cheaper. Jobs on 32 and 100 workers kept their plans. [Real workers](../docs/performance.md#four-workers-as-lambda-gives-them) agree within 2%.
+Each is also 5 to 12% cheaper. Jobs on 32 and 100 workers kept their plans. [Real workers](../docs/internals/performance.md#four-workers-as-lambda-gives-them) agree within 2%.
 This is where one of their runs on random records spent its 5.3 s beyond the links' floor:
 
 | seconds | spent on |

@@ -13,7 +13,7 @@ Measured runs are of 32 otherwise idle Zen 3 cores, whose host has other tenants
 | local files and small jobs | both of the last two |
 | the main job beside 73652c9e, 2,000 workers and `doctor` | 9e3f1313 |
 | a clean sort | 1c320086 |
-| [the simulator's page](../docs/simulation.md) | a19c40cc |
+| [the simulator's page](../docs/internals/simulation.md) | a19c40cc |
 
 ## Aims for the main job
 
@@ -40,7 +40,7 @@ Simulated rows are the worst of 10 seeds. [The last seconds](the-last-seconds.md
 
 ## Aims for tables
 
-All are measured, and [the docs](../docs/table-performance.md) have the runs.
+All are measured, and [the docs](../docs/internals/table-performance.md) have the runs.
 
 | case | aim | reached | what limits it |
 | --- | --- | --- | --- |
@@ -74,7 +74,7 @@ A row with no link is of fdde1d7a, with seed 0. The others were not taken again,
 | case | aim | reached |
 | --- | --- | --- |
 | 100 TB of random records on 10,000 workers (simulated) | 500 s, $80 | met: 448 s, $73.92 |
-| [10 TB in 5 million files](../docs/simulation.md#many-files) (simulated, at a19c40cc) | 1,100 s, $10 | met: 1,027 s, $7.17 |
+| [10 TB in 5 million files](../docs/internals/simulation.md#many-files) (simulated, at a19c40cc) | 1,100 s, $10 | met: 1,027 s, $7.17 |
 | the laptop gone after 5 s (simulated) | as calm | met: 219.3 s, against 218.6 |
 | a laptop on 2 Mbit/s; the same as the driver (simulated) | within 5%; 900 s | met: 218.6 s; 381 s |
 | [the driver killed](a-driver-in-a-function.md#figures) (simulated) | 20 s more | missed: 12 to 22 s, at four moments |

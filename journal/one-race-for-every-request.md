@@ -50,7 +50,7 @@ The least cost is 1.11 times the calm job, since a tenth of the uploads must be 
 | the second | 278, 281 | |
 | the second without shorter waits (`X_GET`, `X_BODY` and `X_ANSWER` at 100) | 284, 283 | |
 
-With all these rules, and with [streamed files](../docs/architecture.md#files-larger-than-a-cell), 10 TB takes 325, 325 and 309 s on seeds 1 to 3, against 220 s when calm. That was before workers were fitted to their processors.
+With all these rules, and with [streamed files](../docs/internals/architecture.md#files-larger-than-a-cell), 10 TB takes 325, 325 and 309 s on seeds 1 to 3, against 220 s when calm. That was before workers were fitted to their processors.
 **The worst is 1.48 times the calm job, so the target of 1.3 is missed.** In the first build's log each pass ended with workers that had met several stalls, each of which costs a cell's upload, and a stalled cut cost 10 s.
 A driver's unconditional writes and a command's first record are still not hedged, since a late one could do harm. Each that stalls on the job's path costs the whole stall.
 

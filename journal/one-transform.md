@@ -64,7 +64,7 @@ Processor seconds for a sort with no option, of 400 MB of clicks on two workers:
 
 Runs of one build differ by 20% and more, so this shows no slowing, and cannot rule out 5%.
 
-Processor seconds of skysort / DuckDB in `benches/transform.py`, at first. By the clock, `--where` and `--select` took 1.6 to 3.8 times as long. [The docs](../docs/table-performance.md) have today's.
+Processor seconds of skysort / DuckDB in `benches/transform.py`, at first. By the clock, `--where` and `--select` took 1.6 to 3.8 times as long. [The docs](../docs/internals/table-performance.md) have today's.
 
 | option | 20 MB CSV | 20 MB JSON | 20 MB Parquet | 400 MB CSV | 400 MB JSON | 400 MB Parquet |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 All figures are simulated: 10 TB on a cold bucket, with 1% of invocations killed and 1% slow unless it says otherwise.
 They are means of 5 or 10 seeds with faults, and one seed without. This page is of the first scheduler, in which every
 worker had 2 GiB. Its stagger is still in use. [The planner](planner.md) has later attempts to better it, and the pacing that
-the sections on warm buckets and shared quotas describe has given way to [congestion control](../docs/scheduling.md).
+the sections on warm buckets and shared quotas describe has given way to [congestion control](../docs/internals/scheduling.md).
 
 ## The problem
 

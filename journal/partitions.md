@@ -84,6 +84,6 @@ So CSV gains about 7%, and Parquet's ranges overlap. The kernel keeps a quarter 
 
 ## Left undone
 
-- The goal was twice DuckDB's speed. On a busy machine, `benches/partitions.py` gave 0.9 to 1.2 times with few partitions, and 1.5 to 1.8 times with 10,000. A profile of 400 MB of Parquet is flat, with 7 partitions, with 10,000 and under `--where`: no function has over 10%, and zstd's are among the largest. So no small change closes the gap. [The docs](../docs/table-performance.md) have today's figures.
+- The goal was twice DuckDB's speed. On a busy machine, `benches/partitions.py` gave 0.9 to 1.2 times with few partitions, and 1.5 to 1.8 times with 10,000. A profile of 400 MB of Parquet is flat, with 7 partitions, with 10,000 and under `--where`: no function has over 10%, and zstd's are among the largest. So no small change closes the gap. [The docs](../docs/internals/table-performance.md) have today's figures.
 - Files in folders are read back by their worker, and not [checked by the store](the-store-checks-its-parts.md). So the result crosses the link once more. A cell with one large file could use the copy.
 - Neither the forecast's time nor the simulator knows of partitions. No figure for 10 TB exists.

@@ -2,7 +2,7 @@
 
 All figures are simulated, with 1% of invocations killed and 1% slow. A plan was forced by a patch that was not committed,
 which read the planner's choices from the environment. Seeds alone move a 10 TB job by up to 3 s, so a smaller difference
-between two rows means little. [The simulator's page](../docs/simulation.md) has the current figures.
+between two rows means little. [The simulator's page](../docs/internals/simulation.md) has the current figures.
 
 ## The problem
 

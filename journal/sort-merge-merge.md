@@ -26,7 +26,7 @@ memory needs a second mechanism. Samples of sorted runs bound every range.
 ## Why this one
 
 It is the only design whose requests fit under the time that the links need anyway. The price is a third pass, 64 s. The
-planner drops that pass when one exchange is cheap enough, and adds more when it is not; `docs/simulation.md` plots the
+planner drops that pass when one exchange is cheap enough, and adds more when it is not; `docs/internals/simulation.md` plots the
 crossing. `baseline.md` has the first measured times.
 
 ## What we got wrong

@@ -4,7 +4,7 @@ With three stores, one destroyed and a second restarted, the group's keys and al
 place of the first. Everything here is reasoned.
 
 **It breaks no promise.** The stand-in promises to go on when one store fails, and never to answer wrongly. This is two of three, and
-`docs/local-cloud.md` gives both the result and the way on.
+`docs/internals/local-cloud.md` gives both the result and the way on.
 
 **No rule can safely go on.** Take stores A, B and C, and these two histories:
 

@@ -2,7 +2,7 @@
 
 **Problem.** The codecs and the shuffle each had tests of their own. Nothing yet showed that the whole command gives what another
 program would expect, or how it compares with the engines that an analyst already has. The current figures are in
-`docs/table-performance.md`.
+`docs/internals/table-performance.md`.
 
 ## What each kind of test found
 

@@ -4,9 +4,9 @@ Figures are measured on 32 idle cores with verified results, unless they say oth
 
 | job | floor | aim | reached |
 | --- | --- | --- | --- |
-| [2,000 workers over TLS](../docs/scale.md#2000-workers-on-one-machine) | 57 s | 115 s | missed: 145 to 161 s |
-| [4 GB on 32 workers](../docs/performance.md#the-main-job-scaled-down) | 36 s | 40 s, 1.6 cents | missed: 43.3 to 44.2 s, 2.4 cents |
-| [10 GB on four workers](../docs/performance.md#four-workers-as-lambda-gives-them): clicks; random | 73; 95 s | 78; 105 s, and 210; 230 GB-seconds | met, in two runs of each |
+| [2,000 workers over TLS](../docs/internals/scale.md#2000-workers-on-one-machine) | 57 s | 115 s | missed: 145 to 161 s |
+| [4 GB on 32 workers](../docs/internals/performance.md#the-main-job-scaled-down) | 36 s | 40 s, 1.6 cents | missed: 43.3 to 44.2 s, 2.4 cents |
+| [10 GB on four workers](../docs/internals/performance.md#four-workers-as-lambda-gives-them): clicks; random | 73; 95 s | 78; 105 s, and 210; 230 GB-seconds | met, in two runs of each |
 
 ## 2,000 workers
 

@@ -76,7 +76,7 @@ A wrong guess at the first was that the simulator kept a link booked for a dropp
 ## What it costs
 
 A part takes two more writes and two reads, and a job three more listings. The planner answers with larger parts, and so with larger mergers.
-These are simulated, with `--kill 1% --slow 1%`. "Before" is from [the simulator's page](../docs/simulation.md), which mostly has the worst of 10 seeds.
+These are simulated, with `--kill 1% --slow 1%`. "Before" is from [the simulator's page](../docs/internals/simulation.md), which mostly has the worst of 10 seeds.
 
 | job | before | after | seeds after |
 | --- | --- | --- | --- |

@@ -1,1 +1,1 @@
-"""The tables and the plot of docs/simulation.md."""
+"""The tables and the plot of docs/internals/simulation.md."""
