@@ -72,7 +72,7 @@ No injected fault was among them. The median machine lost 2% of its processors t
 - In mid-span, workers waited 9 to 17% of the time for a store that was slow and refused nothing. Their processors were half idle.
 - A late answer sent 28 GB of uploads a second time, and late copies had about 70 GB of parts read back.
 
-To repeat it, with [the steps for a fleet](../docs/scale.md#across-machines):
+To repeat it, with [the steps for a fleet](../docs/internals/scale.md#across-machines):
 
 - `serve`: `--tls --copies 1 --concurrency 494 --kill 1% --slow 1% --limit-cpu`
 - `gen`: `--size 1TB --file-size 1GB --keys clickstream --workers 247`

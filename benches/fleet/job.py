@@ -23,15 +23,24 @@ class Laptop:
         self.env: dict[str, str] = json.loads((logs / "env.json").read_text())["env"]
 
     def generate(self, options: Sequence[str]) -> None:
-        self._create_bucket()
+        # A fleet answers 503 until all its stores are up.
+        self._request("", "--request", "PUT", "--show-error", "--retry", "120", "--retry-delay", "1").check_returncode()
         self.run("gen", INPUT, *options)
 
     def sort(self, name: str, options: Sequence[str]) -> Json:
-        """Gives the job's own report, with when it ran and the driver's peak memory."""
-        start = time.time()
-        report, peak_bytes = self.run("sort", INPUT, f"s3://{BUCKET}/{name}/", "--json", *options)
-        job = json.loads(report.splitlines()[-1])
-        return {**job, "start": start, "end": time.time(), "driver_peak_bytes": peak_bytes}
+        """Gives the job's own report, with when it ran and the driver's peak memory.
+
+        After `--detach` no command runs until the manifest is there, so that the job gets no help.
+        """
+        start, output = time.time(), f"s3://{BUCKET}/{name}/"
+        report, peak_bytes = self.run("sort", INPUT, output, "--json", *options)
+        is_detached = "--detach" in options
+        while is_detached and self._request(f"{name}/_manifest.json", "--head", "--max-time", "10").returncode:
+            time.sleep(1)
+        end = time.time()
+        if is_detached:
+            report, _ = self.run("wait", output, "--json")
+        return {**json.loads(report.splitlines()[-1]), "start": start, "end": end, "driver_peak_bytes": peak_bytes}
 
     def report(self, name: str, page: Path) -> None:
         self.run("report", f"s3://{BUCKET}/{name}/", "--out", str(page))
@@ -50,30 +59,15 @@ class Laptop:
             raise SystemExit(f"failed: {' '.join(command)}")
         return output, usage.ru_maxrss * 1024
 
-    def _create_bucket(self) -> None:
-        """Retries, since a fleet answers 503 until all its stores are up."""
+    def _request(self, key: str, *options: str) -> subprocess.CompletedProcess[bytes]:
         env = self.env
-        command = [
-            "curl",
-            "--fail",
-            "--silent",
-            "--show-error",
-            "--noproxy",
-            "*",
-            "--retry",
-            "120",
-            "--retry-delay",
-            "1",
-        ]
-        command += [
-            "--aws-sigv4",
-            f"aws:amz:{env['AWS_REGION']}:s3",
-            "--header",
-            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-        ]
+        command = ["curl", "--fail", "--silent", "--noproxy", "*", *options]
+        command += ["--aws-sigv4", f"aws:amz:{env['AWS_REGION']}:s3"]
+        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
         command += ["--user", f"{env['AWS_ACCESS_KEY_ID']}:{env['AWS_SECRET_ACCESS_KEY']}"]
         command += ["--cacert", env["AWS_CA_BUNDLE"]] if "AWS_CA_BUNDLE" in env else []
-        subprocess.run([*command, "--request", "PUT", f"{env['AWS_ENDPOINT_URL']}/{BUCKET}"], check=True)
+        url = f"{env['AWS_ENDPOINT_URL']}/{BUCKET}/{key}"
+        return subprocess.run([*command, url], stdout=subprocess.DEVNULL, check=False)
 
 
 def _limit() -> None:

@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -83,6 +84,28 @@ class Fleet:
         time.sleep(DOWN_SECONDS)
         self.members[member].send_signal(signal.SIGCONT)
 
+    def starve(self, member: int) -> None:
+        """Lets it run for a twentieth of the time, until the manifest is written."""
+        process = self.members[member]
+
+        def is_committed() -> bool:
+            lines = (line for log in self.folder.glob("requests-*") for line in log.read_bytes().splitlines())
+            return any(b"/_manifest.json" in line and b'"op":"put"' in line for line in lines)
+
+        def ration() -> None:
+            while process.poll() is None and not is_committed():
+                for order, seconds in ((signal.SIGSTOP, 0.475), (signal.SIGCONT, 0.025)) * 10:
+                    process.send_signal(order)
+                    time.sleep(seconds)
+
+        threading.Thread(target=ration, daemon=True).start()
+
+    def lose_two_and_starve_one(self) -> None:
+        """The two are neighbours in the list, and so in different groups: no object has both copies on them."""
+        self.kill(8)
+        self.kill(9)
+        self.starve(10)
+
     def replace(self, member: int) -> None:
         self.kill(member)
         shutil.rmtree(self.folder / f"objects-{member}")
@@ -120,6 +143,10 @@ SCENARIOS = {
     ),
     "tls-destroy-the-driver-twice": Scenario(
         {MERGING: Fleet.kill_driver, FINISHING: Fleet.kill_driver}, f"{SCRATCH} --tls", ("both",) * 8
+    ),
+    # The faults of the terabyte across machines.
+    "tls-destroy-two-and-starve-one": Scenario(
+        {MERGING: Fleet.lose_two_and_starve_one}, f"{SCRATCH} --tls --stores-per-index 6", ("both",) * 12
     ),
     "one-copy-crash-store": Scenario({MERGING: lambda fleet: fleet.crash(STORE)}, ONE_COPY),
     "one-copy-crash-index": Scenario({MERGING: lambda fleet: fleet.crash(INDEX)}, ONE_COPY),

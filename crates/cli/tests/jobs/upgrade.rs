@@ -13,8 +13,8 @@ use skysort_core::formats::sealed::{seal, unseal};
 use crate::evidence::delete_all;
 use crate::world::{DATA, World, fixture};
 
-/// They had the protocols 1 to 6 and 8 to 11.
-const VERSIONS: [&str; 10] = [
+/// They had the protocols 1 to 6 and 8 to 12.
+const VERSIONS: [&str; 11] = [
     "0.1.0",
     "0.2.0",
     "0.3.0",
@@ -25,6 +25,7 @@ const VERSIONS: [&str; 10] = [
     "0.8.0",
     "0.9.0",
     "0.9.1",
+    "0.10.0",
 ];
 
 /// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
@@ -378,6 +379,9 @@ fn a_table_opens_and_merges() {
         ("0.9.1/csv", csv),
         ("0.9.1/parquet", json),
         ("0.9.1/folders", folders),
+        ("0.10.0/csv", csv),
+        ("0.10.0/parquet", json),
+        ("0.10.0/folders", folders),
     ] {
         let world = World::cloud("");
         let cat = |name| String::from_utf8(world.run(&format!("cat @{name}/")).ok().out).unwrap();
@@ -405,6 +409,8 @@ fn results_with_bad_rows_and_partitions_open_and_merge() {
         "0.9.0/partitioned",
         "0.9.1/transformed",
         "0.9.1/partitioned",
+        "0.10.0/transformed",
+        "0.10.0/partitioned",
     ] {
         let world = World::cloud("");
         world.put_fixture(result, "out");
