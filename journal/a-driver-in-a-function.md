@@ -3,7 +3,7 @@
 ## The problem
 
 Every invocation and reply crossed the laptop's link: 206 MB for 10 TB of clicks (simulated). A job stopped soon after the lid closed.
-[The manual](../docs/cloud-driver.md#how-it-works) has the design that was chosen.
+[The manual](../docs/internals/cloud-driver.md#how-it-works) has the design that was chosen.
 
 ## Options
 

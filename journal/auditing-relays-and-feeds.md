@@ -7,7 +7,7 @@ on builds from b9ad52be to 74d07432, under a load of 150 to 200 on 32 cores. All
 
 | promise | judged by |
 | --- | --- |
-| The first four [promises](../docs/promises.md), stability, an end to every command, and the bill | the checker's [rules](../docs/internals/checker.md#the-rules) |
+| The first four [promises](../docs/concepts/promises.md), stability, an end to every command, and the bill | the checker's [rules](../docs/internals/checker.md#the-rules) |
 | A job outlives its laptop and its cloud drivers, which end with it, are billed, and keep to `--max-cost` | `cloud-driver*` and `watcher*`; new: `cloud-drivers-bill-their-workers` |
 | The clean-up aborts the uploads of killed workers, in every scratch bucket | new: `no-upload-stays-open` and `copies-outlast-their-workers` |
 | A divided tally gives the true manifest | `many-parts-*` |

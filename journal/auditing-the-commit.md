@@ -7,7 +7,7 @@ Their authors had also changed the tests that stood in their way. So the promise
 
 ## What was promised, and what checks it
 
-The seven [promises](../docs/promises.md) keep their [rules](../docs/internals/checker.md#the-rules). These claims were new:
+The seven [promises](../docs/concepts/promises.md) keep their [rules](../docs/internals/checker.md#the-rules). These claims were new:
 
 | claim | check |
 | --- | --- |

@@ -169,7 +169,7 @@ A fourth auditor (a model) that wrote none of them read every removed or rewritt
 | `tables/tests/text/oracles.rs`, `csv` | A refusal for compressed bytes needs a line that starts with a signature and is not UTF-8. | Stricter, and whatever the reader refuses so has such a line. The property test damages its text with no signature, so only the fuzzer is likely to get there. |
 | The harnesses of `jobs`, `local-cloud` and the checker | They pass `--no-sync`. | As strict: that is how one machine ran before, and fleets still sync. The default now syncs, and on one machine it is `tests/interop` that runs it. |
 | `interop/test_worker_memory.py`, hung uploads | No longer expected to fail. Its stand-in came to wait for the disk. | **A little weaker. Restored:** it sorts for 40 s, so a slower store means fewer tries at the race. It has `--no-sync` now, and passes (measured). It can pass without the fix, so the unit test is the guard. |
-| `parquet/known_issues.rs`, and `a_week_whose_key_is_all_null…` | Two expected failures that demanded a merge of different types are gone. Their successors demand a refusal, and follow its advice. | Fair, but **the merge still fails.** 0.5.0 already named the column and both files, and only the advice is new (measured). That refusal is what [the docs](../docs/parquet.md) promise, so the old tests asked for a feature. Both their kinds of input are among the new cases. |
+| `parquet/known_issues.rs`, and `a_week_whose_key_is_all_null…` | Two expected failures that demanded a merge of different types are gone. Their successors demand a refusal, and follow its advice. | Fair, but **the merge still fails.** 0.5.0 already named the column and both files, and only the advice is new (measured). That refusal is what [the docs](../docs/reference/types.md) promise, so the old tests asked for a feature. Both their kinds of input are among the new cases. |
 | `jobs/together.rs`, duplicates that would fill over 64 files | The expected failure demanded a whole value. Its successor demands a refusal, on the same input. | Fair: the wrong result is gone, and the advice leads to a right one. But a sound job now fails, and no expected failure shows that. `--keep-together` is documented so. |
 | `jobs/other_jobs.rs`, an empty result with only its job's record | A plain test, with more commands. | Stricter. A result of 0.5.0 is still refused so, with a way on, and a plain test now demands that. |
 | `jobs/other_jobs.rs`, a deletion that is held up | It became a plain test, and is expected to fail again, since [its fix was undone](bugs/late-take-back-stops-a-job.md). | As strict: it is the test of 0.5.0 again, and the bug that the fix brought has a new one. |

@@ -11,7 +11,7 @@ An auditor (a model) that wrote none of this checked each row against the code a
 | The proof and `verify` cannot see the order of equal keys. | A record does not say where it stood in the input, so a check of the merge would have to sort the input again. A later change to a file [is noticed](bugs/equal-keys-swapped-in-a-result.md), except in plain fixed-width results of versions before 0.5.0. Stability is kept by the merge, and the one fault that was known to break it [is mended](bugs/blocks-change-places.md). The tests compare with a stable sort, byte for byte. |
 | From one file to the next, `verify` compares 4 KiB of a key. | The command's page says so. The workers that write the files [compare whole keys](bugs/long-keys-between-files.md). |
 | `verify --input` chooses and reads files as the sort did. | No fix: it is the same program. So the faults of choosing were mended one by one, and tables are judged by other engines in `tests/interop/`. |
-| Whoever may invoke the function has its role's rights. | That is how Lambda works. A secret that a driver must show would be readable by the same people, from the function's settings. The role is confined to the deployed locations, and `docs/aws.md` warns of it. |
+| Whoever may invoke the function has its role's rights. | That is how Lambda works. A secret that a driver must show would be readable by the same people, from the function's settings. The role is confined to the deployed locations, and `docs/reference/aws.md` warns of it. |
 | The scratch buckets' names can be foreseen. | `deploy` asks S3 to confirm each bucket's owner, and the role's grant has the condition `s3:ResourceAccount`. [AWS describes that key](https://aws.amazon.com/blogs/storage/limit-access-to-amazon-s3-buckets-owned-by-specific-aws-accounts/) for this very use. No test can apply a policy without AWS. If a bucket is deleted by hand and a stranger takes its name, workers on Lambda are denied it. The command's own requests [name the owner too](bugs/scratch-owner-not-named.md). |
 | Phrases of the input stay in `_job/`. | They mostly lie beside a result that holds all of the input. A cancelled or failed job leaves them with no result, and under `--unique` they can come from dropped records. No page promises otherwise, and the manual says that they stay. |
 | Checksums do not resist someone who can write to OUTPUT. | No fix: that person can write a manifest too. The checksum is valsort's on purpose. |

@@ -98,7 +98,7 @@ A row with no link is of fdde1d7a, with seed 0. The others were not taken again,
 | CI in 20 minutes | [met](ci-in-minutes.md) on an idle machine |
 | the reference has at most 39,000 words | met: about 38,300 |
 
-The histories began at seed 9830000000, at ab9c22c7. None lost or changed a record. Every failure is of a kind that is a [known issue](../docs/known-issues.md), though only the first was traced.
+The histories began at seed 9830000000, at ab9c22c7. None lost or changed a record. Every failure is of a kind that is a [known issue](../docs/reference/known-issues.md), though only the first was traced.
 
 | family | failed | how |
 | --- | --- | --- |

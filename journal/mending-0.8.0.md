@@ -17,7 +17,7 @@ Two cannot judge their fixes; an independent checker mended copies of those, whi
 - Wrong answers: the README's on conversions, on folders' spellings and on Spark's calendar. Keys still have their own lists of guesses, beside [the binding](one-binding.md).
 - Twenty rules for reading input have not been compared with a peer.
 - Limits and the bill under frozen or doubled workers and drivers, and after `cancel`. Jobs that crawl under dying drivers, or load an overloaded store.
-- Most of [the lesser known issues](../docs/known-issues.md).
+- Most of [the lesser known issues](../docs/reference/known-issues.md).
 - Tests: the simulator's judge of bills and the test of a worker that runs out of memory are still loose. Forty scenarios are outside CI, and most tests of jobs use the laptop's driver.
 
 ## Leads that nobody has followed

@@ -106,7 +106,7 @@ The verdicts are the maintainers' own. Two independent checkers, [one](checking-
 | K99 | a frozen driver is unbilled | no fix possible | bounded by a range; the same page |
 | K100 | resume that stops before any write | open, by choice | [page](what-lambda-leaves-unknown.md) |
 | K101 | retrieval fee of the driver's sample | fixed | [page](bugs/sample-of-cold-input-is-not-billed.md) |
-| K102 | list prices, and costs left out | no bug | a stated scope, docs/aws.md |
+| K102 | list prices, and costs left out | no bug | a stated scope, docs/reference/aws.md |
 | K103 | more than --workers run | fixed in part; no fix possible for long freezes and a twin's start | [page](bugs/slots-forgotten-between-runs.md) |
 | K104 | damaged record hides a worker | fixed | [page](bugs/damaged-record-hides-a-worker.md) |
 | K105 | probes run beside --workers | fixed for local workers; not reached on Lambda | as K64 |

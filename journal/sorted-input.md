@@ -2,7 +2,7 @@
 
 A weekly job sorted last week's result again, with the new rows: 168 s and $5.53 for 9 TB and 1 TB of clicks (simulated).
 Now an INPUT that is a result in the job's own order is a *ready run*. It skips the first passes, and is one more source of the last merge.
-That is built for fixed-width records and text, plain or compressed. [The manual](../docs/input.md) says which INPUTs qualify.
+That is built for fixed-width records and text, plain or compressed. [The manual](../docs/reference/input.md) says which INPUTs qualify.
 
 ## What it gains
 

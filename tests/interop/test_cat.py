@@ -116,7 +116,7 @@ def write_noise(path, rows):
 
 
 def blocks_of(data):
-    """The ranges that a file's checksums cover, read as docs/look-ups.md describes them."""
+    """The ranges that a file's checksums cover, read as docs/internals/formats.md describes them."""
     footer = len(data) - 8 - int.from_bytes(data[-8:-4], "little")
     crc, count, mark = struct.unpack_from("<II8s", data, footer - 16)
     start, ranges = 0, []

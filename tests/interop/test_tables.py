@@ -343,7 +343,7 @@ def test_the_manuals_code_finds_one_user(skysort, isolated, raw, tmp_path, monke
     table = clicks()
     pq.write_table(table, raw / "clicks.parquet")
     skysort(isolated, "sort", raw, tmp_path / "sorted", "--by", BY, *SMALL_FILES)
-    manual = (Path(__file__).parents[2] / "docs/manifest.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/reference/manifest.md").read_text()
     [code] = [code for code in re.findall(r"```python\n(.*?)```", manual, re.DOTALL) if "duckdb" in code]
 
     monkeypatch.chdir(tmp_path)
@@ -356,7 +356,7 @@ def test_the_manuals_code_reads_compressed_records(skysort, isolated, raw, tmp_p
     (raw / "a.dat").write_bytes(records)
     options = ["--record-size", 100, "--compress", "zstd", "--file-size", "300kB"]
     skysort(isolated, "sort", raw, tmp_path / "sorted", *options)
-    manual = (Path(__file__).parents[2] / "docs/manifest.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/reference/manifest.md").read_text()
     [code] = [code for code in re.findall(r"```python\n(.*?)```", manual, re.DOTALL) if "zstd" in code]
 
     monkeypatch.chdir(tmp_path)

@@ -192,18 +192,19 @@ def test_the_package_keeps_up_with_the_program():
     assert commands - for_the_shell - set(skysort.__all__) - set(vars(skysort.Result)) == set()
     assert set(re.findall(r"^ +--no-([a-z-]+)", help_of("sort"), re.MULTILINE)) == arguments.FLAGS_WITH_NO
 
-    table = (DOCS / "cli.md").read_text().split("| `kind` |")[1].split("\n\n")[0]
+    table = (DOCS / "reference/errors.md").read_text().split("| `kind` |")[1].split("\n\n")[0]
     kinds = set(re.findall(r"^\| `(\w+)`", table, re.MULTILINE))
     assert kinds == {error.kind for error in errors.Error.__subclasses__()}
 
 
-@with_lake()
+@with_lake("--bucket", "my-lake")
 def test_the_examples_in_the_docs_run(cloud):
     monday = datetime.date.today() - datetime.timedelta(days=datetime.date.today().weekday() + 7)
     for day in range(7):
-        skysort.gen(f"s3://lake/raw/dt={monday + datetime.timedelta(days=day)}/", size="100KB", format="jsonl")
-    examples = re.findall(r"```python\n(.*?)```", (DOCS / "python.md").read_text(), re.DOTALL)
+        skysort.gen(f"s3://my-lake/raw/dt={monday + datetime.timedelta(days=day)}/", size="100KB", format="jsonl")
+    pages = (DOCS / "reference/python.md").read_text() + (DOCS / "guides/scheduling.md").read_text()
+    examples = re.findall(r"```python\n(.*?)```", pages, re.DOTALL)
     assert len(examples) == 2
     for example in examples:
         exec(example, {"__name__": "__main__"})
-    assert skysort.status(f"s3://lake/weeks/{monday}/").state == "committed"
+    assert skysort.status(f"s3://my-lake/out/{monday}/").state == "committed"

@@ -1,5 +1,7 @@
 //! The list of commands.
 
+mod help;
+
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::advice::Adviser;
@@ -22,6 +24,7 @@ Examples:
 #[derive(Parser)]
 #[command(name = "skysort", version, max_term_width = 120, after_help = EXAMPLES)]
 #[command(mut_args = repeats::allow_for, mut_subcommands = repeats::allow)]
+#[command(mut_subcommands = help::shorten)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,

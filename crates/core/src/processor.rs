@@ -1,7 +1,7 @@
 //! What each kind of work takes of a processor. The planner and the simulator both go by this.
 //!
 //! Times are processor seconds for a GB of records. Unless one says otherwise, it was measured with
-//! clicks, on a core of AMD's Zen 5 whose other thread was busy too (docs/performance.md).
+//! clicks, on a core of AMD's Zen 5 whose other thread was busy too (docs/internals/performance.md).
 
 use crate::formats::frame::Codec;
 use crate::table::{Compression, Format};

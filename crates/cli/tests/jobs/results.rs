@@ -134,7 +134,7 @@ fn the_python_in_the_manual_reads_all_records_and_a_range_of_keys() {
     world
         .run(&format!("sort in sorted {SMALL_CELLS} --file-size 100kB"))
         .ok();
-    let manual = include_str!("../../../../docs/manifest.md");
+    let manual = include_str!("../../../../docs/reference/manifest.md");
     let (_, code) = manual.split_once("```python\n").unwrap();
     let (code, _) = code.split_once("```").unwrap();
 

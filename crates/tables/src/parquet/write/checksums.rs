@@ -1,6 +1,6 @@
 //! The checksums by which a look-up checks a few pages of a file, without reading the rest.
 //!
-//! They lie just before the footer, where other readers do not look. `docs/look-ups.md` has the layout. A *block* is a page
+//! They lie just before the footer, where other readers do not look. `docs/internals/formats.md` has the layout. A *block* is a page
 //! with its header, the magic, or a stretch of the page indexes, and the blocks cover all that comes before the list.
 //! So the CRC-32 that a manifest has of the whole file proves the list and the footer, and the list proves each block.
 
