@@ -33,10 +33,10 @@ mod setup;
 
 // The services.
 mod annex;
-mod busy;
 mod catalog;
 mod functions;
 mod s3;
+mod servers;
 mod store;
 mod workers;
 
@@ -45,7 +45,6 @@ mod cloud;
 mod front;
 mod member;
 
-pub use busy::BusyServer;
 pub use cloud::Cloud;
 pub use functions::{Function, ScaleUp};
 pub use messages::UploadMoment;
@@ -53,4 +52,5 @@ pub use options::{
     Conditions, DriverConditions, FunctionConditions, Options, Partitions, StoreFaults, Strike,
     from_arguments,
 };
+pub use servers::{Server, Servers, Transfer};
 pub use workers::{WorkerHandle, WorkerPass, Workers};

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use skysort_engine::Location;
 use skysort_engine::store::{Backend, Notify, Stores};
+use skysort_local_cloud::Server;
 use tokio_util::sync::CancellationToken;
 
 use crate::link::Link;
@@ -34,6 +35,8 @@ pub struct Machine {
     pub next_upload_latency: Mutex<Duration>,
     /// By their keys, the parts that the store loses only once this machine has read them back.
     pub lost_later: Mutex<BTreeMap<String, Object>>,
+    /// By their names, the `--servers` of the objects whose records it has begun to read.
+    pub servers: Mutex<BTreeMap<String, Server>>,
     /// Cancelling this kills a worker. Others have none.
     pub kill_switch: Option<CancellationToken>,
 }
@@ -61,6 +64,7 @@ impl Machine {
             round_trip: conditions.round_trip,
             next_upload_latency: Mutex::new(tenant.world.latency()),
             lost_later: Mutex::default(),
+            servers: Mutex::default(),
             kill_switch: Some(kill_switch),
         })
     }
@@ -90,12 +94,18 @@ impl Machine {
             round_trip,
             next_upload_latency: Mutex::new(tenant.world.latency()),
             lost_later: Mutex::default(),
+            servers: Mutex::default(),
             kill_switch: None,
         })
     }
 
     pub fn world(&self) -> &World {
         &self.tenant.world
+    }
+
+    /// The one of the `--servers` from which it reads the records of the object `name`, which it has opened.
+    pub fn server_of(&self, name: &str) -> Option<Server> {
+        self.servers.lock().get(name).cloned()
     }
 
     pub fn is_worker(&self) -> bool {

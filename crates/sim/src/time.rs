@@ -5,6 +5,8 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use skysort_local_cloud::{Server, Transfer};
 use tokio::time::Instant;
 
 /// Runs `main`, and the tasks that it spawns, on a clock that advances only when all of them wait.
@@ -39,14 +41,46 @@ pub async fn within<T>(time: Duration, work: impl Future<Output = T>) -> Option<
 /// It does so whenever it is polled, which is whenever anything else in its task could look. So the
 /// progress is exact, and costs no timers.
 pub async fn progress(time: Duration, total: u64, done: impl Fn(u64)) {
+    transfer(time, &[], 0, total, done).await;
+}
+
+/// Likewise for work that also moves `bytes`, in equal parts to or from each of `servers`. The slowest sets the pace.
+pub async fn transfer(
+    time: Duration,
+    servers: &[Server],
+    bytes: u64,
+    total: u64,
+    done: impl Fn(u64),
+) {
     let started = Instant::now();
-    let mut timer = pin!(sleep(time));
+    let part = |server: &Server| server.transfer(bytes / servers.len() as u64);
+    let parts = Mutex::new(Vec::from_iter(servers.iter().map(part)));
+    // Most parts end at once, and are not looked at again.
+    let least_share = || {
+        let mut least = 1.0_f64;
+        parts.lock().retain(|part| {
+            let share = part.share_done();
+            least = least.min(share);
+            share < 1.0
+        });
+        least
+    };
+    let mut timer = pin!(async {
+        sleep(time).await;
+        let next_look = || parts.lock().iter().filter_map(Transfer::next_look).max();
+        while let Some(wait) = next_look() {
+            sleep(wait).await;
+        }
+    });
     let mut told = 0;
     poll_fn(|context| {
         let poll = timer.as_mut().poll(context);
         let so_far = match poll {
             Poll::Ready(()) => total,
-            Poll::Pending => (total as f64 * started.elapsed().div_duration_f64(time)) as u64,
+            Poll::Pending => {
+                let share = started.elapsed().div_duration_f64(time).min(least_share());
+                (total as f64 * share) as u64
+            }
         };
         done(so_far.min(total) - std::mem::replace(&mut told, so_far.min(total)));
         poll

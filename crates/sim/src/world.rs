@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
-use skysort_local_cloud::{BusyServer, Conditions};
+use skysort_local_cloud::{Conditions, Servers};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
@@ -30,7 +30,7 @@ pub struct World {
     /// The only objects that tenants share.
     pub tickets: Mutex<Objects>,
     pub limits: RateLimits,
-    pub busy: BusyServer,
+    pub servers: Servers,
     pub launcher: Launcher,
     /// The writes that have been sent whole, and have yet to take effect.
     pub writes: TaskTracker,
@@ -80,7 +80,7 @@ impl World {
         Arc::new(Self {
             tickets: Mutex::default(),
             limits: RateLimits::new(conditions),
-            busy: BusyServer::default(),
+            servers: Servers::new(conditions.seed),
             launcher: Launcher::new(&conditions.functions),
             writes: TaskTracker::new(),
             faults: Mutex::new(Arc::new(conditions.into())),

@@ -86,6 +86,15 @@ pub struct StoreFaults {
     #[arg(long, default_value = "10MB", value_parser = parse_rate, value_name = "RATE")]
     #[serde(with = "super::conditions::rate")]
     pub busy_rate: f64,
+    /// Put each object on one of N servers of uneven speed. Its reads, writes and copies share that one's rate
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub servers: u32,
+    /// Bytes a second that the median server moves, in and out together
+    #[arg(long, default_value = "500MB", value_parser = parse_server_rate, value_name = "RATE")]
+    pub server_rate: f64,
+    /// The slowest server's share of that
+    #[arg(long, default_value = "10%", value_parser = parse_slowest, value_name = "SHARE")]
+    pub slowest_server: f64,
     /// The stand-in's first invocation under these faults, once there has been one.
     #[arg(skip)]
     pub first_invocation: Option<SystemTime>,
@@ -161,6 +170,16 @@ impl StoreFaults {
         let lasts = self.dead_for.is_none_or(|length| dead_since < length);
         lasts.then_some(fault)
     }
+}
+
+fn parse_server_rate(text: &str) -> Result<f64, String> {
+    let rate = Some(parse_rate(text)?).filter(|it| it.is_finite());
+    rate.ok_or_else(|| "a server's rate must have a limit".to_owned())
+}
+
+fn parse_slowest(text: &str) -> Result<f64, String> {
+    let share = Some(parse_share(text)?).filter(|&it| it >= 1e-6);
+    share.ok_or_else(|| "the slowest server must move something".to_owned())
 }
 
 impl Default for StoreFaults {

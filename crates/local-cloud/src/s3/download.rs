@@ -20,6 +20,7 @@ use crate::{
     entry::{Entry, Put, Summary},
     messages::{Extent, Recipe},
     refusal::{Refusal, Result},
+    servers::Server,
     store::Chunks,
 };
 
@@ -27,6 +28,8 @@ use crate::{
 const OPEN_TRIES: usize = 3;
 /// A body's error closes the connection at once, so the bytes before a cut get this long to leave.
 const FLUSH_PAUSE: Duration = Duration::from_millis(20);
+/// A slow server sends a chunk this often, so that it does not look like a stall.
+const CHUNK_TIME: Duration = Duration::from_millis(50);
 /// Classes whose objects must be restored before they can be read.
 const ARCHIVES: [&str; 2] = [StorageClass::GLACIER, StorageClass::DEEP_ARCHIVE];
 
@@ -100,11 +103,6 @@ impl Found {
     }
 }
 
-fn time_to_copy(exchange: &Exchange, range: &Range<u64>) -> Duration {
-    let rate = exchange.shared.state.conditions.copy_rate;
-    Duration::from_secs_f64((range.end - range.start) as f64 / rate)
-}
-
 impl Wanted {
     pub fn name(&self) -> String {
         object_name(&self.bucket, &self.key)
@@ -173,14 +171,14 @@ impl Wanted {
     /// Opens the source of a copy, and waits for as long as copying it takes.
     pub async fn open_to_copy(&self, exchange: &Exchange) -> Result<(Found, Chunks)> {
         let (found, chunks) = self.open(exchange).await?;
-        sleep(time_to_copy(exchange, &found.range)).await;
+        self.wait_for_copy(exchange, &found.range).await;
         Ok((found, chunks))
     }
 
     /// Copies the source to `put`, and takes as long as that would.
     pub async fn copy_to(&self, exchange: &Exchange, put: &Put) -> Result<Summary> {
         let copy = |source: Extent| async move {
-            sleep(time_to_copy(exchange, &source.range)).await;
+            self.wait_for_copy(exchange, &source.range).await;
             let recipe = Recipe {
                 extents: vec![source],
                 ending: Vec::new(),
@@ -188,6 +186,13 @@ impl Wanted {
             exchange.shared.store.copy(put.clone(), recipe).await
         };
         Ok(self.with_bytes(exchange, copy).await?.1)
+    }
+
+    async fn wait_for_copy(&self, exchange: &Exchange, range: &Range<u64>) {
+        let bytes = range.end - range.start;
+        let rate = exchange.shared.state.conditions.copy_rate;
+        sleep(Duration::from_secs_f64(bytes as f64 / rate)).await;
+        exchange.serve(&self.key, bytes).await;
     }
 
     async fn entry(&self, exchange: &Exchange) -> Result<Entry> {
@@ -274,6 +279,7 @@ pub fn deliver(exchange: Arc<Exchange>, chunks: Chunks, bytes: u64) -> Chunks {
         stall_at: exchange.strikes_at("stall", faults.stall, bytes),
         flip_at: exchange.strikes_at("flip-byte", faults.flip_byte, bytes),
         cut_at: exchange.strikes_at("cut-body", faults.cut_body, bytes),
+        server: exchange.server(),
         exchange,
         chunks,
         held: Bytes::new(),
@@ -284,6 +290,7 @@ pub fn deliver(exchange: Arc<Exchange>, chunks: Chunks, bytes: u64) -> Chunks {
 
 struct Delivery {
     exchange: Arc<Exchange>,
+    server: Option<Server>,
     chunks: Chunks,
     /// The rest of a chunk that was split where a fault strikes.
     held: Bytes,
@@ -312,9 +319,13 @@ impl Delivery {
             .into_iter()
             .flatten()
             .filter(|&at| at > self.sent);
-        let bytes = faults_ahead
+        let mut bytes = faults_ahead
             .map(|at| at - self.sent)
             .fold(self.held.len() as u64, u64::min);
+        if let Some(server) = &self.server {
+            bytes = bytes.min(server.bytes_in(CHUNK_TIME));
+            server.job(bytes).finish().await;
+        }
         let mut chunk = self.held.split_to(bytes as usize);
         if self.flip_at == Some(self.sent) {
             let mut flipped = Vec::from(chunk);

@@ -21,12 +21,12 @@ use super::{
     log::{Record, RequestLog},
 };
 use crate::{
-    busy::BusyServer,
     clients::{Client, FrontState, HangUp, Line},
     fleet::Fleet,
     messages::{Access, Call, Order, UploadMoment},
     options::StoreFaults,
     refusal::{Refusal, Result},
+    servers::{Server, Servers},
     store::{Partition, RateLimits, Store},
 };
 
@@ -43,7 +43,7 @@ pub struct Shared {
     pub store: Arc<Store>,
     pub buckets: Buckets,
     pub limits: RateLimits,
-    pub busy: BusyServer,
+    pub servers: Servers,
     pub log: Option<RequestLog>,
 }
 
@@ -236,7 +236,7 @@ impl Exchange {
     pub async fn latency(&self) {
         let turn = {
             let record = self.record.lock().unwrap();
-            (self.shared.busy).queue(&self.faults, &record.key, record.bytes)
+            (self.shared.servers).queue(&self.faults, &record.key, record.bytes)
         };
         if !turn.is_zero() {
             sleep(turn).await;
@@ -245,6 +245,18 @@ impl Exchange {
         if !median.is_zero() {
             let latency = draw_latency(median, &mut self.dice.lock().unwrap());
             sleep(latency).await;
+        }
+    }
+
+    /// The one of the `--servers` that has the request's object.
+    pub fn server(&self) -> Option<Server> {
+        (self.shared.servers).of(&self.faults, &self.record.lock().unwrap().key)
+    }
+
+    /// Waits for the server of `key` to work through `bytes`.
+    pub async fn serve(&self, key: &str, bytes: u64) {
+        if let Some(server) = self.shared.servers.of(&self.faults, key) {
+            server.transfer(bytes).finish().await;
         }
     }
 

@@ -43,9 +43,9 @@ use self::{
     service::Service,
 };
 use crate::{
-    busy::BusyServer,
     clients::{Client, FrontState, HangUp, Line},
     fleet::Fleet,
+    servers::Servers,
     setup::Setup,
     store::{RateLimits, Store},
 };
@@ -73,11 +73,11 @@ impl S3Endpoint {
         };
         let shared = Arc::new(Shared {
             buckets: Buckets::new(store.clone(), state.clone()),
+            servers: Servers::new(state.conditions.seed),
             state,
             fleet,
             store,
             limits,
-            busy: BusyServer::default(),
             log,
         });
         let mut service = S3ServiceBuilder::new(Service);

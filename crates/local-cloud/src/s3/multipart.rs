@@ -196,6 +196,8 @@ pub async fn complete(
     }
     assembly.checksum.take_if(|_| !exchange.keeps_checksum());
 
+    exchange.serve(&input.key, assembly.bytes).await;
+
     // The settings may have changed since the upload began.
     let settings = exchange.bucket(&input.bucket).await?;
     let may_damage = input.key.contains(&exchange.faults.damage_keys);

@@ -127,6 +127,9 @@ impl Upload {
             return Ok(None);
         };
         let chunk = chunk.map_err(|error| Refusal::new(S3ErrorCode::IncompleteBody, error))?;
+        if let Some(server) = self.exchange.server() {
+            server.job(chunk.len() as u64).finish().await;
+        }
         self.checksums.update(&chunk);
         let before = self.received;
         self.received += chunk.len() as u64;

@@ -7,11 +7,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use skysort_engine::store::Body;
+use skysort_local_cloud::Server;
 use tokio::time::{Instant, sleep_until};
 
 use super::request::Request;
 use crate::link::Link;
-use crate::time::sleep;
+use crate::time::transfer;
 
 /// A body arrives in pieces that take about this long, so that a slow link does not look like a
 /// stall.
@@ -22,6 +23,7 @@ const PACED_CHUNK_TIME: Duration = Duration::from_millis(250);
 /// Bytes on their way to a client.
 pub struct Delivery {
     link: Arc<Link>,
+    server: Option<Server>,
     bytes: Bytes,
     sent: usize,
     stall_at: Option<usize>,
@@ -49,6 +51,7 @@ impl Delivery {
         }
         Self {
             link: request.machine.down.clone(),
+            server: request.server(),
             bytes,
             sent: 0,
             stall_at: request.strikes_at(|faults| faults.stall, length),
@@ -93,17 +96,21 @@ impl Body for Delivery {
             Some(pace) => (PACED_CHUNK_TIME.div_duration_f64(pace) as usize).max(1),
             None => self.link.bytes_in(CHUNK_TIME) as usize,
         });
+        let weight = (self.booked_bytes / self.bytes.len().max(1) as u64).max(1);
+        let served = |server: &Server| server.bytes_in(PACED_CHUNK_TIME).div_ceil(weight) as usize;
+        let most = self.server.iter().map(served).fold(most, usize::min);
         let end = [self.stall_at, self.cut_at]
             .into_iter()
             .flatten()
             .filter(|&at| at > self.sent)
             .fold(self.bytes.len().min(self.sent + most), usize::min);
         let length = end - self.sent;
-        sleep(match self.pace {
+        let time = match self.pace {
             Some(pace) => pace * length as u32,
             None => self.link.book_ahead(length as u64),
-        })
-        .await;
+        };
+        let bytes = length as u64 * weight;
+        transfer(time, self.server.as_slice(), bytes, 0, drop).await;
         buffer[..length].copy_from_slice(&self.bytes[self.sent..end]);
         self.sent = end;
         Ok(length)

@@ -15,7 +15,7 @@ use crate::records::{Flaws, Marker, PROBE};
 /// A read that the store has begun to serve. The faults that strike its body show when it is
 /// [finished](Worker::finish_read).
 pub struct Opened {
-    object: Intermediate,
+    pub object: Intermediate,
     reader: Reader,
 }
 

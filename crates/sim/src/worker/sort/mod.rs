@@ -14,6 +14,7 @@ use skysort_core::task::Stop;
 use skysort_core::tuning::READ_LEAD;
 use skysort_engine::store::Store;
 use skysort_engine::worker::{input_stop, packer, resolve};
+use skysort_local_cloud::Server;
 use tokio::time::{Instant, sleep_until};
 
 use self::reads::{Batch, Limits, Reads};
@@ -201,7 +202,9 @@ impl Intake<'_> {
             for batch in run {
                 flaws = flaws | self.open(batch, pieces, &mut residues).await?;
                 left_bytes -= batch.bytes;
-                self.take_in(number, batch.bytes, left_bytes, &mut memory)
+                let server = |&piece: &usize| worker.machine.server_of(&pieces[piece].path);
+                let servers = Vec::from_iter(batch.streams.iter().filter_map(server));
+                self.take_in(number, batch.bytes, &servers, left_bytes, &mut memory)
                     .await;
             }
             is_misread |= flaws.has(Flaws::MISREAD);
@@ -259,8 +262,15 @@ impl Intake<'_> {
 
     /// Takes in a batch of `bytes`, which `left_bytes` of its `split` follow. It opens the next
     /// batches as memory comes free for them, and those of the next split once that is near.
-    async fn take_in(&mut self, split: usize, bytes: u64, left_bytes: u64, memory: &mut Held) {
-        let cost = self.costs().0;
+    async fn take_in(
+        &mut self,
+        split: usize,
+        bytes: u64,
+        servers: &[Server],
+        left_bytes: u64,
+        memory: &mut Held,
+    ) {
+        let (cost, lanes) = (self.costs().0, self.limits.lanes as usize);
         let mut tail_bytes = bytes.min(self.limits.ahead_bytes);
         let near_bytes = self.near_bytes();
         if left_bytes <= near_bytes {
@@ -268,11 +278,11 @@ impl Intake<'_> {
             self.reads.near_end_of(split);
         }
         (self.worker)
-            .take_in(bytes - tail_bytes, self.limits.lanes as usize, cost, memory)
+            .take_in(bytes - tail_bytes, lanes, servers, cost, memory)
             .await;
         self.reads.open_ahead(tail_bytes);
         (self.worker)
-            .take_in(tail_bytes, self.limits.lanes as usize, cost, memory)
+            .take_in(tail_bytes, lanes, servers, cost, memory)
             .await;
     }
 
