@@ -90,7 +90,7 @@ pub struct StoreFaults {
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub servers: u32,
     /// Bytes a second that the median server moves, in and out together
-    #[arg(long, default_value = "500MB", value_parser = parse_server_rate, value_name = "RATE")]
+    #[arg(long, default_value = "1GB", value_parser = parse_server_rate, value_name = "RATE")]
     pub server_rate: f64,
     /// The slowest server's share of that
     #[arg(long, default_value = "10%", value_parser = parse_slowest, value_name = "SHARE")]
