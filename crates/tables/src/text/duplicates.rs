@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use skysort_core::table::{Format, Key, KeyType, Profile, Source, Table, key};
+use skysort_core::table::{ColumnType, Format, Key, KeyType, Profile, Source, Table, key};
 use skysort_core::word;
 
 use super::csv::quoting;
@@ -48,7 +48,7 @@ impl Duplicates {
             .transpose()?;
         let is_watched = |&index: &usize| {
             let key = &table.keys[index];
-            (joins_json(table, key) || table.is_guessed(&key.name))
+            (joins_json(table, key) || joins_doubles(table, key) || table.is_guessed(&key.name))
                 && match key.key_type {
                     KeyType::Number | KeyType::Timestamp => true,
                     KeyType::Text => table.format == Format::Jsonl,
@@ -176,6 +176,13 @@ impl Duplicates {
     }
 }
 
+/// Whether `key` joins an Iceberg table's doubles without a `--type`. The table's first run may have taken versions such
+/// as `3.1` for those.
+fn joins_doubles(table: &Table, key: &Key) -> bool {
+    (table.pin(&key.name))
+        .is_some_and(|it| (it.column_type, it.source) == (ColumnType::Double, Source::Table))
+}
+
 /// Whether the spellings of two `values` of the key at `index` may keep them apart. Those of an instant do not.
 fn is_spelt(table: &Table, index: usize, values: [&[u8]; 2]) -> bool {
     table.keys[index].key_type != KeyType::Timestamp || values.into_iter().any(is_null_word)
@@ -254,6 +261,12 @@ fn refusal(table: &Table, index: usize, kept: &[u8], dropped: &[u8]) -> Error {
     let (kept, dropped) = (shown(kept), shown(dropped));
     let by = |key_type| table.option_with(index, key_type);
     let advice = match key.key_type {
+        _ if joins_doubles(table, key) => format!(
+            "in the table's doubles. If they are one value, pass --type {}. To keep both, the table needs strings \
+             there, as --type {} gives a new one",
+            word!("{}=double", key.name),
+            word!("{}=text", key.name)
+        ),
         _ if !table.is_guessed(&key.name) => {
             "as text. Correct one, or leave out --unique".to_owned()
         }

@@ -377,13 +377,11 @@ impl Fields {
         })
     }
 
-    /// Makes nulls of each column of `table` that has nothing but one word for null. `NA` stays a string, unless that would
-    /// fix an Iceberg table's type, and another column shows it to be a null.
+    /// Makes nulls of each column of `table` that has nothing but one word for null, other than `NA`.
     pub fn take_lone_words(&mut self, table: &Table) {
-        let is_na_null = table.target.is_some() && self.show_null(Sign::NA);
         for (name, shape) in &mut self.0 {
             let signs = self.1.get(name).copied().unwrap_or_default();
-            let is_null = signs.are_one_null() && (is_na_null || !signs.has(Sign::NA));
+            let is_null = signs.are_one_null() && !signs.has(Sign::NA);
             if matches!(shape, Shape::Scalar(it) if it.are_null_words())
                 && (is_null || takes_null_words(table, name))
             {
