@@ -196,7 +196,7 @@ def test_other_tools_may_rewrite_evolve_and_expire_between_appends(cataloged):
     table.update_schema().delete_column("old").commit()
     assert len(lake.load().history()) == 1
     lake.put("2.jsonl", [{"id": 80, "user": "u", "old": 5}])
-    assert lake.append()["records"] == 1
+    assert lake.append("--keep=old")["records"] == 1
     assert lake.rows() == by_id([*(row | {"old": None} for row in clicks(0, 80)), {"id": 80, "user": "u", "old": 5}])
 
     lake.put("3.jsonl", [{"id": 81}, {"user": "nobody"}])
@@ -597,7 +597,7 @@ def test_a_week_whose_numbers_alone_look_like_text_fits_their_column(lake, kind,
     lake.put("4.jsonl", [{"id": 4, "v": 8.0}])
     lake.append(by=by)
     lake.put("5.csv", "id,v\n5,7.0\n6,7.00000000000000000001\n")
-    lake.refusal(by=by)
+    lake.refusal("--no-inherit", by=by)
     assert [row["v"] for row in lake.rows()] == [1, None, 1000, 7, 8]
 
 

@@ -124,10 +124,11 @@ def test_only_the_chosen_partitions_that_have_several_runs_are_rewritten(isolate
     assert "is missing" in compact(lake, "--by", "id", fails=True)
 
 
-def test_files_without_field_ids_are_refused(stand_in, tmp_path):
+def test_files_without_field_ids_or_a_name_mapping_are_refused(stand_in, tmp_path):
     lake, rows = Lake(stand_in, tmp_path, has_catalog=True), pa.table({"id": [1]})
     lake.put("1.parquet", rows)
     lake.catalog().create_table(NAME, rows.schema).add_files([f"{lake.raw}1.parquet"])
+    lake.load().transaction().remove_properties("schema.name-mapping.default").commit_transaction()
     assert "name mapping" in compact(lake, "--by", "id", fails=True)
 
 

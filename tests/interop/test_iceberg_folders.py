@@ -262,7 +262,7 @@ def test_one_kind_of_code_does_not_speak_for_another(lake):
     put(lake, "csv", "001", id=0)
     lake.append("--type=k=int64")
     put(lake, "csv", "12E3", id=1)
-    assert "k=12E3 would lose its spelling" in lake.refusal()
+    assert "k=12E3 would lose its spelling" in lake.refusal("--no-inherit")
 
 
 @KINDS

@@ -149,11 +149,22 @@ def test_a_key_of_parquet_in_another_type_goes_on_with_the_tables(lake, first, l
 
 
 @pytest.mark.parametrize("by", ["id", "area"])
-def test_na_alone_is_no_value_only_in_files_that_write_it_for_null(lake, by):
-    lake.put("1.csv", "id,area,age\n1,NA,30\n2,NA,31\n")
-    assert "the new column `area` has `NA`" in lake.refusal(by=by)
-    lake.put("1.csv", "id,area,age\n1,NA,30\n2,NA,NA\n")
-    assert lake.append(by=by)["new_columns"] == ["id", "age"]
+@pytest.mark.parametrize("age", ["31", "NA"])
+def test_na_alone_may_be_a_country_whatever_the_other_columns_have(lake, by, age):
+    lake.put("1.csv", f"id,area,age\n1,NA,30\n2,NA,{age}\n")
+    refusal = lake.refusal(by=by)
+    assert "the new column `area` has `NA`" in refusal
+    lake.append(*ways_on(refusal)[1], by=by)
+    assert column(lake, "area") == ["NA", "NA"]
+
+
+def test_unique_takes_two_spellings_of_a_tables_double_for_one_only_on_request(lake):
+    put_values(lake, "1.csv", ["3.2"])
+    lake.append(by="v")
+    put_values(lake, "2.csv", ["3.1", "3.10", "3.3", "3.3"], first_id=2)
+    refusal = lake.refusal("--unique", by="v")
+    assert "`v` has both `3.1` and `3.10`" in refusal
+    assert lake.append("--unique", *ways_on(refusal)[0], by="v")["dropped"] == 2
 
 
 def test_a_partition_without_values_needs_a_type(lake):

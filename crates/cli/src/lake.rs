@@ -6,7 +6,9 @@ use clap::Args;
 use serde::Serialize;
 use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
 use skysort_engine::{Client, Error, ErrorKind, Location, Preview};
-use skysort_lake::{Address, Appending, Authorization, Changed, Compaction, Lake, RestAddress};
+use skysort_lake::{
+    Address, Appending, Authorization, Changed, Compaction, Inheriting, Lake, RestAddress,
+};
 use tokio::time::Instant;
 
 use crate::figures::{self, Bill, Figures};
@@ -18,12 +20,14 @@ const TOKEN_VARIABLE: &str = "SKYSORT_CATALOG_TOKEN";
 
 const APPEND_EXAMPLES: &str = "\
 Examples:
-  skysort append raw/ clicks/ --by user_id,ts
+  skysort append raw/ clicks/ --by user_id,ts --type ts=epoch_ms --drop context.ip
+  skysort append raw/ clicks/
   skysort append s3://lake/raw/ s3://lake/clicks/ --by user_id --partition-by dt
   skysort append s3://lake/raw/ web.clicks --by user_id --catalog https://catalog.example.com
   skysort append raw/ clicks/ --mark-taken --include '2025/*' --dry-run
 
 Run the same command every week: it takes only the files that are new, and never takes one twice.
+The table remembers the first run's keys, types and drops, and each later run inherits them.
 If it is stopped, run it again. It goes on from where it was, and commits a sort that has finished meanwhile.";
 
 const COMPACT_EXAMPLES: &str = "\
@@ -33,11 +37,29 @@ Example:
 Other writers may append meanwhile. The old files stay until another tool expires their snapshots.";
 
 #[derive(Args)]
-#[command(after_help = APPEND_EXAMPLES, override_usage = "skysort append [OPTIONS] --by <KEY,...> <INPUT>... <TABLE>")]
+#[command(after_help = APPEND_EXAMPLES, override_usage = "skysort append [OPTIONS] <INPUT>... <TABLE>")]
 #[command(mut_args = reword)]
 pub struct Append {
     #[command(flatten)]
     sort: SortFlags,
+    /// Have later runs inherit this run's options, with any --where, --include, --exclude, --max-bad-rows and format
+    #[arg(
+        long,
+        conflicts_with = "mark_taken",
+        help_heading = "What the table remembers"
+    )]
+    remember: bool,
+    /// Add these columns, though they were dropped before
+    #[arg(
+        long,
+        value_name = "COLUMN,...",
+        value_delimiter = ',',
+        help_heading = "What the table remembers"
+    )]
+    keep: Vec<String>,
+    /// Inherit no options; with --remember, replace them all
+    #[arg(long, help_heading = "What the table remembers")]
+    no_inherit: bool,
     /// Say that a table which other writers have filled has the rows of no file in INPUT; only its first append asks
     #[arg(long, help_heading = "A table that has rows already")]
     all_new: bool,
@@ -83,7 +105,8 @@ fn reword(argument: clap::Arg) -> clap::Arg {
             .help("The last argument: the table's folder or prefix, or with --catalog, its NAMESPACE.NAME"),
         "restart" => argument.help("Abandon the unfinished sort of the new files, and start afresh"),
         "to" => argument.hide(true),
-        "types" => argument.requires(clap::builder::Resettable::Reset),
+        // The table may have the keys.
+        "partition_by" | "unique_by" | "separator" | "quote" | "header" | "no_header" | "names" => argument.requires(clap::builder::Resettable::Reset),
         _ => argument,
     }
 }
@@ -168,6 +191,11 @@ impl Append {
         }
         let how = Appending {
             is_all_new: self.all_new,
+            inheriting: Inheriting {
+                is_off: self.no_inherit,
+                kept: self.keep,
+                remembers: self.remember,
+            },
             options: run.options(),
         };
         if run.dry_run {

@@ -1,9 +1,8 @@
 //! The words for where a job stands, and for what to do about it. `status` and `report` share them.
 
-use std::fmt::Display;
-
 use skysort_engine::job::{Outcome, Request};
-use skysort_engine::spec::{Format, JobSpec, Order};
+use skysort_engine::shell::{flag, flags};
+use skysort_engine::spec::JobSpec;
 use skysort_engine::{CloudDrivers, Location, State, Status};
 
 use crate::human;
@@ -172,74 +171,19 @@ fn table_command(spec: &JobSpec) -> Option<&'static str> {
 
 /// The `sort` that asks for `spec`, on the workers of `request`.
 fn sort_words(spec: &JobSpec, request: Option<&Request>) -> Vec<String> {
-    let JobSpec {
-        source,
-        transform,
-        order,
-        sink,
-    } = spec;
     let mut words = vec!["sort".to_owned()];
-    words.extend(source.inputs.iter().chain([&sink.output]).cloned());
-    words.extend(flags("--include", &source.filter.include));
-    words.extend(flags("--exclude", &source.filter.exclude));
+    words.extend(
+        spec.source
+            .inputs
+            .iter()
+            .chain([&spec.sink.output])
+            .cloned(),
+    );
     words.extend(flags(
         "--function",
         request.and_then(|it| it.function.as_ref()),
     ));
     words.extend(flags("--workers", request.and_then(|it| it.workers)));
-    let keys = Vec::from_iter(order.by.iter().map(ToString::to_string));
-    words.extend(flags("--by", (!keys.is_empty()).then(|| keys.join(","))));
-    words.extend(flags("--record-size", source.record_size));
-    let usual = Order::default();
-    if (order.key_offset, order.key_size) != (usual.key_offset, usual.key_size) {
-        words.extend(flag("--key-offset", order.key_offset));
-        words.extend(flag("--key-size", order.key_size));
-    }
-    words.extend(flags("--format", source.format));
-    words.extend(flags("--separator", source.separator));
-    words.extend(flags("--quote", source.quote));
-    words.extend(flags("--skip-lines", source.skip_lines));
-    words.extend(flags("--to", sink.to_parquet.then_some(Format::Parquet)));
-    words.extend(flags("--type", &transform.types));
-    words.extend(flags("--names", &source.names));
-    words.extend(flags("--select", &transform.select));
-    words.extend(flags("--drop", &transform.drop));
-    words.extend(flags("--where", &transform.condition));
-    words.extend(flags("--null", &transform.nulls));
-    words.extend(flags("--max-bad-rows", transform.max_bad_rows));
-    words.extend(flags("--unique-by", &order.unique_by));
-    words.extend(flags("--partition-by", &sink.partition_by));
-    words.extend(flags("--compress", sink.compression));
-    words.extend(flags(
-        "--file-size",
-        sink.file_bytes.map(|it| format!("{it}B")),
-    ));
-    let switches = [
-        ("--header", source.header == Some(true)),
-        ("--no-header", source.header == Some(false)),
-        ("--no-folder-columns", transform.no_folder_columns),
-        ("--allow-cut-files", transform.allow_cut_files),
-        ("--join-spellings", transform.join_spellings),
-        ("--unique", order.ties.unique && order.unique_by.is_empty()),
-        ("--keep-together", order.ties.keep_together),
-        ("--allow-unchecked-input", source.allow_unchecked_input),
-        ("--allow-hidden", source.allow_hidden),
-        ("--allow-unseen-log", source.allow_unseen_log),
-    ];
-    let set = switches.into_iter().filter(|(_, is_set)| *is_set);
-    words.extend(set.map(|(name, _)| name.to_owned()));
+    words.extend(spec.options());
     words
-}
-
-fn flags(name: &str, values: impl IntoIterator<Item = impl Display>) -> Vec<String> {
-    let values = values.into_iter();
-    values.flat_map(|value| flag(name, value)).collect()
-}
-
-/// A value that starts with `-` is joined to its flag, or it would be taken for another.
-fn flag(name: &str, value: impl Display) -> Vec<String> {
-    match value.to_string() {
-        value if value.starts_with('-') => vec![format!("{name}={value}")],
-        value => vec![name.to_owned(), value],
-    }
 }

@@ -3,6 +3,8 @@
 //! A [`JobSpec`] leaves open whatever the input can tell. The survey resolves it once, to pinned
 //! files and a [`Form`](crate::form::Form), and the job's record keeps all three.
 
+mod options;
+
 use std::fmt;
 use std::num::NonZeroU32;
 

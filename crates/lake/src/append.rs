@@ -4,12 +4,14 @@ use std::path::Path;
 
 use iceberg::spec::{ManifestFile, Operation, TableMetadataBuilder};
 use skysort_core::input::Roster;
+use skysort_core::shell;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
 
 use crate::addition::Room;
 use crate::batch::{Batch, Batches};
 use crate::catalog::Version;
+use crate::feed::{Feed, Inheriting};
 use crate::layout::{is_blank, job_for};
 use crate::session::{Changed, Session};
 use crate::settings::DATA;
@@ -18,10 +20,12 @@ use crate::taken::{Taken, urls};
 use crate::{Lake, folders, runs};
 
 /// How files are to be appended.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Appending {
     /// Whether the user says that the rows which the table has from other writers are from none of the files.
     pub is_all_new: bool,
+    /// What it does about the options that the table has stored.
+    pub inheriting: Inheriting,
     /// The options of its sorts.
     pub options: SortOptions,
 }
@@ -31,35 +35,33 @@ impl Lake<'_> {
     pub async fn append(&self, spec: &JobSpec, how: Appending) -> Result<Changed> {
         let options = how.options;
         let begin = async {
-            check(spec)?;
             let version = self.catalog.load_to_write().await?;
-            let mut session = self.begin(version, how).await?;
-            Ok((
-                self.list(&mut session, spec, options.max_dollars).await?,
-                session,
-            ))
+            let (mut session, feed) = self.begin(version, spec, how).await?;
+            let listed = self
+                .list(&mut session, &feed.spec, options.max_dollars)
+                .await?;
+            Ok((listed, session, feed))
         };
-        let ((listed, asked), mut session) = self.client.interruptible(begin).await?;
+        let ((listed, asked), mut session, feed) = self.client.interruptible(begin).await?;
         while let Some(batch) = self
             .client
-            .interruptible(self.open_batch(&session, &listed, &asked))
+            .interruptible(self.open_batch(&session, &listed, (&asked, &feed)))
             .await?
         {
             match batch.is_probe {
                 true => session.probe(&batch, &asked, options).await?,
                 false => {
                     let write = async |session: &Session<'_>, room, id| {
-                        add_snapshot(session, &batch, room, id).await
+                        add_snapshot(session, (&batch, Some(&feed)), room, id).await
                     };
                     (session.see_through(&batch, (&asked, options), write)).await?
                 }
             }
         }
-        if session.taken.is_stale(&session.version) {
-            (self
-                .client
-                .interruptible(session.note(&asked, Roster::default())))
-            .await?;
+        let is_due = feed.is_due(&session.version.metadata);
+        if is_due || session.taken.is_stale(&session.version) {
+            let note = session.store_list(&asked, Roster::default(), is_due.then_some(&feed));
+            self.client.interruptible(note).await?;
         }
         if asked.transform.condition.is_some() {
             let left = self
@@ -82,23 +84,34 @@ impl Lake<'_> {
         spec: &JobSpec,
         how: Appending,
     ) -> Result<Option<(Location, Preview)>> {
+        let options = how.options;
         let find = async {
-            check(spec)?;
             let version = self.catalog.load().await?.ok_or_else(|| {
                 ErrorKind::Usage
                     .error("the table does not exist yet, so a dry run needs its --location")
             })?;
-            let mut session = self.begin(version, how).await?;
-            let (listed, asked) = self.list(&mut session, spec, None).await?;
-            let batch = next_batch(&session, &listed, &asked).await?;
+            let (mut session, feed) = self.begin(version, spec, how).await?;
+            let (listed, asked) = self.list(&mut session, &feed.spec, None).await?;
+            let batch = next_batch(&session, &listed, (&asked, &feed)).await?;
             Ok((batch.map(|it| (it, asked)), session))
         };
         let (found, session) = self.client.interruptible(find).await?;
-        session.preview(found, how.options).await
+        session.preview(found, options).await
     }
 
     /// Fails if the table has rows, and nothing says which files they are from.
-    async fn begin(&self, version: Version, how: Appending) -> Result<Session<'_>> {
+    async fn begin(
+        &self,
+        version: Version,
+        spec: &JobSpec,
+        how: Appending,
+    ) -> Result<(Session<'_>, Feed)> {
+        let feed = Feed::new(&version.metadata, spec, how.inheriting)?;
+        let inherited = Vec::from_iter(feed.inherited.options().into_iter().map(shell::quoted));
+        if !inherited.is_empty() {
+            self.client
+                .notice(format!("inherited from the table: {}", inherited.join(" ")));
+        }
         let mut session = Session::begin(self, version, how.options).await?;
         let (objects, version) = (&session.objects, &session.version);
         let taken = Taken::of(objects, version).await?;
@@ -113,7 +126,7 @@ impl Lake<'_> {
             }
         }
         session.taken = taken;
-        Ok(session)
+        Ok((session, feed))
     }
 
     /// The files of `spec` that may be new, and that spec as any machine would give it.
@@ -141,7 +154,7 @@ impl Lake<'_> {
         &self,
         session: &Session<'_>,
         listed: &Roster,
-        asked: &JobSpec,
+        asked: (&JobSpec, &Feed),
     ) -> Result<Option<Batch>> {
         let Some(mut batch) = next_batch(session, listed, asked).await? else {
             return Ok(None);
@@ -151,13 +164,6 @@ impl Lake<'_> {
         }
         session.batches.store(&batch).await?;
         Ok(Some(batch))
-    }
-}
-
-fn check(spec: &JobSpec) -> Result<()> {
-    match spec.order.by.is_empty() {
-        true => Err(ErrorKind::Usage.error("a table needs the columns to sort by: pass --by")),
-        false => Ok(()),
     }
 }
 
@@ -180,7 +186,7 @@ fn check_apart(listed: &Roster, data: [String; 2]) -> Result<()> {
 async fn next_batch(
     session: &Session<'_>,
     listed: &Roster,
-    asked: &JobSpec,
+    (asked, feed): (&JobSpec, &Feed),
 ) -> Result<Option<Batch>> {
     let table = &session.version.metadata;
     let mut job = asked.clone();
@@ -192,9 +198,7 @@ async fn next_batch(
     }
     let mut job = job_for(table, &job)?;
     if let Some(target) = &mut job.sink.target {
-        let dropped = asked.transform.drop.iter().cloned();
-        target.dropped =
-            Vec::from_iter(dropped.filter(|it| session.taken.list.dropped.contains(it)));
+        feed.describe(table, &session.taken.list, target);
     }
     let new = session.taken.rest_of(&session.objects, listed).await?;
     match folders::narrow(session, asked, job, new).await? {
@@ -207,10 +211,21 @@ impl Session<'_> {
     /// Stores the list of taken files again, with these `files` of a command that has `asked` so, and adds no rows.
     /// Says whether it has, which it has not if a rival has taken any of the files.
     pub(crate) async fn note(&mut self, asked: &JobSpec, files: Roster) -> Result<bool> {
+        self.store_list(asked, files, None).await
+    }
+
+    /// As [`note`](Self::note), and stores the options of any `feed` too.
+    async fn store_list(
+        &mut self,
+        asked: &JobSpec,
+        files: Roster,
+        feed: Option<&Feed>,
+    ) -> Result<bool> {
         let mut batch = Batch::new(asked, JobSpec::default(), files, &self.version, None);
         batch.add_crcs(&self.objects).await?;
-        let write =
-            async |session: &Session<'_>, room, id| add_snapshot(session, &batch, room, id).await;
+        let write = async |session: &Session<'_>, room, id| {
+            add_snapshot(session, (&batch, feed), room, id).await
+        };
         self.commit(&batch, None, write).await
     }
 }
@@ -223,13 +238,16 @@ fn has_files(manifest: &ManifestFile) -> bool {
 /// condition on properties, so even a batch of no rows moves the main branch.
 async fn add_snapshot(
     session: &Session<'_>,
-    batch: &Batch,
+    (batch, feed): (&Batch, Option<&Feed>),
     room: Room,
     id: i64,
 ) -> Result<TableMetadataBuilder> {
     let (objects, table) = (&session.objects, &room.table);
     let mut draft = Draft::new(objects, table, id);
-    let next = runs::note_order(room.next, table, (batch, room.unclaimed_order), |_| true)?;
+    let mut next = runs::note_order(room.next, table, (batch, room.unclaimed_order), |_| true)?;
+    if let Some(feed) = feed {
+        next = feed.add_to(next, table)?;
+    }
     let ((), earlier, (next, kept)) = tokio::try_join!(
         draft.add(room.spec_id, room.files, None),
         snapshot::manifests(objects, table),

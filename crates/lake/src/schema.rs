@@ -12,7 +12,7 @@ use parquet::schema::types::{Type as Stored, TypePtr};
 use skysort_core::table::{Target, is_same_name};
 use skysort_engine::{ErrorKind, Result};
 
-use crate::unfit;
+use crate::{name_mapping, unfit};
 
 /// The property that lists the ids of the strings that hold JSON.
 pub const JSON_IDS: &str = "skysort.json-ids";
@@ -58,6 +58,11 @@ pub fn target(table: &TableMetadata, is_source: bool) -> Result<Target> {
     let partitions = specs.flat_map(|it| it.fields());
     Ok(Target {
         partition_names: Vec::from_iter(BTreeSet::from_iter(partitions.map(|it| it.name.clone()))),
+        mapped_ids: if is_source {
+            name_mapping::ids(table)
+        } else {
+            Vec::new()
+        },
         ..skysort_tables::target(columns, table.last_column_id(), is_source).map_err(unfit)?
     })
 }

@@ -43,6 +43,8 @@ struct Level {
     starts: BTreeMap<Vec<u8>, Vec<u8>>,
     /// What the folder of the current file gives, if that counts.
     given: Option<Vec<u8>>,
+    /// Whether a row has had an infinite time, which is in no period.
+    is_endless: bool,
 }
 
 impl Partitioner {
@@ -54,6 +56,7 @@ impl Partitioner {
             period: partition.period,
             starts: BTreeMap::new(),
             given: None,
+            is_endless: false,
         }));
         let trimmed = (table.is_result && table.trims_files()).then(|| table.clone());
         (trimmed.is_some() || levels.iter().any(|it| it.period.is_some())).then(|| Self {
@@ -86,7 +89,15 @@ impl Partitioner {
         };
         let mut decoded = Rows::new(CHUNK_BYTES, &mut deliver);
         decode(&mut decoded)?;
-        Ok(decoded.flush()?)
+        decoded.flush()?;
+        match self.levels.iter().find(|it| it.is_endless) {
+            Some(level) => Err(Error::Input(format!(
+                "{name}: `{}` has an infinite time, which is in no period. To partition such rows with the nulls, pass \
+                 --null=infinity --null=-infinity",
+                level.key.name
+            ))),
+            None => Ok(()),
+        }
     }
 
     #[inline]
@@ -125,6 +136,7 @@ impl Level {
             return out.extend_from_slice(start);
         }
         let Some(keys) = period.keys_around(value) else {
+            self.is_endless |= !key::has_null(std::slice::from_ref(&self.key), value);
             return out.extend_from_slice(value);
         };
         out.extend_from_slice(&keys.start);

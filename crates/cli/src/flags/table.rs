@@ -118,7 +118,7 @@ pub struct TableFlags {
     #[arg(long, value_name = "FORMAT", value_parser = ["parquet"])]
     to: Option<String>,
     /// A column's type in a Parquet result and in --where: text, int64, double, boolean, date, timestamp,
-    /// timestamp[us], decimal(P,S) or json. May be repeated [default: the narrowest that loses
+    /// timestamp[us], epoch_s, epoch_ms, epoch_us, epoch_ns, decimal(P,S), uuid, map or json. May be repeated [default: the narrowest that loses
     /// nothing]
     #[arg(long = "type", value_name = "COLUMN=TYPE")]
     #[allow(rustdoc::broken_intra_doc_links)]

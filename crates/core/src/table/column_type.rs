@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::KeyType;
 
-/// The type of a column of single values.
+/// The type of a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub enum ColumnType {
@@ -27,6 +27,13 @@ pub enum ColumnType {
     Timestamp,
     /// An instant in microseconds. Finer digits are dropped.
     TimestampMicros,
+    /// An instant in UTC, which may be written as a count since 1970. Only an option gives it.
+    Epoch {
+        /// The decimal places of a second that the count has.
+        places: u8,
+        /// Whether digits beyond microseconds are dropped. Otherwise only a count of nanoseconds may have any.
+        is_cut: bool,
+    },
     /// An exact number.
     Decimal {
         /// How many digits it has at most.
@@ -36,13 +43,17 @@ pub enum ColumnType {
     },
     /// A JSON value, as it is written.
     Json,
+    /// The 16 bytes of a UUID, which is written with its hyphens.
+    Uuid,
+    /// A JSON object whose names are data, and whose values have this type.
+    Map(&'static Self),
 }
 
 /// The word for [`ColumnType::Float`].
 const FLOAT: &str = "float";
 
-/// The types that an option can give, other than decimals, with their words.
-const NAMED: [(&str, ColumnType); 8] = [
+/// The types that an option can give, other than decimals and maps, with their words.
+static NAMED: [(&str, ColumnType); 17] = [
     ("text", ColumnType::Text),
     ("int64", ColumnType::Int64),
     ("double", ColumnType::Double),
@@ -51,7 +62,20 @@ const NAMED: [(&str, ColumnType); 8] = [
     ("timestamp", ColumnType::Timestamp),
     ("timestamp[us]", ColumnType::TimestampMicros),
     ("json", ColumnType::Json),
+    ("uuid", ColumnType::Uuid),
+    ("epoch_s", epoch(0, false)),
+    ("epoch_ms", epoch(3, false)),
+    ("epoch_us", epoch(6, false)),
+    ("epoch_ns", epoch(9, false)),
+    ("epoch_s[us]", epoch(0, true)),
+    ("epoch_ms[us]", epoch(3, true)),
+    ("epoch_us[us]", epoch(6, true)),
+    ("epoch_ns[us]", epoch(9, true)),
 ];
+
+const fn epoch(places: u8, is_cut: bool) -> ColumnType {
+    ColumnType::Epoch { places, is_cut }
+}
 
 /// The most digits that Spark and DuckDB allow a decimal.
 const MAX_PRECISION: u8 = 38;
@@ -60,13 +84,39 @@ impl ColumnType {
     /// How a key of this type is ordered, unless it cannot be a key.
     pub fn key_type(self) -> Option<KeyType> {
         match self {
-            Self::Text | Self::Boolean => Some(KeyType::Text),
+            Self::Text | Self::Boolean | Self::Uuid => Some(KeyType::Text),
             Self::Int64 | Self::Float | Self::Double | Self::Decimal { .. } => {
                 Some(KeyType::Number)
             }
-            Self::Date | Self::Timestamp | Self::TimestampMicros => Some(KeyType::Timestamp),
-            Self::Json => None,
+            Self::Date | Self::Timestamp | Self::TimestampMicros | Self::Epoch { .. } => {
+                Some(KeyType::Timestamp)
+            }
+            Self::Json | Self::Map(_) => None,
         }
+    }
+
+    /// Whether its values are instants, and not only days.
+    pub fn is_instant(self) -> bool {
+        matches!(
+            self,
+            Self::Timestamp | Self::TimestampMicros | Self::Epoch { .. }
+        )
+    }
+
+    /// Whether it drops the digits of an instant beyond microseconds.
+    pub fn is_cut(self) -> bool {
+        matches!(
+            self,
+            Self::TimestampMicros | Self::Epoch { is_cut: true, .. }
+        )
+    }
+
+    /// The map whose values have this type, unless they are decimals or maps.
+    pub fn in_map(self) -> Option<Self> {
+        NAMED
+            .iter()
+            .find(|it| it.1 == self)
+            .map(|it| Self::Map(&it.1))
     }
 
     /// Decimals with `scale` digits after the point, and as many before it as engines allow.
@@ -80,7 +130,7 @@ impl ColumnType {
     /// The type that values of both this one and the `other` take in one column, if there is one. No value changes: one
     /// that the wider type has no room for, such as 2^60 + 1 among doubles, stops the job.
     pub fn widen(self, other: Self) -> Option<Self> {
-        use ColumnType::{Date, Decimal, Double, Float, Int64, Timestamp, TimestampMicros};
+        use ColumnType::{Decimal, Double, Float, Int64, Timestamp};
         Some(match (self, other) {
             _ if self == other => self,
             (Int64 | Float | Double, Int64 | Float | Double) => Double,
@@ -88,7 +138,7 @@ impl ColumnType {
             (Decimal { scale, .. }, Int64) | (Int64, Decimal { scale, .. }) => {
                 Self::widest_decimal(scale)
             }
-            (Date | Timestamp | TimestampMicros, Date | Timestamp | TimestampMicros) => Timestamp,
+            _ if [self, other].map(Self::key_type) == [Some(KeyType::Timestamp); 2] => Timestamp,
             _ => return None,
         })
     }
@@ -107,13 +157,17 @@ impl FromStr for ColumnType {
 
     fn from_str(written: &str) -> Result<Self, String> {
         let word = written.replace(' ', "").to_ascii_lowercase();
-        let named = NAMED.iter().find(|(name, _)| *name == word);
-        let found = named.map(|&(_, found)| found).or(Self::decimal(&word));
+        let named = |word: &str| NAMED.iter().find(|it| it.0 == word).map(|it| it.1);
+        let of_map = || match word.strip_prefix("map")? {
+            "" => Some(Self::Text),
+            rest => named(rest.strip_prefix('(')?.strip_suffix(')')?),
+        };
+        let found = (named(&word).or(Self::decimal(&word))).or_else(|| of_map()?.in_map());
         found.ok_or_else(|| {
-            let names = NAMED.map(|(name, _)| name).join(", ");
+            let names = Vec::from_iter(NAMED.iter().map(|it| it.0)).join(", ");
             format!(
-                "{written:?} is not a type: use one of {names}, or decimal(P,S) with P digits, up \
-                 to {MAX_PRECISION}, of which S follow the point"
+                "{written:?} is not a type: use one of {names}; map, or map(TYPE) with one of those; or \
+                 decimal(P,S) with P digits, up to {MAX_PRECISION}, of which S follow the point"
             )
         })
     }
@@ -121,11 +175,17 @@ impl FromStr for ColumnType {
 
 impl Display for ColumnType {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Self::Decimal { precision, scale } = self {
-            return write!(f, "decimal({precision},{scale})");
+        match self {
+            Self::Decimal { precision, scale } => write!(f, "decimal({precision},{scale})"),
+            Self::Map(Self::Text) => f.write_str("map"),
+            Self::Map(value) => write!(f, "map({value})"),
+            _ => f.write_str(
+                NAMED
+                    .iter()
+                    .find(|it| it.1 == *self)
+                    .map_or(FLOAT, |it| it.0),
+            ),
         }
-        let named = NAMED.iter().find(|(_, named)| named == self);
-        f.write_str(named.map_or(FLOAT, |it| it.0))
     }
 }
 

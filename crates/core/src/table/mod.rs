@@ -253,6 +253,15 @@ pub struct Target {
     /// The names of its present and former partitions, which no new column may have.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub partition_names: Vec<String>,
+    /// Its name mapping, for files without field ids: the id of a parent or 0, a name in that, and the field's id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mapped_ids: Vec<(i32, String, i32)>,
+    /// The columns that it has dropped or been fed without, and that the command has not asked for. None may be added.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<String>,
+    /// The columns whose `--type` the command has inherited, so that the input may lack them or have them in that type.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub typed: Vec<String>,
 }
 
 /// How the parts of one earlier result of text are written.

@@ -2,27 +2,34 @@
 
 use std::collections::HashMap;
 
-use parquet::basic::Repetition;
+use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::Target;
 
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
+use super::meaning::logical;
+use super::old_lists::with_modern_lists;
 use super::schema::{Schema, repetition};
 use super::target::columns_of;
-use super::union::rebuild_as;
+use super::union::{Pairing, rebuild_as};
 
 /// What the name of a field starts with once the table has dropped it. No option can name such a one.
 const DROPPED: &str = "\0dropped ";
 
-/// A file's `schema` with the names that its fields have now, if it is one of the `target`'s own files.
+/// A file's `schema` as a job reads it: with modern lists, and with the names that its fields have now, if it is one of
+/// the `target`'s own files.
 pub(super) fn renamed(schema: Schema, target: Option<&Target>) -> Result<Schema> {
+    let schema = with_modern_lists(schema)?;
     let Some(target) = target.filter(|it| it.is_source) else {
         return Ok(schema);
     };
     let (columns, mut names) = (columns_of(target)?, HashMap::new());
     add_names(&columns, &mut names);
-    Schema::new(rename(schema.columns(), &names)?, Vec::new())
+    Schema::new(
+        rename(schema.descriptor.root_schema(), (None, 0), target, &names)?,
+        Vec::new(),
+    )
 }
 
 pub(super) fn is_dropped(field: &Type) -> bool {
@@ -46,21 +53,38 @@ fn add_names<'a>(fields: &'a [TypePtr], names: &mut HashMap<i32, &'a str>) {
     }
 }
 
-fn rename(fields: &[TypePtr], names: &HashMap<i32, &str>) -> Result<Vec<TypePtr>> {
-    let renamed = fields.iter().map(|field| {
-        let name = match field_id(field) {
+/// The fields of `group` with their present `names`. The group lies in this `parent`, and has this `outer` id, or else the
+/// list or the map around it has.
+fn rename(
+    group: &Type,
+    (parent, outer): (Option<&Type>, i32),
+    target: &Target,
+    names: &HashMap<i32, &str>,
+) -> Result<Vec<TypePtr>> {
+    let renamed = group.get_fields().iter().enumerate().map(|(index, field)| {
+        let mapped_name = match (Pairing::of(group, parent), parent.and_then(logical)) {
+            (Pairing::ByName, _) => field.name(),
+            (_, Some(LogicalType::List)) => "element",
+            _ => ["key", "value"][index.min(1)],
+        };
+        let mapped = || target.mapped_ids.iter().find(|it| (it.0, &*it.1) == (outer, mapped_name)).map(|it| it.2);
+        let is_wrapper = field.is_group() && repetition(field) == Repetition::REPEATED;
+        let id = field_id(field).or_else(|| mapped().filter(|_| !is_wrapper));
+        let name = match id {
             Some(id) => (names.get(&id)).map_or_else(|| format!("{DROPPED}{id}"), |&it| it.to_owned()),
-            None if field.is_group() && repetition(field) == Repetition::REPEATED => field.name().to_owned(),
+            None if is_wrapper => field.name().to_owned(),
+            None if !target.mapped_ids.is_empty() => format!("{DROPPED}`{}`", field.name()),
             None => {
                 return Err(Fault::Refused(format!(
-                    "its column `{}` has no field id, and Iceberg's name mapping is not supported. Have \
-                     another engine rewrite the table's files",
+                    "its column `{}` has no field id, and the table has no name mapping. Have another engine rewrite \
+                     the table's files",
                     field.name()
                 )));
             }
         };
-        let inner = field.is_group().then(|| rename(field.get_fields(), names));
-        rebuild_as(&name, field, repetition(field), inner.transpose()?, field_id(field))
+        let outer = if is_wrapper { outer } else { id.unwrap_or(-1) };
+        let inner = field.is_group().then(|| rename(field, (Some(group), outer), target, names));
+        rebuild_as(&name, field, repetition(field), inner.transpose()?, id)
     });
     renamed.collect()
 }

@@ -72,12 +72,18 @@ fn is_plainer(plain: &Type, field: &Type) -> bool {
     use LogicalType::{Bson, Enum, Json, Time, Uuid};
     let says_less = match (logical(plain), logical(field)) {
         (Some(LogicalType::String), Some(Enum | Json))
-        | (None, Some(Bson))
+        | (None, Some(Bson | LogicalType::String))
         | (Some(Uuid), None) => true,
         (Some(Time(a)), Some(Time(b))) => a.unit == b.unit,
         _ => false,
     };
     says_less && (physical(plain), stored_bytes(plain)) == (physical(field), stored_bytes(field))
+}
+
+/// Whether one has strings, and the other bytes, as older writers store strings.
+fn are_strings_and_bytes(a: &Type, b: &Type) -> bool {
+    [a, b].map(physical) == [Some(Physical::BYTE_ARRAY); 2]
+        && logical(a).xor(logical(b)) == Some(LogicalType::String)
 }
 
 /// Whether both are decimals of one precision and scale, however they are stored.
@@ -99,6 +105,7 @@ pub(super) fn wider(a: &TypePtr, b: &TypePtr, is_far: bool) -> Option<TypePtr> {
     let either = |is_a: bool| Some(if is_a { a } else { b }.clone());
     let built = match (Meaning::of(a), Meaning::of(b)) {
         _ if is_stored_alike(a, b) => return either(true),
+        _ if are_strings_and_bytes(a, b) => return either(logical(a).is_none()),
         _ if are_same_decimals(a, b) => return either(room(a) >= room(b)),
         (Timestamp { .. } | Date, Timestamp { .. } | Date) if is_utc(a) != is_utc(b) => {
             return None;

@@ -24,6 +24,7 @@ mod lookup;
 mod meaning;
 mod notes;
 mod old_clocks;
+mod old_lists;
 mod presence;
 mod profile;
 mod projection;

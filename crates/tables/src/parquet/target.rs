@@ -165,7 +165,11 @@ pub(crate) fn type_in_target(
         .map(Schema::from_text)
         .transpose()
         .map_err(of_input)?;
-    Ok(schema.and_then(|it| column_type(it.find(path)?.field)))
+    let of = |field| match logical(field) {
+        Some(LogicalType::Uuid) => Some(ColumnType::Uuid),
+        _ => column_type(field),
+    };
+    Ok(schema.as_ref().and_then(|it| of(it.find(path)?.field)))
 }
 
 /// The column of `target` that is called `name`, if there is such a table and it has one.
@@ -231,6 +235,7 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
     };
     let mut fitter = Fitter {
         last_id: target.last_id,
+        withheld: &target.withheld,
         json_ids: Vec::new(),
     };
     let columns = fitter.fit_fields(&root.build()?, &input, Pairing::ByName)?;
@@ -266,6 +271,16 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
         &Schema::new(union.needed.get_fields().to_vec(), Vec::new())?,
     )?;
     Ok(schema)
+}
+
+/// Why a table does not get the column `name`, which is [withheld](Target::withheld).
+fn withheld(name: &str) -> String {
+    format!(
+        "`{name}` was dropped from this table, and the input has it. To leave it out from now on, pass --drop {} \
+         --remember. To add it, pass --keep {}",
+        word!("{}", name.replace(".element.", ".")),
+        word!("{name}")
+    )
 }
 
 /// Why a table can have no new column with the `name` of one of its partitions.
@@ -421,13 +436,15 @@ impl Input<'_> {
     }
 }
 
-struct Fitter {
+struct Fitter<'a> {
+    /// See [`Target::withheld`].
+    withheld: &'a [String],
     /// The last id that has been given out.
     last_id: i32,
     json_ids: Vec<i32>,
 }
 
-impl Fitter {
+impl Fitter<'_> {
     /// `field` as it is stored, with strings in place of any JSON in it.
     fn stored(&mut self, field: &Type) -> Result<TypePtr> {
         if field.is_group() {
@@ -485,7 +502,10 @@ impl Fitter {
         let is_single = |it: &Type| it.is_primitive() && repetition(it) != Repetition::REPEATED;
         // JSON's strings would keep their quotes, among others that have none.
         let is_json = |it: &Type| logical(it) == Some(LogicalType::Json);
+        // Text may spell bytes in hexadecimal or base 64.
+        let is_text = |it: &Type| logical(it) == Some(LogicalType::String);
         let fits = is_json(own) == is_json(input.field)
+            && (is_text(own) || !is_text(input.field))
             && is_single(own)
             && is_single(input.field)
             && Cast::new(input.field, own).is_some();
@@ -499,10 +519,14 @@ impl Fitter {
                 input.path
             )));
         }
-        // `--type` reaches only the single values at the top level of Parquet, and gives no UUIDs, bytes or times of day.
+        // `--type` reaches only the single values at the top level of Parquet, and gives no bytes or times of day.
         let way = Fixed::of(own).map(|it| it.column_type).filter(|&it| {
             let is_cast = Cast::new(&Typed::given(it, "value", is_utc(own)).field, own).is_some();
-            is_cast && !is_json(own) && is_single(input.field) && input.path == input.field.name()
+            is_cast
+                && !is_json(own)
+                && is_single(own)
+                && is_single(input.field)
+                && input.path == input.field.name()
         });
         let way = way.map(|it| {
             format!(
@@ -525,6 +549,20 @@ impl Fitter {
         let name = input.field.name();
         if is_dropped(input.field) || Meaning::of(input.field) == Meaning::Null {
             return Ok(());
+        }
+        // An option names no elements on its way, and Iceberg names them without their `list`.
+        let plain = |path: &str| {
+            path.to_lowercase()
+                .replace(".list.element", "")
+                .replace(".list.item", "")
+                .replace(".element", "")
+        };
+        if let Some(name) = self
+            .withheld
+            .iter()
+            .find(|it| plain(it) == plain(&input.path))
+        {
+            return Err(Fault::Refused(withheld(name)));
         }
         if is_untyped(input.field) {
             return Err(input.untyped());

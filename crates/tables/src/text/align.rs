@@ -12,7 +12,7 @@ use skysort_core::table::{Compression, Format, Table};
 use super::csv::{self, Syntax};
 use super::decoder::Decoder;
 use super::fault::Stop;
-use super::folders::{needs_start, own_table, top};
+use super::folders::{awaits_rows, needs_start, own_table, top};
 use super::{json, lines, source};
 use crate::{Error, File, MAX_RECORD_BYTES};
 
@@ -51,6 +51,9 @@ pub fn own_table_of<'a>(table: &'a Table, file: &dyn File) -> Result<Cow<'a, Tab
 fn read_top<'a>(table: &'a Table, mut head: Lookahead<'_>) -> Result<(Cow<'a, Table>, u64), Error> {
     loop {
         match top(table, head.file.path(), &head.text, head.is_last()) {
+            _ if awaits_rows(table, head.file.path(), &head.text, head.is_last()) => {
+                head.advance(0)?
+            }
             Ok(Some((own, start))) => return Ok((own, start as u64)),
             Ok(None) => head.advance(0)?,
             Err(stop) => return Err(stop.in_file(head.file.name(), 0, &head.text)),

@@ -11,7 +11,7 @@ use skysort_core::table::{Format, Profile, Table, find_columns};
 use super::align::own_table_of;
 use super::csv::{Syntax, directive, header, second_line, title};
 use super::fault::{Stop, count_lines};
-use super::folders::top;
+use super::folders::{awaits_rows, top};
 use super::keys::RowMaker;
 use super::lines;
 use super::scanner::{Bad, Record, Scanner};
@@ -160,6 +160,9 @@ impl Decoder {
                     scanner.follow(&file.read(offset.saturating_sub(LOOKBACK_BYTES)..offset)?);
                 }
                 break (scanner, 0);
+            }
+            if !window.is_cut && awaits_rows(table, path, window.text(), window.is_last) {
+                continue;
             }
             if let Some((own, start)) = top(table, path, window.text(), window.is_last)? {
                 *notes = title::notes(&own, window.text(), window.is_last);

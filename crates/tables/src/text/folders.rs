@@ -13,8 +13,8 @@ use skysort_core::table::{
 };
 
 use super::csv::Syntax;
-use super::csv::header::repeats_header;
-use super::decoder::rows_start;
+use super::csv::header::{Candidate, repeats_header};
+use super::decoder::{after_bom, rows_start};
 use super::drift::{add_columns, with_own_header};
 use super::fault::{Stop, list};
 use super::head::Head;
@@ -174,9 +174,47 @@ pub fn is_own_column(table: &Table, name: &str, heads: &[Head<'_>]) -> Result<bo
     Ok(heads.any(|head| head.own_table(table).dialect.as_ref().is_some_and(has_name)))
 }
 
-/// Whether the files of `table` may differ in their headers, so that [`own_table`] needs their start.
+/// Whether the files of `table` may differ in their headers or their widths, so that [`own_table`] needs their start.
 pub fn needs_start(table: &Table) -> bool {
+    has_header(table) || is_named(table)
+}
+
+fn has_header(table: &Table) -> bool {
     (table.dialect.as_ref()).is_some_and(|it| it.header.is_some())
+}
+
+/// Whether `--names` has named the columns of `table`, so that a log from before the last ones were added may lack them.
+fn is_named(table: &Table) -> bool {
+    let dialect = table.input_dialect.as_deref().or(table.dialect.as_ref());
+    !table.is_result && dialect.is_some_and(|it| it.header.is_none() && it.names[0] != "1")
+}
+
+/// The most fields among the first rows of `text`, if it has any. It is nothing if more text is needed to tell.
+pub fn first_width(text: &[u8], is_last: bool, syntax: Syntax) -> Option<Option<usize>> {
+    /// A few bad rows must not hide the width of the others.
+    const ROWS: usize = 8;
+    let lines = Candidate::all(text, after_bom(text), is_last, syntax);
+    let rows = lines.filter(|it| !it.bytes.trim_ascii().is_empty() && !it.bytes.starts_with(b"#"));
+    let widths = Vec::from_iter(rows.take(ROWS).map(|it| it.width()));
+    (is_last || widths.len() == ROWS || text.len() > MAX_RECORD_BYTES)
+        .then(|| widths.into_iter().max())
+}
+
+/// Whether more than this `text` from the start of the file at `path` would help to tell its width.
+pub fn awaits_rows(table: &Table, path: &str, text: &[u8], is_last: bool) -> bool {
+    shown_width(table, path, text, is_last).is_none()
+}
+
+/// As [`first_width`], for the file of `table` at `path`, if that may lack columns.
+fn shown_width(table: &Table, path: &str, text: &[u8], is_last: bool) -> Option<Option<usize>> {
+    let Some(syntax) = Syntax::of(table).filter(|_| is_named(table) && job_of(path).is_none())
+    else {
+        return Some(None);
+    };
+    match lines::skipped_end(table.skip_lines, text, is_last) {
+        Ok(end) => first_width(&text[end?..], is_last, syntax),
+        Err(_) => Some(None),
+    }
 }
 
 /// How many fields a file of `table`, which is not JSON, may have.
@@ -219,14 +257,19 @@ pub fn own_table<'a>(table: &'a Table, path: &str, text: &[u8], is_last: bool) -
         return Cow::Owned(own_table(&table.as_read(), path, text, is_last).into_owned());
     }
     let fits = |own: &Table| matches!(rows_start(own, text, is_last), Ok(Some(_)));
-    let has_same_header = || !needs_start(table) || fits(table);
-    if table.folders.is_empty() && has_same_header() {
+    let has_same_header = || !has_header(table) || fits(table);
+    let fewest = *widths(table).start();
+    // As with a header, most of the columns tell a file of this table.
+    let short = shown_width(table, path, text, is_last)
+        .flatten()
+        .filter(|&it| it < fewest && 2 * it > fewest);
+    if table.folders.is_empty() && short.is_none() && has_same_header() {
         return Cow::Borrowed(table);
     }
     let mut own = table.clone();
     match Syntax::of(table) {
-        Some(syntax) if !needs_start(table) => {
-            own = narrowed(table, syntax, own_width(table, path));
+        Some(syntax) if !has_header(table) => {
+            own = narrowed(table, syntax, short.unwrap_or(own_width(table, path)));
         }
         Some(syntax) => {
             let mut tables = widths(table).map(|width| narrowed(table, syntax, width));
@@ -259,7 +302,7 @@ pub fn top<'a>(
     is_last: bool,
 ) -> Result<Option<(Cow<'a, Table>, usize)>, Stop> {
     // Less may cut the line that tells how many fields the file has.
-    if needs_start(table) && !is_last && !text.contains(&b'\n') && text.len() <= MAX_RECORD_BYTES {
+    if has_header(table) && !is_last && !text.contains(&b'\n') && text.len() <= MAX_RECORD_BYTES {
         return Ok(None);
     }
     let own = own_table(table, path, text, is_last);

@@ -196,8 +196,12 @@ pub fn guess_types(
         .zip(&table.description.keys)
         .zip(clocks)
     {
-        level.clock =
-            clock.filter(|_| level.period.is_none() && key.key_type == KeyType::Timestamp);
+        let is_counted = matches!(
+            table.description.given_type(&key.name),
+            Some(ColumnType::Epoch { .. })
+        );
+        level.clock = (is_counted.then_some(Clock::Utc).or(clock))
+            .filter(|_| level.period.is_none() && key.key_type == KeyType::Timestamp);
     }
     Ok(())
 }

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 
 use skysort_core::table::{
-    Compression, Dialect, Format, Key, KeyRequest, KeyType, Quote, Request, Separator, Table,
-    is_same_name,
+    ColumnType, Compression, Dialect, Format, Key, KeyRequest, KeyType, Quote, Request, Separator,
+    Table, is_same_name,
 };
 
 use super::csv::dialect::{Detector, is_made_to_separate};
 use super::csv::{Syntax, escapes, first_line, header, quoting};
 use super::fault::excerpt;
-use super::folders::with_columns;
+use super::folders::{first_width, with_columns};
 use super::guess::{guess_types, judge_sample};
 use super::head::Head;
 use super::keys::RowMaker;
@@ -20,6 +20,7 @@ use super::names::{
 use super::scanner::Record;
 use super::{earlier, evidence, json};
 use crate::census::Counter;
+use crate::listing::job_of;
 use crate::parquet::{check_new_name, pin_new_columns};
 use crate::typed::{Learner, Typer};
 use crate::{Error, Inferred, Listing, Pruner};
@@ -97,7 +98,7 @@ pub fn infer(
     if request.to_parquet {
         header::check_trimmed_names(&table).map_err(in_file)?;
     }
-    table.types = name_types(&table, &request.types, &known).map_err(in_file)?;
+    table.types = name_types(&table, request, &known).map_err(in_file)?;
     table.schema.nested_types = nested_types(&table, &known);
     table.unsettled_partitions.clone_from(&request.partitions);
     for (index, key) in asked.iter_mut().enumerate() {
@@ -105,6 +106,13 @@ pub fn infer(
         key.name = known.name_key(&mut table, key).map_err(in_file)?;
         key.key_type = key_type(key, table.option_of(index), table.given_type(&key.name))
             .map_err(Error::Input)?;
+        if index < request.partitions.len() && table.given_type(&key.name) == Some(ColumnType::Uuid)
+        {
+            return Err(in_file(format!(
+                "`{}` has UUIDs, which cannot be partitions. Give it the type text",
+                key.name
+            )));
+        }
         table.keys.push(Key {
             name: key.name.clone(),
             // Until it is guessed.
@@ -243,7 +251,11 @@ fn delimited_table(
         Err(stop) => return Err(head.locate_in_text(stop)),
     };
     if !request.names.is_empty() {
-        name_fields(&mut dialect, &request.names)
+        let widths = heads
+            .iter()
+            .filter(|it| job_of(it.path).is_none())
+            .filter_map(|it| first_width(it.text(), it.is_last, syntax)?);
+        name_fields(&mut dialect, &request.names, widths.max())
             .map_err(|what| Error::Input(format!("{}: {what}", head.name())))?;
     }
     if dialect.header.is_none() {
@@ -275,9 +287,13 @@ fn delimited_table(
     Ok(table)
 }
 
-/// Gives the numbered columns of `dialect` these `names`.
-fn name_fields(dialect: &mut Dialect, names: &[String]) -> Result<(), String> {
-    if names.len() != dialect.names.len() {
+/// Gives the numbered columns of `dialect` these `names`, if its first row has as many fields, or the `widest` file has.
+fn name_fields(
+    dialect: &mut Dialect,
+    names: &[String],
+    widest: Option<usize>,
+) -> Result<(), String> {
+    if names.len() != dialect.names.len() && widest != Some(names.len()) {
         return Err(format!(
             "--names gives {} names, and the first row has {} fields. Give each a name, or if it is divided \
              wrongly, pass --separator",

@@ -192,18 +192,25 @@ pub fn check_spellings(table: &Table) -> Result<(), String> {
     Ok(())
 }
 
-/// The `asked` types, with their columns spelt as the `known` ones are.
+/// The types of `request`, with their columns spelt as the `known` ones are.
 pub fn name_types(
     table: &Table,
-    asked: &[GivenType],
+    request: &Request,
     known: &Known,
 ) -> Result<Vec<GivenType>, String> {
     let mut types: Vec<GivenType> = Vec::new();
-    for given in asked {
+    for given in &request.types {
         // A member of JSON may be too rare for a sample, or missing from this input altogether.
         let name = match known.find(&unnumbered(table, &given.name)?)? {
             Some(path) => path.join("."),
             None if table.format == Format::Jsonl => given.name.clone(),
+            None if request
+                .target
+                .iter()
+                .any(|it| it.typed.contains(&given.name)) =>
+            {
+                continue;
+            }
             None => return Err(known.missing(&given.name)),
         };
         if types.iter().any(|earlier| earlier.name == name) {

@@ -81,6 +81,8 @@ pub struct Scanner {
     syntax: Option<csv::Syntax>,
     /// The dialect, if the text has no header.
     by_position: Option<Box<Dialect>>,
+    /// Whether it is a log, whose [directives](directive::is_one) are no rows.
+    skips_directives: bool,
     /// The records that the last scan has set aside.
     pub bad: Vec<Bad>,
 }
@@ -133,6 +135,7 @@ impl Scanner {
                 .clone()
                 .filter(|it| it.header.is_none())
                 .map(Box::new),
+            skips_directives: is_new && table.dialect.iter().any(|it| !it.directive.is_empty()),
             sets_aside: table.edits.sets_aside,
             bad: Vec::new(),
         }
@@ -209,7 +212,11 @@ impl Scanner {
                     self.bad.push(Bad { range, at, what });
                     start += bytes;
                 }
-                None if self.sets_aside && text.len() - start <= MAX_REST_BYTES => break Ok(start),
+                None if (self.sets_aside || self.skips_directives)
+                    && text.len() - start <= MAX_REST_BYTES =>
+                {
+                    break Ok(start);
+                }
                 None if text.len() - start <= MAX_REST_BYTES => break Err(Stop::row(at, what)),
                 _ => break Err(Stop::fault(at, what)),
             }
@@ -218,6 +225,10 @@ impl Scanner {
         if let Some(dialect) = &self.by_position {
             (self.bad.iter())
                 .try_for_each(|bad| directive::check(dialect, text, bad.range.start))?;
+        }
+        if self.skips_directives {
+            self.bad
+                .retain(|it| !directive::is_one(&text[it.range.clone()]));
         }
         if self.sets_aside || self.bad.is_empty() {
             return rest;
@@ -290,6 +301,20 @@ impl Scanner {
             }
             let (at, range) = (record.start(), record.range.clone());
             *done = range.end;
+            let record = match record.bytes() {
+                json::TOMBSTONE if self.format == Format::Jsonl => {
+                    Record::new(b"{}", 0..2, record.values).starting_at(at)
+                }
+                [b'#', ..] if self.skips_directives && directive::is_one(record.bytes()) => {
+                    self.bad.push(Bad {
+                        range,
+                        at,
+                        what: String::new(),
+                    });
+                    return Ok(());
+                }
+                _ => record,
+            };
             let record = match &mut self.completer {
                 Some(completer) => completer.complete(&record)?,
                 None => record,

@@ -55,11 +55,16 @@ impl Kind {
     #[inline]
     pub fn of(column_type: ColumnType) -> Self {
         match column_type {
-            ColumnType::Text | ColumnType::Json => Self::Text,
+            ColumnType::Text | ColumnType::Json | ColumnType::Uuid | ColumnType::Map(_) => {
+                Self::Text
+            }
             ColumnType::Boolean => Self::Boolean,
             ColumnType::Int64 | ColumnType::Decimal { .. } => Self::Number,
             ColumnType::Double | ColumnType::Float => Self::Double,
-            ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampMicros => Self::Instant,
+            ColumnType::Date
+            | ColumnType::Timestamp
+            | ColumnType::TimestampMicros
+            | ColumnType::Epoch { .. } => Self::Instant,
         }
     }
 
@@ -119,18 +124,22 @@ impl Cell {
         self.own_key()
     }
 
-    /// Has the instant that it holds lose what a column of the `given` type does not store.
+    /// Becomes the value that a column of the `given` type stores for its text.
     #[inline]
     pub fn store_as(&mut self, given: ColumnType) {
-        let unit = match given {
-            ColumnType::Date => value::DAY_NANOS,
-            ColumnType::TimestampMicros => 1_000,
-            _ => return,
+        let nanos = match (given, self.kind) {
+            (ColumnType::Uuid, _) => return self.text.make_ascii_lowercase(),
+            (ColumnType::Date, Kind::Instant) => {
+                given::number(given, &self.text).map(|it| it * value::DAY_NANOS)
+            }
+            (ColumnType::TimestampMicros | ColumnType::Epoch { .. }, Kind::Instant) => {
+                given::timestamp(given, &self.text).map(|it| it.nanoseconds)
+            }
+            _ => None,
         };
-        if let Some(units) = given::number(given, &self.text).filter(|_| self.kind == Kind::Instant)
-        {
-            key::instant(units * unit, false, self.own_key());
-        }
+        nanos
+            .into_iter()
+            .for_each(|it| key::instant(it, false, self.own_key()));
     }
 
     #[inline]

@@ -102,7 +102,7 @@ impl Filter {
             cell.is_word = kind == Kind::Null && written.is_vacant();
         }
         cell.may_be_version = column.pin.source.is_guess() && matches!(written, Written::Field(_));
-        if column.pin.source == Source::Option {
+        if column.pin.source == Source::Option || column.pin.column_type == ColumnType::Uuid {
             cell.store_as(column.pin.column_type);
         }
     }
@@ -175,7 +175,7 @@ impl Column {
         match written {
             Written::Null => (Kind::Null, None),
             Written::Nested => (Kind::Unordered, None),
-            _ if is_declared && pinned == Kind::Text => (Kind::Text, None),
+            _ if is_declared && self.pin.column_type == ColumnType::Text => (Kind::Text, None),
             _ if self.has_stored_floats() && !is_vacant => (pinned, Some(Doubt::Misfit)),
             _ if is_declared && (is_vacant || written.text().is_empty()) => (Kind::Null, None),
             _ if is_declared

@@ -174,6 +174,12 @@ pub fn pin_columns(
         let kind = table
             .pin(&name)
             .map_or(Kind::Text, |it| Kind::of(it.column_type));
+        if table
+            .pin(&name)
+            .is_some_and(|it| it.column_type == ColumnType::Uuid)
+        {
+            condition.check_uuids(&name).map_err(Error::Input)?;
+        }
         if let Some(literal) = condition.unlike_literal(cell, kind) {
             return Err(Error::Input(format!(
                 "`{name}` is {kind}, and --where compares it with {}. Write {kind} there, such as {}. To compare \

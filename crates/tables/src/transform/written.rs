@@ -18,6 +18,17 @@ pub enum Written<'a> {
 }
 
 impl<'a> Written<'a> {
+    /// The JSON value that is `written` so, and has this `text` if it is a string.
+    #[inline]
+    pub fn of_json(written: &'a [u8], text: &'a [u8]) -> Self {
+        match written {
+            [b'n', ..] => Self::Null,
+            [b'"', ..] => Self::String(text),
+            [b'{' | b'[', ..] => Self::Nested,
+            _ => Self::Bare(written),
+        }
+    }
+
     #[inline]
     pub fn text(self) -> &'a [u8] {
         match self {

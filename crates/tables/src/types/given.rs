@@ -2,8 +2,14 @@
 //!
 //! The user has said what the column is, so any spelling of such a value will do, `007` included.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use skysort_core::table::ColumnType;
 use skysort_core::table::key::Timestamp;
+use skysort_core::word;
+use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 
 use super::Type::{LocalMicros, LocalNanos, UtcMicros, UtcNanos};
 use super::{Type, Types, value};
@@ -12,18 +18,27 @@ use crate::text::json;
 
 const NANOS_PER_MICRO: i128 = 1_000;
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
+/// The seconds of the years 1 to 9999. A count beyond them is in another unit.
+const EPOCH_SECONDS: Range<i128> = -62_135_596_800..253_402_300_800;
 
-/// The types that may store a column of `given` type. A decimal is stored as its digits.
+/// The types that may store a column of `given` type. A decimal or a UUID is stored as its digits, and
+/// a map as its values are.
 pub fn types(given: ColumnType) -> Types {
     Types::of(match given {
         ColumnType::Text => &[Type::Text],
-        ColumnType::Int64 | ColumnType::Decimal { .. } => &[Type::Signed],
+        ColumnType::Int64 | ColumnType::Decimal { .. } | ColumnType::Uuid => &[Type::Signed],
         ColumnType::Float | ColumnType::Double => &[Type::Double],
         ColumnType::Boolean => &[Type::Boolean],
         ColumnType::Date => &[Type::Date],
         ColumnType::Timestamp => &[LocalMicros, LocalNanos, UtcMicros, UtcNanos],
         ColumnType::TimestampMicros => &[LocalMicros, UtcMicros],
+        ColumnType::Epoch {
+            places: 9,
+            is_cut: false,
+        } => &[UtcNanos],
+        ColumnType::Epoch { .. } => &[UtcMicros],
         ColumnType::Json => &[Type::Json],
+        ColumnType::Map(value) => return types(*value),
     })
 }
 
@@ -36,8 +51,10 @@ pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
                 && !json::has_half_pair(written)
         }
         _ if value::is_null_word(written) => true,
-        ColumnType::Timestamp | ColumnType::TimestampMicros => {
-            return fitting_time(given, written).unwrap_or(Types::NONE);
+        _ if given.is_instant() => return fitting_time(given, written).unwrap_or(Types::NONE),
+        ColumnType::Map(&inner) if json::is_map(written) => {
+            let values = json::members(written.trim_ascii()).filter_map(|it| of_json(inner, it.1));
+            return values.fold(types(inner), |all, it| all & fitting(inner, &it, false));
         }
         ColumnType::Date if is_key => {
             let is_in_utc = |time: Timestamp| time.offset_seconds.unwrap_or(0) == 0;
@@ -58,13 +75,37 @@ fn fitting_time(given: ColumnType, written: &[u8]) -> Option<Types> {
     Some(types(given) & (Types::of_time(time) | Types::of_time(in_utc)))
 }
 
+/// The text that a `given` type reads of the `written` JSON value, unless that is a null.
+#[inline]
+pub fn of_json(given: ColumnType, written: &[u8]) -> Option<Cow<'_, [u8]>> {
+    match written {
+        [b'n', ..] => None,
+        [b'"', ..] if given != ColumnType::Json => Some(json::unescape(written)),
+        _ => Some(written.into()),
+    }
+}
+
 /// The timestamp that is `written`, without the digits that a column of `given` type drops.
+#[inline]
 pub fn timestamp(given: ColumnType, written: &[u8]) -> Option<Timestamp> {
-    let mut time = Timestamp::parse(written)?;
-    if given == ColumnType::TimestampMicros {
+    let mut time = Timestamp::parse(written).or_else(|| counted(given, written))?;
+    if given.is_cut() {
         time.nanoseconds -= time.nanoseconds.rem_euclid(NANOS_PER_MICRO);
     }
     Some(time)
+}
+
+/// The instant that is `written` as a count, if the `given` type takes those.
+fn counted(given: ColumnType, written: &[u8]) -> Option<Timestamp> {
+    let ColumnType::Epoch { places, .. } = given else {
+        return None;
+    };
+    let nanoseconds = value::unscaled(written, 9 - places)?;
+    (EPOCH_SECONDS.contains(&nanoseconds.div_euclid(NANOS_PER_SECOND))).then_some(Timestamp {
+        nanoseconds,
+        has_time: true,
+        offset_seconds: Some(0),
+    })
 }
 
 /// The integer that stores the `written` value, if it fits a `given` type that has one unit.
@@ -86,10 +127,14 @@ pub fn number(given: ColumnType, written: &[u8]) -> Option<i128> {
             let nanos = time.nanoseconds + offset * NANOS_PER_SECOND;
             (nanos % value::DAY_NANOS == 0).then_some(nanos / value::DAY_NANOS)
         }
-        ColumnType::TimestampMicros => {
-            Some(timestamp(given, written)?.nanoseconds / NANOS_PER_MICRO)
+        ColumnType::Uuid => {
+            let text = written.trim_ascii();
+            let uuid = Uuid::try_parse_ascii(text)
+                .ok()
+                .filter(|_| text.len() == Hyphenated::LENGTH)?;
+            Some(uuid.as_u128() as i128)
         }
-        ColumnType::Text | ColumnType::Timestamp | ColumnType::Json => None,
+        _ => None,
     }
 }
 
@@ -109,9 +154,17 @@ pub fn typed_twice(name: &str) -> String {
 
 /// The fault of a row whose column `name` is `written` so, which its `given` type cannot hold.
 pub fn misfit(name: &str, given: ColumnType, written: &[u8]) -> String {
+    let is_finer = given.is_instant()
+        && timestamp(given, written).is_some_and(|it| value::micros(it).is_none());
+    let way = match is_finer {
+        true => format!(
+            "To drop the digits beyond microseconds, pass --type {}",
+            word!("{name}={given}[us]")
+        ),
+        false => "Correct it, or give the column another type".to_owned(),
+    };
     format!(
-        "`{name}` is {}, which does not fit --type {name}={given}. Correct it, or give the column \
-         another type",
+        "`{name}` is {}, which does not fit --type {name}={given}. {way}",
         excerpt(written)
     )
 }

@@ -153,14 +153,13 @@ impl Types {
         self.shared_with(Self(!Self::when(one, true).0))
     }
 
-    /// These, but of times only those that have a zone if they are to be in UTC, and otherwise those that have none.
+    /// These, with each unit of time in UTC, or else without a zone.
     pub fn with_zone(self, is_utc: bool) -> Self {
-        let others = if is_utc {
-            [LocalMicros, LocalNanos]
-        } else {
-            [UtcMicros, UtcNanos]
-        };
-        Self(self.0 & !Self::of(&others).0)
+        let units = [[LocalMicros, UtcMicros], [LocalNanos, UtcNanos]].into_iter();
+        units.fold(self, |all, unit| {
+            let both = Self::of(&unit);
+            all & Self(!both.0) | Self::when(unit[usize::from(is_utc)], self.meets(both))
+        })
     }
 
     /// Whether `one` is among them.

@@ -33,12 +33,14 @@ pub fn instant(nanoseconds: i128, descending: bool, out: &mut Vec<u8>) {
     number::integer(nanoseconds, descending, out);
 }
 
-/// Appends the instant that is `written` as a [`Timestamp`]. If it is not, appends nothing and
-/// returns false.
+/// Appends the instant that is `written` as a [`Timestamp`], or as PostgreSQL's `infinity` or `-infinity`. If it is not,
+/// appends nothing and returns false.
 #[must_use]
 pub fn timestamp(written: &[u8], descending: bool, out: &mut Vec<u8>) -> bool {
     let parsed = Timestamp::parse(written);
     (parsed.map(|parsed| instant(parsed.nanoseconds, descending, out))).is_some()
+        || matches!(written.trim_ascii(), b"infinity" | b"-infinity")
+            && number::number(written, descending, out)
 }
 
 /// A date that starts with its year, then perhaps a time, then perhaps an offset: RFC 3339, and
@@ -256,7 +258,9 @@ fn first_day(year: i64, month: i64) -> i64 {
 pub(super) fn decode(encoded: &[u8]) -> String {
     let number = number::decode(encoded);
     let parsed = number.parse::<i128>().ok();
-    parsed.and_then(rfc_3339).unwrap_or(number)
+    parsed
+        .and_then(rfc_3339)
+        .unwrap_or_else(|| number.to_lowercase())
 }
 
 /// The nanoseconds of the `period` that has the instant in `encoded`, unless that is a null.

@@ -10,6 +10,7 @@ use crate::parquet::cast::{Cast, is_utc};
 use crate::parquet::datum::Leaf;
 use crate::parquet::meaning::{Meaning, column_type, logical};
 use crate::parquet::schema::physical;
+use crate::text::json;
 use crate::transform::Written;
 use crate::types::{Type, Types, given, value};
 
@@ -26,9 +27,17 @@ pub(in crate::parquet) struct Fixed {
 impl Fixed {
     /// The type of `field`, if text can be converted to it.
     pub fn of(field: &Field) -> Option<Self> {
+        if let Some([key, value]) = entries_of(field) {
+            let value = Self::of(value).filter(|_| logical(key) == Some(LogicalType::String))?;
+            return Some(Self {
+                column_type: value.column_type.in_map()?,
+                ..value
+            });
+        }
         let column_type = match column_type(field)
             .filter(|_| !matches!(logical(field), Some(LogicalType::Time(_))))?
         {
+            _ if logical(field) == Some(LogicalType::Uuid) => ColumnType::Uuid,
             ColumnType::Float => ColumnType::Double,
             ColumnType::Timestamp => ColumnType::TimestampMicros,
             other => other,
@@ -46,10 +55,7 @@ impl Fixed {
     pub fn shape(self) -> Shape {
         match self.column_type {
             ColumnType::Json => Shape::JSON,
-            ColumnType::TimestampMicros => {
-                Shape::Given(self.column_type, Types::of(&[self.time()]))
-            }
-            other => Shape::given(other),
+            other => Shape::Given(other, given::types(other).with_zone(self.is_utc)),
         }
     }
 
@@ -73,7 +79,24 @@ impl Fixed {
             _ if written.is_vacant() => true,
             ColumnType::Boolean => written.types().has(Type::Boolean),
             ColumnType::Date => written.types().has(Type::Date),
-            ColumnType::Timestamp | ColumnType::TimestampMicros => written.types().has(self.time()),
+            ColumnType::Timestamp | ColumnType::TimestampMicros | ColumnType::Epoch { .. } => {
+                written.types().has(self.time())
+            }
+            ColumnType::Uuid => given::number(ColumnType::Uuid, text).is_some(),
+            ColumnType::Map(&column_type) => {
+                let fits = |written| {
+                    let text = json::unescape(written);
+                    match Written::of_json(written, &text) {
+                        Written::Null => true,
+                        value => Self {
+                            column_type,
+                            ..self
+                        }
+                        .fits(value),
+                    }
+                };
+                json::is_map(text) && json::members(text).all(|it| fits(it.1))
+            }
             ColumnType::Float | ColumnType::Double => {
                 is_number().has(Type::Double) && self.has_room(text)
             }
@@ -129,6 +152,16 @@ impl std::fmt::Display for Fixed {
     /// In Iceberg's words.
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(match (self.column_type, self.is_narrow) {
+            (ColumnType::Map(&column_type), _) => {
+                return write!(
+                    f,
+                    "map<string, {}>",
+                    Self {
+                        column_type,
+                        ..*self
+                    }
+                );
+            }
             (ColumnType::Text, _) => "string",
             (ColumnType::Int64, true) => "int",
             (ColumnType::Int64, false) => "long",
@@ -149,4 +182,11 @@ pub(super) fn element_of(list: &Field) -> Option<&TypePtr> {
         }
         _ => None,
     }
+}
+
+/// The fields of the keys and the values of `map`, if it is a map.
+fn entries_of(map: &Field) -> Option<&[TypePtr; 2]> {
+    let is_map = logical(map) == Some(LogicalType::Map);
+    let entries = is_map.then(|| map.get_fields())?.first()?;
+    entries.is_group().then(|| entries.get_fields())?.as_array()
 }

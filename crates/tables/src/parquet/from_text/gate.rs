@@ -68,6 +68,12 @@ pub(super) enum Rule {
     Open,
 }
 
+impl Rule {
+    fn is_map(self) -> bool {
+        matches!(self, Self::Fixed(it) if matches!(it.column_type, ColumnType::Map(_)))
+    }
+}
+
 impl Gate {
     /// The gate for the text of `table`, if that joins an Iceberg table.
     pub fn new(table: &Table) -> Option<Self> {
@@ -199,10 +205,8 @@ impl Gate {
         let written = match (is_json, whole) {
             (false, []) => Written::Null,
             (false, _) => Written::Field(&text),
-            (true, [b'n', ..]) => Written::Null,
-            (true, [b'"', ..]) => Written::String(&text),
-            (true, [b'{' | b'[', ..]) => Written::Nested,
-            (true, _) => Written::Bare(&text),
+            (true, [b'{', ..]) if rule.is_map() => Written::Bare(whole),
+            (true, _) => Written::of_json(whole, &text),
         };
         let (own, sign) = (&self.nodes[node], Sign::of(written));
         // Rows may repeat the values of their folders.
@@ -298,10 +302,13 @@ impl Gate {
             while let Shape::List(element) = shape {
                 (inner, shape) = (self.nodes[inner].element.unwrap_or(inner), element);
             }
-            if let Shape::Struct(fields) = shape {
-                self.add_signs(inner, fields);
-            }
             let own = &self.nodes[inner];
+            match shape {
+                // The names in the table's maps are data.
+                Shape::Struct(_) if own.rule.is_map() => *shape = Shape::JSON,
+                Shape::Struct(fields) => self.add_signs(inner, fields),
+                _ => {}
+            }
             let signs = match own.rule {
                 Rule::Open => Signs::of(&own.counts),
                 Rule::Pinned(kind) if own.counts != [0; Sign::COUNT] => {
@@ -372,7 +379,7 @@ impl Node {
         let pass = |column_type| format!("pass --type {}", word!("{name}={column_type}"));
         let (but, taken_as) = match self.rule {
             Rule::Fixed(fixed) => {
-                let has_room = !fixed.is_narrow || fixed.has_room(text);
+                let has_room = !fixed.is_narrow || self.rule.is_map() || fixed.has_room(text);
                 let taken_as = Some(fixed.column_type).filter(|_| has_room);
                 (format!("the table has it as `{fixed}`"), taken_as)
             }
@@ -395,6 +402,7 @@ impl Node {
         };
         let is_single = !matches!(written, Written::Nested);
         let is_word = is_single
+            && !text.starts_with(b"{")
             && !lookalike::is_figure(text.trim_ascii())
             && written.types().best() == Type::Text;
         let mut ways = match taken_as {

@@ -116,6 +116,7 @@ fn add_hints(shape: &Shape, all: &mut Vec<Option<Hint>>) {
         (Shape::Null | Shape::Untyped | Shape::Word, _) => all.push(Some(Hint::NoValues)),
         (Shape::Struct(fields), _) if fields.0.is_empty() => all.push(Some(Hint::EmptyObjects)),
         (Shape::Struct(fields), None) => fields.0.iter().for_each(|(_, it)| add_hints(it, all)),
+        (Shape::Given(ColumnType::Map(_), _), _) => all.extend([None, None]),
         (Shape::List(element), None) => add_hints(element, all),
         (&(Shape::Scalar(types) | Shape::Given(ColumnType::Timestamp, types)), _)
             if Types::TIMES.has(types.best()) && types & NANOS == Types::NONE =>

@@ -150,7 +150,7 @@ pub(super) fn check_keys(table: &Table, fields: &mut Fields) -> Result<()> {
             None => {
                 return Err(Fault::Refused(format!(
                     "the key `{name}` lies in a column that Parquet would keep as JSON, since its values are \
-                     of mixed kinds or have too many names. Name the fields to keep in --select, or sort \
+                     of mixed kinds or have too many names, or as a map. Name the fields to keep in --select, or sort \
                      without --to parquet"
                 )));
             }
@@ -172,6 +172,7 @@ pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
         !fields.has_given(path)
             && !known.iter().any(|it| Some(&**it) == outer)
             && !table.schema.compared.contains(path)
+            && !(table.target.iter().flat_map(|it| &it.typed)).any(|it| is_same_name(it, path))
     }) {
         Some(path) => Err(Fault::Refused(format!(
             "--type names `{path}`, but no record has that field, or the object that has it is kept \

@@ -1,6 +1,6 @@
 //! How Parquet stores a column of single values that were text.
 
-use parquet::basic::{LogicalType, TimeUnit, Type as Physical};
+use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::errors::Result;
 use parquet::schema::types::Type as Field;
 use skysort_core::records::{Pen, Token, append};
@@ -8,6 +8,7 @@ use skysort_core::table::ColumnType;
 use skysort_core::table::key::Timestamp;
 
 use crate::parquet::datum::Leaf;
+use crate::text::json;
 use crate::typed::{Fraction, Time, integer, kind};
 use crate::types::Type::{
     self, Boolean, Date, Decimal, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed,
@@ -39,11 +40,43 @@ impl Scalar {
         }
     }
 
+    /// The type of its values, if it is a map.
+    #[inline]
+    pub fn of_values(self) -> Option<Self> {
+        match self.given? {
+            ColumnType::Map(&value) => Some(Self {
+                given: Some(value),
+                ..self
+            }),
+            _ => None,
+        }
+    }
+
     /// The optional field called `name` that has this type.
     pub fn field(self, name: &str) -> Result<Field> {
         let of = |physical| Field::primitive_type_builder(name, physical);
         let annotated = |physical, logical| of(physical).with_logical_type(Some(logical));
         let time = |is_utc, unit| annotated(Physical::INT64, LogicalType::timestamp(is_utc, unit));
+        if let Some(value) = self.of_values() {
+            let key = Field::primitive_type_builder("key", Physical::BYTE_ARRAY)
+                .with_logical_type(Some(LogicalType::String));
+            let both = [
+                key.with_repetition(Repetition::REQUIRED).build()?,
+                value.field("value")?,
+            ];
+            let entries =
+                Field::group_type_builder("key_value").with_repetition(Repetition::REPEATED);
+            return Field::group_type_builder(name)
+                .with_repetition(Repetition::OPTIONAL)
+                .with_logical_type(Some(LogicalType::Map))
+                .with_fields(vec![
+                    entries
+                        .with_fields(both.map(Into::into).to_vec())
+                        .build()?
+                        .into(),
+                ])
+                .build();
+        }
         let decimal = |precision: u8, scale: u8| {
             let field = match precision {
                 ..=MAX_SHORT_PRECISION => of(Physical::INT64),
@@ -56,6 +89,13 @@ impl Scalar {
         };
         let field = match (self.stored_as, self.given) {
             (_, Some(ColumnType::Decimal { precision, scale })) => decimal(precision, scale),
+            (_, Some(ColumnType::Uuid)) => {
+                annotated(Physical::FIXED_LEN_BYTE_ARRAY, LogicalType::Uuid).with_length(size_of::<
+                    i128,
+                >(
+                )
+                    as i32)
+            }
             (Decimal, _) => decimal(DECIMAL_DIGITS, self.scale),
             (Boolean, _) => of(Physical::BOOLEAN),
             (Signed, _) => of(Physical::INT64),
@@ -109,7 +149,21 @@ impl Scalar {
             (kind::TIME, UtcMicros) => time(true)?.micros()? as u64,
             (kind::TIME, LocalNanos) => time(false)?.nanos() as u64,
             (kind::TIME, UtcNanos) => time(true)?.nanos() as u64,
-            _ if matches!(self.given, Some(ColumnType::Decimal { .. })) => return None,
+            _ if matches!(
+                self.given,
+                Some(ColumnType::Decimal { .. } | ColumnType::Uuid)
+            ) =>
+            {
+                return None;
+            }
+            (kind::INTEGER, LocalMicros | UtcMicros)
+                if let Some(ColumnType::Epoch {
+                    places: places @ ..=6,
+                    ..
+                }) = self.given =>
+            {
+                integer(token).checked_mul(10i64.pow((6 - places).into()))? as u64
+            }
             (kind::INTEGER, Signed) => integer(token) as u64,
             (kind::INTEGER, Unsigned) => integer(token).try_into().ok()?,
             (kind::INTEGER, Double) => f64::from(i32::try_from(integer(token)).ok()?).to_bits(),
@@ -130,22 +184,51 @@ impl Scalar {
                 let digits = given::number(ColumnType::Decimal { precision, scale }, written)?;
                 leaf.put_bytes(&digits.to_be_bytes(), out);
             }
-            (_, None | Some(ColumnType::Timestamp)) => {
+            (_, given) if given.is_none_or(ColumnType::is_instant) => {
                 leaf.put_number(self.bits(written.trim_ascii())?, out)
             }
-            (_, Some(given)) => {
-                if given == ColumnType::TimestampMicros {
-                    self.time(written)?;
-                }
-                let number = given::number(given, written)?;
-                match given {
-                    ColumnType::Decimal { precision, .. } if precision > MAX_SHORT_PRECISION => {
-                        leaf.put_bytes(&number.to_be_bytes(), out);
+            (_, given) => {
+                let number = given::number(given?, written)?;
+                match given? {
+                    ColumnType::Decimal {
+                        precision: ..=MAX_SHORT_PRECISION,
+                        ..
+                    } => leaf.put_number(number as u64, out),
+                    ColumnType::Decimal { .. } | ColumnType::Uuid => {
+                        leaf.put_bytes(&number.to_be_bytes(), out)
                     }
                     ColumnType::Date => leaf.put_number((number as u32).into(), out),
                     _ => leaf.put_number(number as u64, out),
                 }
             }
+        }
+        Some(())
+    }
+
+    /// Gives the entries of the `written` map, whose values have this type, to the `datums` of its keys and of its values.
+    /// The map itself has these `levels`.
+    pub fn put_map(self, written: &[u8], levels: Leaf, datums: [&mut Vec<u8>; 2]) -> Option<()> {
+        let ([keys, values], written) = (datums, written.trim_ascii());
+        let leaf = |more| Leaf {
+            defined: levels.defined + more,
+            depth: levels.depth + 1,
+        };
+        let is_null = !written.starts_with(b"{");
+        let mut is_first = true;
+        for (name, value) in json::members(if is_null { b"{}" } else { written }) {
+            if !std::mem::take(&mut is_first) {
+                keys.push(levels.depth + 1);
+                values.push(levels.depth + 1);
+            }
+            leaf(1).put_bytes(&name, keys);
+            match given::of_json(self.given?, value) {
+                Some(text) => self.put(&text, leaf(2), values)?,
+                None => values.push(levels.defined + 1),
+            }
+        }
+        if is_first {
+            keys.push(levels.defined - u8::from(is_null));
+            values.push(levels.defined - u8::from(is_null));
         }
         Some(())
     }
@@ -179,9 +262,10 @@ impl Scalar {
     #[inline]
     fn time(self, written: &[u8]) -> Option<Timestamp> {
         let is_utc = matches!(self.stored_as, UtcMicros | UtcNanos);
-        let fits =
-            |time: &Timestamp| time.offset_seconds.is_some() == is_utc || self.given.is_some();
-        Timestamp::parse(written).filter(fits)
+        match self.given {
+            Some(given) => given::timestamp(given, written),
+            None => Timestamp::parse(written).filter(|it| it.offset_seconds.is_some() == is_utc),
+        }
     }
 
     /// Whether a JSON value that is a string, or is not, can have this type.

@@ -4,7 +4,7 @@ use skysort_core::records::Token;
 use skysort_core::table::{ColumnType, Format, Table};
 
 use super::shape::Shape;
-use crate::typed::{Class, Held};
+use crate::typed::{Class, Held, integer, kind};
 use crate::types::{Types, VERSION_PLACES};
 
 pub(super) struct Settled {
@@ -67,7 +67,19 @@ impl Settled {
             | self.fitting[zoned.index()]
             | if is_key { Types::TEXT } else { Types::NONE };
         let holds = match (class, shape) {
-            (Class::OTHER, _) | (_, Shape::Given(ColumnType::Decimal { .. }, _)) => false,
+            (Class::NULL, Shape::Given(..)) if self.is_json => true,
+            (Class::OTHER, _)
+            | (
+                _,
+                Shape::Given(ColumnType::Decimal { .. } | ColumnType::Uuid | ColumnType::Map(_), _),
+            ) => false,
+            (_, Shape::Given(ColumnType::Epoch { places, .. }, _))
+                if token.kind == kind::INTEGER =>
+            {
+                // Every such count is within the years that a time may have.
+                let limit = Class::LONG_INTEGERS[usize::from(*places > 0)];
+                u64::try_from(integer(token)).is_ok_and(|it| it < limit || *places == 9)
+            }
             (_, &(Shape::Scalar(types) | Shape::Fractions(types, _) | Shape::Given(_, types))) => {
                 class == Class::NULL && self.is_json || types & fits == types
             }

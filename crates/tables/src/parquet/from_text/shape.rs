@@ -15,7 +15,7 @@ use super::takes_null_words;
 use crate::parquet::cast::is_utc;
 use crate::parquet::meaning::logical;
 use crate::spellings::Spellings;
-use crate::types::Type::{Boolean, Double, LocalMicros, LocalNanos, Text, UtcMicros, UtcNanos};
+use crate::types::Type::{Boolean, Double, Text};
 use crate::types::fractions::Fractions;
 use crate::types::{Types, given};
 
@@ -127,11 +127,9 @@ impl Shape {
     pub fn take_zone(&mut self, stored: &Type) {
         if let (Self::Given(given, types), Some(LogicalType::Timestamp(_))) =
             (self, logical(stored))
-            && matches!(given, ColumnType::Timestamp | ColumnType::TimestampMicros)
+            && given.is_instant()
         {
-            let units = [[LocalMicros, UtcMicros], [LocalNanos, UtcNanos]].into_iter();
-            let fitting = units.filter(|unit| unit.iter().any(|&it| types.has(it)));
-            *types = Types::of(&Vec::from_iter(fitting.flatten())).with_zone(is_utc(stored));
+            *types = types.with_zone(is_utc(stored));
         }
     }
 
@@ -272,11 +270,12 @@ impl Shape {
         match self {
             Self::List(element) => element.leaf_count(),
             Self::Struct(fields) => fields.leaf_count().max(1),
+            Self::Given(ColumnType::Map(_), _) => 2,
             _ => 1,
         }
     }
 
-    /// The type of the one leaf that holds it, unless it is nested in the result.
+    /// Its type, unless it is a struct or a list in the result.
     pub fn scalar(&self) -> Option<Scalar> {
         let json = Scalar::new(Types::NONE, None);
         match *self {

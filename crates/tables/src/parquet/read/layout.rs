@@ -36,7 +36,11 @@ pub(super) struct Layout {
 
 impl Layout {
     pub fn new(table: &Table, own: Schema) -> Result<Self> {
-        let stored = renamed(own, table.target.as_deref())?;
+        // The checksums of a result that an earlier release wrote cover its older lists.
+        let stored = match table.is_result && table.target.iter().all(|it| !it.is_source) {
+            true => own,
+            false => renamed(own, table.target.as_deref())?,
+        };
         let (retyped, own) = Retyped::all(table, &stored)?;
         Rival::check(table, own.columns().iter().map(|it| it.name())).map_err(Fault::Refused)?;
         let (projection, mut sources) = (Projection::of(table), Vec::new());

@@ -44,7 +44,7 @@ pub(super) fn is_retyped(table: &Table, schema: &Schema, field: &Type, given: Co
         && !has_noted_unit(schema, field.name()).unwrap_or(true)
         && !is_rebased(&schema.notes, Meaning::of(field));
     match (column_type(field), given) {
-        (None, _) | (_, ColumnType::Json) => false,
+        (None, _) | (_, ColumnType::Json | ColumnType::Map(_)) => false,
         (Some(ColumnType::Timestamp), ColumnType::Timestamp) => {
             has_text
                 && Meaning::of(field) != Meaning::Int96

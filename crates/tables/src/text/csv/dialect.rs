@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use skysort_core::table::{Dialect, KeyRequest, Quote, Separator, find_columns};
 
 use super::header::{Candidate, line_starts};
-use super::{Scanner, Syntax, first_line, title};
+use super::{Scanner, Syntax, directive, first_line, title};
 use crate::text::fault::{Stop, list};
 use crate::text::scanner::{Record, not_utf8_at};
 
@@ -72,14 +72,15 @@ impl<'a> Detector<'a> {
             .filter_map(move |at| Candidate::at(self.text, at, self.is_last, syntax))
     }
 
-    /// The records after `first` that are not blank.
+    /// The records after `first`, other than blank ones and directives.
     fn records_after(&self, first: &Candidate<'a>) -> impl Iterator<Item = Candidate<'a>> {
         let after = |record: &Candidate<'a>| {
             let next = Some(record.next).filter(|&next| next < self.text.len())?;
             Candidate::at(self.text, next, self.is_last, record.syntax)
         };
-        std::iter::successors(after(first), after)
-            .filter(|record| !record.bytes.trim_ascii().is_empty())
+        std::iter::successors(after(first), after).filter(|record| {
+            !record.bytes.trim_ascii().is_empty() && !directive::is_one(record.bytes)
+        })
     }
 
     /// Whether the records after `first` have as many fields as it has.

@@ -8,6 +8,29 @@ use super::header::line_starts;
 use crate::text::decoder::after_bom;
 use crate::text::fault::{Stop, list};
 
+/// How the directives start that W3C's format and Zeek's define.
+const STARTS: [&str; 14] = [
+    "#Version:",
+    "#Software:",
+    "#Date:",
+    "#Start-Date:",
+    "#End-Date:",
+    "#Remark:",
+    "#separator ",
+    "#set_separator\t",
+    "#empty_field\t",
+    "#unset_field\t",
+    "#path\t",
+    "#open\t",
+    "#types\t",
+    "#close\t",
+];
+
+/// Whether the line that `text` starts with is a directive, if its log has a `#Fields` line.
+pub fn is_one(text: &[u8]) -> bool {
+    STARTS.iter().any(|it| text.starts_with(it.as_bytes())) || names(text).is_some()
+}
+
 /// The names in `line`, if it is W3C's `#Fields:` or Zeek's `#fields`.
 fn names(line: &[u8]) -> Option<Vec<String>> {
     let (directive, rest) = line.split_at_checked("#Fields:".len())?;

@@ -2,8 +2,8 @@
 
 use skysort_core::table::{Quote, Table};
 
-use super::Syntax;
 use super::header::{self, Candidate, line_starts};
+use super::{Syntax, directive};
 use crate::text::decoder::after_bom;
 use crate::text::fault::{Stop, excerpt};
 use crate::text::lines::skipped_end;
@@ -94,12 +94,17 @@ fn is_remark(line: &Candidate<'_>, header: &Candidate<'_>) -> bool {
 }
 
 /// Where the comments end that `text` has from `start`, or nothing if more is needed to tell. A
-/// comment starts with `#` and has no separator, so it is no row of several columns.
+/// comment starts with `#`, and is a directive or has no separator, so it is no row of several columns.
 pub fn comments_end(text: &[u8], start: usize, is_last: bool, syntax: Syntax) -> Option<usize> {
     let mut end = start;
     for at in line_starts(text, start).take_while(|&at| text[at] == b'#') {
         match line(text, at, is_last, syntax)? {
-            comment if comment.bytes.contains(&syntax.separator) => return Some(end),
+            comment
+                if comment.bytes.contains(&syntax.separator)
+                    && !directive::is_one(comment.bytes) =>
+            {
+                return Some(end);
+            }
             comment => end = comment.next,
         }
     }

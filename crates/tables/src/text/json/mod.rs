@@ -17,6 +17,9 @@ use skysort_core::table::is_same_name;
 
 use super::fault::excerpt;
 
+/// The record that Kafka Connect writes for a deletion. It is read as `{}`.
+pub const TOMBSTONE: &[u8] = b"null";
+
 /// The members of a well-formed `object`: each name, [unescaped](unescape), and its value as it is
 /// written.
 #[inline]
@@ -41,6 +44,15 @@ pub fn repeated_name(object: &[u8]) -> Option<String> {
     let mut seen = HashSet::with_hasher(foldhash::fast::RandomState::default());
     let (name, _) = members(object).find(|(name, _)| !seen.insert(name.clone()))?;
     Some(String::from_utf8_lossy(&name).into_owned())
+}
+
+/// Whether any `text` is one well-formed object, whose names are UTF-8 and all differ.
+pub fn is_map(text: &[u8]) -> bool {
+    let text = text.trim_ascii();
+    text.starts_with(b"{")
+        && skip_value(text, 0) == Ok(text.len())
+        && members(text).all(|it| str::from_utf8(&it.0).is_ok())
+        && repeated_name(text).is_none()
 }
 
 /// The values in a well-formed `array`, as they are written.

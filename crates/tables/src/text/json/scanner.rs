@@ -10,7 +10,7 @@ use skysort_core::table::Table;
 use wide::u8x32;
 
 use super::grammar::{Skipped, is_space, padded, skip_byte, skip_name, skip_space, skip_value};
-use super::{find, is_spelling_of, repeated, unescape};
+use super::{TOMBSTONE, find, is_spelling_of, repeated, unescape};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::scanner::{Record, Visit};
 use crate::transform::names::Rival;
@@ -109,6 +109,13 @@ impl Scanner {
             let end = match self.skip_object(text, start) {
                 Ok(end) => end,
                 Err(at) if at == text.len() && (!is_last || start == at) => return Ok(start),
+                Err(_) if !is_last && TOMBSTONE.starts_with(&text[start..]) => return Ok(start),
+                Err(_)
+                    if let Some(rest) = text[start..].strip_prefix(TOMBSTONE)
+                        && rest.first().is_none_or(|&it| is_space(it)) =>
+                {
+                    start + TOMBSTONE.len()
+                }
                 Err(at) => return Err(malformed(text, start, at)),
             };
             if !self.doubts.is_empty() {
