@@ -36,7 +36,7 @@ pub(crate) use self::index::{Indexed, manifest_of_cells, store_index};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
 pub(crate) use self::mending::{create, mend, stream_into};
 pub(crate) use self::publishing::{NOT_AS_COMMITTED, check_manifest};
-pub(crate) use self::read_back::{Kept, holds, read_back};
+pub(crate) use self::read_back::{Kept, holds, read_back, time_to_read};
 pub(crate) use self::service::{inspect, serve};
 pub(crate) use self::sheets::{Joined, Sheets};
 use crate::fate;

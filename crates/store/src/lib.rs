@@ -33,7 +33,7 @@ mod uploads;
 pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
 pub use chunk::Chunk;
 pub use claim::Claim;
-pub use copier::Copier;
+pub use copier::{Copier, CopyOrder};
 pub use copies::{Copies, PartCopy};
 pub use files::{TEMPORARY, is_companion};
 pub use folder::Store;

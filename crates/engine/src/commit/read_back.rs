@@ -1,11 +1,20 @@
 //! A worker reading back a part that it has stored. The store's ETag and CRC say what it received,
 //! and not what it has kept.
 
+use std::time::Duration;
+
+use tokio::time::Instant;
+
 use super::Result;
 use crate::store::{END, Payload, Rereads, Store, StoreError, Written};
 
 /// How much is read at a time.
 const READ_BYTES: u64 = 256 << 10;
+
+/// A read is timed by one part in so many of its object.
+const SAMPLE_SHARE: u32 = 32;
+/// A copy that gets the same share of a slow store as that read may end this many times later.
+const SAMPLE_MARGIN: f64 = 1.3;
 
 /// What the store holds under the name of a part.
 pub(crate) enum Kept {
@@ -53,6 +62,21 @@ pub(crate) async fn read_back(
     });
     let kept = payload.abandon.run_until_cancelled(read).await;
     kept.unwrap_or(Ok(Kept::Unknown))
+}
+
+/// The most time that reading the object `name` is likely to take just now, judged by reading a little of it. That is
+/// none if the read fails, since only [`read_back`] can tell why.
+pub(crate) async fn time_to_read(store: &Store, name: &str, etag: &str) -> Duration {
+    let started = Instant::now();
+    let sample = async {
+        let mut reader = store.aside().open(name, 0..END, Some(etag)).await?;
+        let opening = started.elapsed();
+        reader
+            .skip(reader.remaining().div_ceil(SAMPLE_SHARE.into()))
+            .await?;
+        Ok::<_, StoreError>(opening + (started.elapsed() - opening) * SAMPLE_SHARE)
+    };
+    sample.await.unwrap_or_default().mul_f64(SAMPLE_MARGIN)
 }
 
 /// Whether the object `name` is `payload`, whoever has stored it. It may be written over if it is called

@@ -6,12 +6,34 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use skysort_core::names::{JobId, Scratch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::*;
 use crate::{Backend, Condition, Copied, Download, Head, Page, Payload, Query, Stores};
 
 const SECOND: Duration = Duration::from_secs(1);
+
+/// Has an object of so many `bytes` copied by a worker that will wait for that after `spare_s`.
+async fn check(copier: &Copier, bytes: u64, spare_s: u32) -> Option<u64> {
+    let order = CopyOrder {
+        name: "part",
+        etag: "etag",
+        bytes,
+        place: 0,
+        spare_time: spare_s * SECOND,
+        most_ranges: copy_pieces(bytes),
+        awaited: &CancellationToken::new(),
+    };
+    let wait = async {
+        sleep(order.spare_time).await;
+        order.awaited.cancel();
+        std::future::pending().await
+    };
+    tokio::select! {
+        crc = copier.crc64(&order) => crc,
+        never = wait => never,
+    }
+}
 
 struct SlowCopies {
     copied_at: Instant,
@@ -67,9 +89,7 @@ async fn an_upload_is_aborted_after_its_last_copy_has_ended() {
     let stores = Stores::with_backends(move |_| shared.clone(), SECOND, Box::new(drop), 0);
     let store = stores.open(&"s3://bucket/".parse().unwrap());
     let copier = Copier::new(&store.with_scratch(JobId([0; 6]), &Scratch::default()), 0);
-    timeout(SECOND, copier.crc64(0, "part", "etag", 1, 1))
-        .await
-        .unwrap_err();
+    timeout(SECOND, check(&copier, 1, 0)).await.unwrap_err();
     copier.close().await.unwrap();
     let aborted_at = backend.aborted_at.lock().unwrap().unwrap();
     assert!(aborted_at >= copied_at, "known issue");
@@ -93,7 +113,7 @@ async fn a_refused_write_stops_only_a_copy_into_the_same_bucket() {
         let refused = async { Err::<(), _>(Fault::Throttled) };
         store.policy().counted(Op::Put, refused).await.unwrap_err();
         let copier = Copier::new(&store, 0);
-        let copy = timeout(SECOND, copier.crc64(0, "part", "etag", 1, 1));
+        let copy = timeout(SECOND, check(&copier, 1, 0));
         assert_eq!(
             copy.await.is_err(),
             count > 0,
@@ -102,26 +122,40 @@ async fn a_refused_write_stops_only_a_copy_into_the_same_bucket() {
     }
 }
 
-/// Copies a MB in 10 ms, but for the copy with this number, which stalls.
-struct OneStalls(u32, Mutex<Vec<Option<(u64, u64)>>>);
+/// A store whose copies are each so fast.
+#[derive(Default)]
+struct Paced {
+    megabytes_per_s: f64,
+    /// Whether it makes them one after another.
+    has_queue: bool,
+    queue: tokio::sync::Mutex<()>,
+    /// The numbers of those that stall.
+    stalling: &'static [usize],
+    copied: Mutex<Vec<u64>>,
+}
 
-const BYTES: u64 = 400_000_000;
+const BYTES: u64 = 1_200_000_000;
 
 #[async_trait]
-impl Backend for OneStalls {
+impl Backend for Paced {
     async fn open_upload(&self, _: &str) -> Result<String, Fault> {
         Ok("id".to_owned())
     }
 
     async fn copy_part(&self, _: &str, _: &str, part: PartCopy<'_>) -> Result<Copied, Fault> {
-        let number = {
-            let mut copies = self.1.lock().unwrap();
-            copies.push(part.piece);
-            copies.len() as u32
-        };
         let (first, last) = part.piece.unwrap_or((0, BYTES - 1));
-        let stall = 100 * SECOND * u32::from(number == self.0);
-        sleep(Duration::from_nanos(10 * (last + 1 - first)) + stall).await;
+        let number = {
+            let mut copied = self.copied.lock().unwrap();
+            copied.push(last + 1 - first);
+            copied.len()
+        };
+        let _turn = match self.has_queue {
+            true => Some(self.queue.lock().await),
+            false => None,
+        };
+        let stall = 100 * SECOND * u32::from(self.stalling.contains(&number));
+        let seconds = (last + 1 - first) as f64 / 1e6 / self.megabytes_per_s;
+        sleep(Duration::from_secs_f64(seconds) + stall).await;
         // The object's first byte alone adds to its CRC.
         let (kind, first_byte) = (CrcKind::Crc64Nvme, u64::from(first == 0));
         let value = kind.shift(first_byte, last);
@@ -154,21 +188,63 @@ impl Backend for OneStalls {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn only_a_range_that_stalls_is_copied_again() {
-    for (stalled, most_s, copies) in [(0, 1.1, 5), (2, 2.1, 8)] {
-        let backend = Arc::new(OneStalls(stalled, Mutex::default()));
+impl Paced {
+    fn at(megabytes_per_s: f64) -> Self {
+        Self {
+            megabytes_per_s,
+            ..Self::default()
+        }
+    }
+
+    /// The seconds that a check takes, and the size of each copy that it asks for.
+    async fn check(self, spare_s: u32) -> (f64, Vec<u64>) {
+        let backend = Arc::new(self);
         let shared = backend.clone();
         let stores = Stores::with_backends(move |_| shared.clone(), SECOND, Box::new(drop), 0);
         let store = stores.open(&"s3://bucket/".parse().unwrap());
         let copier = Copier::new(&store.with_scratch(JobId([0; 6]), &Scratch::default()), 0);
-        let whole = copier.crc64(0, "part", "etag", BYTES, 1).await.unwrap();
         let started = Instant::now();
-        assert_eq!(copier.crc64(1, "part", "etag", BYTES, 4).await, Some(whole));
-        let (taken, asked) = (started.elapsed(), backend.1.lock().unwrap());
+        let whole = CrcKind::Crc64Nvme.shift(1, BYTES - 1);
+        assert_eq!(check(&copier, BYTES, spare_s).await, Some(whole));
+        let copied = backend.copied.lock().unwrap().clone();
+        (started.elapsed().as_secs_f64(), copied)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_range_that_stalls_is_copied_again() {
+    for (stalling, most_s, copies) in [(&[][..], 1.1, 12), (&[2], 2.0, 15), (&[2, 13], 2.7, 17)] {
+        let store = Paced {
+            stalling,
+            ..Paced::at(100.0)
+        };
+        let (seconds, copied) = store.check(0).await;
         assert!(
-            taken.as_secs_f64() < most_s && asked.len() == copies,
-            "{taken:?} {asked:?}"
+            seconds < most_s && copied.len() == copies,
+            "{seconds} s, {copied:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_store_copies_each_byte_once() {
+    for has_queue in [false, true] {
+        let store = Paced {
+            has_queue,
+            ..Paced::at(5.0)
+        };
+        let (_, copied) = store.check(0).await;
+        assert_eq!(copied.iter().sum::<u64>(), BYTES, "{copied:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_has_as_many_ranges_as_it_needs_to_end_in_time() {
+    for (megabytes_per_s, most_copies) in [(80.0, 2), (10.0, 5)] {
+        let (seconds, copied) = Paced::at(megabytes_per_s).check(48).await;
+        assert!(
+            seconds < 48.0 && copied.len() <= most_copies,
+            "{seconds} s, {copied:?}"
         );
     }
 }

@@ -227,7 +227,7 @@ fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
 
 impl Holdup<'_> {
     /// Says whether it counts among the [`jammed`](Traffic::jammed).
-    pub(super) fn set_jammed(&mut self, is_jammed: bool) {
+    pub fn set_jammed(&mut self, is_jammed: bool) {
         let was_jammed = std::mem::replace(&mut self.is_jammed, is_jammed);
         let jammed = &mut lock(&self.meter.counts).traffic.jammed;
         *jammed = *jammed + u32::from(is_jammed) - u32::from(was_jammed);

@@ -94,12 +94,10 @@ impl Uplink {
         let budget = invocation.budget;
         let room = budget.merge_cell_bytes(group.fan_in(), group.block_bytes);
         let most_cells = MOST_SEND_BYTES / budget.merge(group).cell_bytes.max(1);
-        let launch = invocation.task.heartbeat.as_ref().and_then(|it| it.launch);
-        let cell_s = launch.map_or(0.0, |it| f64::from(it.usual_s) / f64::from(it.cells + 1));
         Self {
             places: Semaphore::new(UPLOADS_AT_ONCE),
             turn: Mutex::default(),
-            cell_time: Duration::from_secs_f64(TURN_SHARE * cell_s),
+            cell_time: invocation.cell_time().mul_f64(TURN_SHARE),
             most_cells: most_cells.max(1) as usize,
             room_bytes: room,
         }
