@@ -52,6 +52,7 @@ impl Command {
         let first_plan = planned.clone();
         let observer = move |event| {
             if let skysort_engine::Event::Planned { plan, forecast, .. } = event {
+                tracing::info!(?plan, ?forecast, "planned");
                 first_plan.lock().get_or_insert((*plan, forecast));
             }
         };

@@ -9,7 +9,6 @@ use std::ops::{BitOr, Range};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use skysort_core::input::CrcKind;
 use skysort_engine::store::{Chunk, Payload};
 
 /// A range beyond the end of any object. It stands for whichever records a worker wants.
@@ -144,7 +143,9 @@ pub fn zeros(bytes: u64) -> Bytes {
 }
 
 pub fn crc32_of_zeros(bytes: u64) -> u32 {
-    !(CrcKind::Crc32.shift(u32::MAX.into(), bytes) as u32)
+    let mut hasher = crc32fast::Hasher::new_with_initial(u32::MAX);
+    hasher.combine(&crc32fast::Hasher::new_with_initial_len(0, bytes));
+    !hasher.finalize()
 }
 
 /// `bytes`, and if their CRC-32 is not `crc32`, four more that make it so.
