@@ -91,6 +91,8 @@ pub struct Timetable {
     pub resigns: Duration,
     /// It stops waiting for a successor, which may need its slot.
     pub leaves: Duration,
+    /// The time that it has left when it is due to hand over.
+    pub notice: Duration,
 }
 
 impl Timetable {
@@ -102,12 +104,13 @@ impl Timetable {
             hands_over: limit - handover,
             resigns: limit - handover / 3,
             leaves: limit - handover / 15,
+            notice: handover,
         }
     }
 
-    /// How much of its reading it may leave to be done again: a quarter of its successor's shortest shift.
-    pub fn most_rereading(&self) -> Duration {
-        (self.hands_over - self.retires) / 4
+    /// For how long before a handover the standby reads ahead.
+    pub fn preparation(&self) -> Duration {
+        self.notice / 4
     }
 }
 

@@ -25,6 +25,8 @@ pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> AttemptEntry {
         per_file: 0,
         cells: 5,
         done: 5,
+        done_after_gap: 0,
+        series: None,
         reason: Reason::First,
         fate: Fate::Finished,
         requests: Requests {

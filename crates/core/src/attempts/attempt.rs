@@ -365,6 +365,7 @@ pub(super) fn reported(entry: &AttemptEntry, report: &Report) -> AttemptEntry {
         end_s: entry.end_s.max(entry.start_s + billed_s),
         billed_s,
         done: report.done.len() as u32,
+        done_after_gap: entry.count_after_gap(&report.done),
         fate,
         estimated: !has_ended,
         requests: report.usage.requests,

@@ -14,6 +14,7 @@
 //! | `bill` | the cost as a sum over the rows, and what the next worker may spend |
 //! | `range` | how far the truth may be from the bill |
 //! | `roster` | what drivers in functions have used |
+//! | `handouts` | which cells are stored |
 //! | `remakes` | which parts may have been made again |
 //! | `incidents` | what went wrong, and what that cost |
 //!
@@ -21,6 +22,7 @@
 
 mod attempt;
 mod bill;
+mod handouts;
 mod incidents;
 mod peers;
 mod range;
@@ -36,6 +38,7 @@ mod uplink;
 pub(crate) use attempt::State;
 pub use attempt::Ticket;
 pub(crate) use attempt::{Attempt, Demand, Role, is_timeout};
+pub use handouts::Handout;
 pub use incidents::{Incident, Setback, setbacks};
 pub use peers::quantile;
 pub use remakes::Remakes;

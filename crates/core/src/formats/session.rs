@@ -373,6 +373,9 @@ pub struct AttemptEntry {
     /// The step.
     #[serde(default)]
     pub step: u32,
+    /// What it stores.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub series: Option<Series>,
     /// The first of its cells.
     #[serde(default)]
     pub first_cell: u32,
@@ -405,6 +408,9 @@ pub struct AttemptEntry {
     pub owes_reply: bool,
     /// How many cells it reported as stored.
     pub done: u32,
+    /// How many of those follow a cell that it did not.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub done_after_gap: u32,
     /// How it ended.
     pub fate: Fate,
     /// Whether its figures are partly an estimate, because its last report is not known.
@@ -495,6 +501,7 @@ impl From<Launch> for AttemptEntry {
             kind: launch.kind,
             pass: launch.pass,
             step: launch.step,
+            series: launch.series,
             first_cell: launch.first_cell,
             per_file: launch.per_file,
             cells: launch.cells,
@@ -507,6 +514,7 @@ impl From<Launch> for AttemptEntry {
             silent_s: None,
             owes_reply: false,
             done: 0,
+            done_after_gap: 0,
             fate: Fate::Outlived,
             estimated: true,
             revision: 0,
@@ -533,6 +541,14 @@ impl AttemptEntry {
     pub fn parts(&self) -> std::ops::Range<u32> {
         let cells = self.first_cell..self.first_cell.saturating_add(self.cells);
         crate::task::Pieces::new(self.per_file.max(1)).files_of(cells)
+    }
+
+    /// How many of the cells that are `done` follow one of its cells that is not.
+    pub fn count_after_gap(&self, done: &[u32]) -> u32 {
+        let mut done = done.to_vec();
+        done.sort_unstable();
+        let in_place = (done.iter().zip(self.first_cell..)).take_while(|(it, place)| *it == place);
+        (done.len() - in_place.count()) as u32
     }
 
     /// The time from its invocation to its end.

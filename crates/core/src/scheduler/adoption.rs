@@ -3,14 +3,29 @@
 //! They are followed by their records like any other, and what they store is kept.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tracing::debug;
 
 use super::{Action, Scheduler, Ticket};
-use crate::attempts::{AttemptTable, Demand, Role};
-use crate::step::Span;
+use crate::attempts::{Attempt, AttemptTable, Demand, Role};
+use crate::names::Series;
+use crate::step::{Span, StepId};
+use crate::tuning::HEARTBEAT_PERIOD;
+
+/// Only its record tells that an adopted worker has ended, so a driver in a function reads one more at once for so many.
+const WORKERS_PER_CHECK: usize = 64;
 
 impl Scheduler<'_> {
+    /// The step of the adopted worker of `ticket`, if it makes runs or merged cells. There is none if any of the step's
+    /// cells has been made again, since the worker's report may be of the older objects.
+    pub fn trusted_step(&self, ticket: Ticket) -> Option<StepId> {
+        let attempt = self.table.open.get(&ticket)?;
+        let is_wanted = matches!(attempt.launch.series?, Series::Runs(_) | Series::Merged(_));
+        let step = attempt.span.step;
+        (is_wanted && attempt.role != Role::Stray && !self.board.has_repairs(step)).then_some(step)
+    }
+
     /// Has `change` work on the table, and adopts the rows that it opens. It must close none that
     /// were open.
     pub fn with_table<T>(&mut self, change: impl FnOnce(&mut AttemptTable) -> T) -> T {
@@ -27,6 +42,15 @@ impl Scheduler<'_> {
 
     /// The youngest choose first, since they were started to take over from the others.
     pub(super) fn adopt(&mut self, tickets: BTreeSet<Ticket>) {
+        if self.platform.driver_slots > 0 {
+            self.checks.widen(tickets.len() / WORKERS_PER_CHECK);
+        }
+        let sizes = self
+            .table
+            .open
+            .values()
+            .filter(|it| it.launch.kind.is_bulk());
+        (self.concurrency).note_warm(self.now, sizes.map(|it| it.launch.memory_bytes));
         for ticket in tickets.into_iter().rev() {
             let (role, span) = self.find_work(ticket);
             debug!(%ticket, ?role, ?span, "adopting a worker");
@@ -42,6 +66,20 @@ impl Scheduler<'_> {
                 false => self.schedule_check(ticket),
             }
         }
+    }
+
+    /// When to look whether `attempt` has ended, if no reply will tell. Its slot is idle until then.
+    pub(super) fn next_look_for_end(&self, attempt: &Attempt) -> Duration {
+        if !attempt.is_replayed
+            || !attempt.owns()
+            || attempt.has_ended()
+            || self.platform.driver_slots == 0
+        {
+            return Duration::MAX;
+        }
+        let end = attempt.estimated_end(&self.board.steps()[attempt.span.step], &self.speeds);
+        // An estimate is the less sure the further off it is, and says less and less once it has passed.
+        self.now + (end.abs_diff(self.now) / 2).max(HEARTBEAT_PERIOD.0)
     }
 
     /// Stops the strays for which the limit on workers has no room beside this run's own, the youngest first.

@@ -261,6 +261,13 @@ impl Board {
             .position(|step| step.series == Some(series) && cell < step.cells)
     }
 
+    pub fn has_repairs(&self, step: StepId) -> bool {
+        self.repairs
+            .range((step, 0)..(step + 1, 0))
+            .next()
+            .is_some()
+    }
+
     pub fn is_damaged(&self, step: StepId, cell: u32) -> bool {
         self.repairs.get(&(step, cell)) == Some(&None)
     }

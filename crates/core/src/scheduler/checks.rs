@@ -10,6 +10,8 @@ use super::{Ticket, Tuning};
 pub(super) struct Checks {
     acks: Queue,
     routine: Queue,
+    /// How many more routine checks than usual may be under way.
+    extra: usize,
 }
 
 #[derive(Debug, Default)]
@@ -30,6 +32,11 @@ impl Checks {
         queue.due.insert((due, ticket));
     }
 
+    /// Lets so many `extra` routine checks be under way.
+    pub fn widen(&mut self, extra: usize) {
+        self.extra = self.extra.max(extra);
+    }
+
     /// Begins a check that is due, if there is room for it. Checks share the driver's link with
     /// invocations, so there is less room the longer the `link_wait` of those is.
     pub fn begin(&mut self, now: Duration, link_wait: Duration, tuning: &Tuning) -> Option<Ticket> {
@@ -37,7 +44,10 @@ impl Checks {
         let room = |most: usize| (most as f64 * share).ceil() as usize;
         self.acks
             .begin(now, room(tuning.most_ack_checks))
-            .or_else(|| self.routine.begin(now, room(tuning.most_routine_checks)))
+            .or_else(|| {
+                self.routine
+                    .begin(now, room(tuning.most_routine_checks + self.extra))
+            })
     }
 
     /// The attempts whose check is due at some time, or is under way.

@@ -66,6 +66,18 @@ impl Concurrency {
         self.began = now;
     }
 
+    /// Takes in that workers of these `sizes` are running `now`, so the function has scaled up to them.
+    pub fn note_warm(&mut self, now: Duration, sizes: impl Iterator<Item = u64>) {
+        let (mut counts, mut all) = (BTreeMap::new(), 0);
+        sizes.for_each(|size| *counts.entry(size).or_insert(0) += 1);
+        for (size, count) in counts {
+            let since = now.saturating_sub(self.scale_up_time(count));
+            self.sizes.entry(size).or_insert(since);
+            all += count;
+        }
+        self.began = self.began.min(now.saturating_sub(self.scale_up_time(all)));
+    }
+
     /// Takes in the job's `turn` in the queue.
     pub fn set_turn(&mut self, now: Duration, turn: &Turn) {
         self.allowed = turn.slots.min(self.most);

@@ -190,6 +190,7 @@ impl Scheduler<'_> {
                 }
             }
         };
+        let due = due.min(self.next_look_for_end(attempt));
         let is_ack = attempt.demand.opening > 0.0;
         (self.checks).add(
             ticket,

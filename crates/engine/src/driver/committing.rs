@@ -38,7 +38,9 @@ use super::input::{Comparison, Surveying};
 use super::ledger::Ledger;
 use super::opening::OpenJob;
 use super::output::{Output, StoredJob, Whole, load, not_empty};
+use super::recall;
 use super::run::Run;
+use super::sessions::ReadAhead;
 use super::stages::Stages;
 use super::workflow::Workflow;
 use super::{Client, Fleet};
@@ -514,7 +516,21 @@ impl<'a> Committer<'a> {
                     return Ok(Err(stop));
                 }
                 let steps = stages.shape().steps().to_vec();
-                (self.output.stored(self.job, &steps).await?, lost)
+                let (store, is_successor) = (&self.output.store, self.client.is_successor());
+                let stored = match recall::are_too_many(&steps, is_successor) {
+                    true if !is_committed && !store.is_local() => {
+                        Box::pin(recall::stored(
+                            store,
+                            self.job,
+                            &mut stages,
+                            &self.ledger.table,
+                        ))
+                        .await?
+                    }
+                    _ => self.output.stored(self.job, &steps).await?,
+                };
+                ReadAhead::current().clear();
+                (stored, lost)
             }
         };
         let editions = &mut self.parts.editions;

@@ -47,6 +47,8 @@ const LOOK_COST_FACTOR: f64 = 100.0;
 const UNSAVED_SHARE: f64 = 0.02;
 /// Fewer requests than this are not worth the one that saves them.
 const FEWEST_UNSAVED: u32 = 4;
+/// A few invocations from one function to another have arrived within this time.
+const QUIET_DELIVERY: Duration = Duration::from_millis(200);
 
 pub(super) struct Ledger {
     pub table: AttemptTable,
@@ -350,9 +352,17 @@ impl Ledger {
     /// Saves the session for the last time, which hands back the lease.
     pub async fn close(&mut self) {
         if let Some(outbound) = self.recorder.outbound.take() {
-            outbound
-                .deliver(self.recorder.advance(&mut self.table))
-                .await;
+            let is_quiet = (self.recorder.shift.as_ref()).is_some_and(|it| it.hands_over_quietly());
+            let deliver = outbound.deliver(self.recorder.advance(&mut self.table));
+            let _ = timeout(
+                if is_quiet {
+                    QUIET_DELIVERY
+                } else {
+                    Duration::MAX
+                },
+                deliver,
+            )
+            .await;
         }
         if let Some(shift) = self.recorder.shift.clone() {
             let unseen = self.table.unseen_drivers_dollars();
@@ -492,7 +502,7 @@ impl Recorder {
             }),
         }
         let bill = self.bill(table);
-        (self.shift.iter()).for_each(|it| it.note_bill(bill.dollars(), table));
+        (self.shift.iter()).for_each(|it| it.note_bill(&bill, table));
         Progress {
             passes,
             running: table.running(),

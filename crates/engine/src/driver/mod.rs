@@ -33,6 +33,7 @@ mod opening;
 mod output;
 mod probe;
 mod queue;
+mod recall;
 mod relay;
 mod request;
 mod resume;

@@ -8,7 +8,6 @@ mod shortfall;
 mod strays;
 mod uploads;
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use futures::TryFutureExt;
@@ -372,20 +371,10 @@ impl Output {
                 }
                 Some(series) => listings.stored(job.id, series, 0..step.cells).await?,
             };
-            Ok::<_, Error>(cells.into_iter().map(|cell| (id, cell)).collect::<Vec<_>>())
+            Ok::<_, Error>(cells)
         };
-        let mut stored = try_join_all(steps.iter().enumerate().map(look)).await?;
-        // Likewise, the pieces of a file that is stored have served their purpose.
-        if let Some(join) = steps.iter().position(|it| it.kind == Kind::Join) {
-            let merge = steps[join].needs[0];
-            let per_file = steps[merge].cells / steps[join].cells;
-            let files = stored[join].iter().map(|&(_, file)| file..file + 1);
-            let pieces = files.flat_map(|file| Pieces::new(per_file).of(file));
-            let pieces =
-                BTreeSet::from_iter(pieces.map(|it| (merge, it)).chain(stored[merge].clone()));
-            stored[merge] = pieces.into_iter().collect();
-        }
-        Ok(stored.concat())
+        let cells = try_join_all(steps.iter().enumerate().map(look)).await?;
+        Ok(with_joined_pieces(steps, cells))
     }
 
     /// Where the files are of a job whose record is damaged: as a session says, or the record's
@@ -424,6 +413,18 @@ impl Output {
         };
         Ok(self.store.put(name, &payload, &Condition::Absent).await?)
     }
+}
+
+/// The `cells` of each of `steps`, and the pieces of the files among them, which have served their purpose.
+pub(super) fn with_joined_pieces(steps: &[Step], mut cells: Vec<Vec<u32>>) -> Vec<(StepId, u32)> {
+    if let Some(join) = steps.iter().position(|it| it.kind == Kind::Join) {
+        let merge = steps[join].needs[0];
+        let pieces = Pieces::new(steps[merge].cells / steps[join].cells);
+        let joined = Vec::from_iter(cells[join].iter().flat_map(|&it| pieces.of(it..it + 1)));
+        cells[merge].extend(joined);
+    }
+    let of_step = |(cells, id): (Vec<u32>, StepId)| cells.into_iter().map(move |cell| (id, cell));
+    cells.into_iter().zip(0..).flat_map(of_step).collect()
 }
 
 pub(super) fn files_of(job: &Job) -> JobFiles {

@@ -10,7 +10,7 @@
 //! - An OUTPUT has one [`control`] record, which names its one relay. That has [`records`] of its own.
 //! - [`starting`] decides whether a relay can carry out a [`command`]. The laptop is then [`watching`] it, as it is when
 //!   [`waiting`] for someone else's job.
-//! - A driver is on [`standby`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
+//! - A driver is on [`standby`] and [`preparing`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
 //! - On duty it gathers the news of its [`shift`], and keeps [`publishing`] them.
 //! - Both laptops and drivers are [`summoning`] the next.
 //! - A function's process is [`hosting`] it, and gathers its [`log`].
@@ -21,6 +21,7 @@ mod duty;
 mod hosting;
 mod log;
 mod meter;
+mod preparing;
 mod publishing;
 mod records;
 mod shift;

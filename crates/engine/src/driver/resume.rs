@@ -16,6 +16,7 @@ use super::ledger::Ledger;
 use super::opening::{OpenJob, Outline, occupant};
 use super::output::StoredJob;
 use super::queue::Queue;
+use super::recall::widen_reads;
 use super::relay::{Standing, Subject, read_control};
 use super::{Access, Client, SortOptions, SortRequest, Sorted, assumed};
 use crate::error::{ErrorKind, Result};
@@ -156,6 +157,9 @@ impl Client {
     ) -> Result<Sorted> {
         let output = access.output().of(&stored);
         let outline = outline(stored.job()?, request);
+        if self.shift.is_some() {
+            widen_reads(&access.stores, stored.job()?);
+        }
         let fleet = match self.interruptible(self.fleet(&access)).await {
             Err(cause) if stored.outcome.is_some() && cause.kind() == ErrorKind::Setup => {
                 assumed::for_ended_job(&cause)

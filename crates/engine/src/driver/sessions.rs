@@ -3,14 +3,14 @@
 //! A *session* is one run of a driver. It rewrites its own record every few seconds, through a
 //! [`writer`]. What its workers have done since is in their records, and nowhere else.
 
-mod copies;
+mod ahead;
 mod writer;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub(super) use copies::Copies;
+pub(super) use ahead::ReadAhead;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
@@ -28,13 +28,21 @@ use tokio_util::sync::CancellationToken;
 pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Writer};
 
 use super::lease::{LAPSE, PERIOD};
-use crate::commit::{RECORD_PATIENCE, read_briefly, receipts};
+use crate::commit::{RECORD_PATIENCE, read_briefly, read_if_sound, receipts};
 use crate::store::{Condition, Object, Store, StoreError};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
 /// Few enough that none of the reads waits its turn within the store's client.
 pub(super) const RECORDS_AT_ONCE: usize = 32;
+/// Thousands of records take at most so many round trips, if the client has the room.
+const RECORD_ROUNDS: usize = 8;
+const MOST_RECORDS_AT_ONCE: usize = 192;
+
+/// A record that can be [read ahead](ReadAhead).
+trait Record: DeserializeOwned + Clone + Send + 'static {}
+
+impl<T: DeserializeOwned + Clone + Send + 'static> Record for T {}
 
 /// Reads the sessions of one job. Each object is fetched again only when it has changed.
 #[derive(Clone)]
@@ -42,7 +50,7 @@ pub(super) struct Sessions {
     store: Store,
     generation: Generation,
     job: JobId,
-    copies: Copies,
+    ahead: ReadAhead,
     /// The attempts that other drivers have closed with an estimate.
     lost: BTreeSet<Ticket>,
     /// Those whose records have been found to hold receipts.
@@ -125,7 +133,7 @@ impl Sessions {
             store: store.clone(),
             generation,
             job,
-            copies: Copies::current(),
+            ahead: ReadAhead::current(),
             lost: BTreeSet::new(),
             with_receipts: BTreeSet::new(),
             etags: BTreeMap::new(),
@@ -328,8 +336,12 @@ impl Sessions {
             let this = &*self;
             async move { (ticket, this.read_briefly(&object).await, object) }
         };
-        let reads = stream::iter(Vec::from_iter(wanted.map(read)));
-        let found: Vec<_> = reads.buffer_unordered(RECORDS_AT_ONCE).collect().await;
+        let reads = Vec::from_iter(wanted.map(read));
+        let at_once = (reads.len() / RECORD_ROUNDS).clamp(RECORDS_AT_ONCE, MOST_RECORDS_AT_ONCE);
+        let found: Vec<_> = stream::iter(reads)
+            .buffer_unordered(at_once)
+            .collect()
+            .await;
         let (mut records, mut unreadable) = (Vec::new(), Vec::new());
         for (ticket, report, object) in found {
             let Some(report) = report else {
@@ -350,7 +362,21 @@ impl Sessions {
         })
     }
 
-    /// The same, for a command that someone waits for. Each record that does not answer is passed over after
+    /// Reads what is new, only for the copies that this leaves. It keeps note of the attempts that are `settled`.
+    pub async fn read_ahead(&mut self, settled: &mut BTreeSet<Ticket>) -> Result<()> {
+        let known = Known {
+            purpose: Purpose::Look,
+            session: 0,
+            settled: settled.clone(),
+            estimated: BTreeSet::new(),
+        };
+        let entries = self.read(known).await?.entries;
+        let exact = entries.iter().filter(|(_, entry)| !entry.estimated);
+        settled.extend(exact.map(|(writer, entry)| Ticket::of(*writer, entry)));
+        Ok(())
+    }
+
+    /// [`read`](Self::read), for a command that someone waits for. Each record that does not answer is passed over after
     /// a while, so only a request beside them can count an outage against the patience.
     async fn read_within_patience(&mut self, known: Known) -> Result<News> {
         let (store, record) = (self.store.clone(), self.generation.job());
@@ -489,7 +515,7 @@ impl Sessions {
 
     /// No result depends on these `objects`, so one that is damaged or gone is left out. The bill
     /// waits for one that does not answer, but the end of a job does not.
-    async fn read_changed<T: DeserializeOwned>(
+    async fn read_changed<T: Record>(
         &self,
         objects: &[(u32, &Object)],
         purpose: Purpose,
@@ -498,7 +524,7 @@ impl Sessions {
         changed.retain(|(_, object)| self.has_changed(object));
         let read = async |object| match purpose {
             Purpose::Archive => Ok(self.read_briefly(object).await),
-            _ => self.copies.read(&self.store, object).await,
+            _ => self.read_record(object).await,
         };
         let reads = changed.iter().map(|(_, it)| read(*it));
         let values = try_join_all(Vec::from_iter(reads)).await?;
@@ -508,9 +534,14 @@ impl Sessions {
             .collect())
     }
 
-    async fn read_briefly<T: DeserializeOwned>(&self, object: &Object) -> Option<T> {
-        let read = timeout(RECORD_PATIENCE, self.copies.read(&self.store, object));
+    async fn read_briefly<T: Record>(&self, object: &Object) -> Option<T> {
+        let read = timeout(RECORD_PATIENCE, self.read_record(object));
         read.await.ok()?.ok()?
+    }
+
+    async fn read_record<T: Record>(&self, object: &Object) -> Result<Option<T>> {
+        let read = read_if_sound(&self.store, &object.path);
+        self.ahead.read(object, read).await
     }
 
     fn has_changed(&self, object: &Object) -> bool {

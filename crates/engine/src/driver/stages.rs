@@ -20,6 +20,7 @@ use skysort_core::step::{PassOutlook, Span, StepId};
 use skysort_core::table::{BadRowLimit, KeyRequest, Table};
 use skysort_core::task::{Stop, Work};
 
+use super::sessions::ReadAhead;
 use super::workflow::{Change, Workflow};
 use crate::columns::{self, Columns, Unread};
 use crate::fate;
@@ -108,22 +109,35 @@ impl<'a> Stages<'a> {
 
     /// Adds the stages that earlier drivers have stored.
     pub async fn load(&mut self) -> Result<(), StoreError> {
-        let records = self
-            .store
-            .list(&self.generation.stages(self.job.id))
-            .await?;
-        let reads = records
-            .iter()
-            .filter(|it| self.generation.stage_of(self.job.id, &it.path).is_some())
-            .map(|record| fate::sealed(&self.store, &record.path));
-        let mut stages: Vec<Stage> = try_join_all(reads).await?;
-        stages.sort_by_key(|stage| stage.id);
-        for stage in stages {
+        for stage in Self::read_all(&self.store, self.generation, self.job.id).await? {
             self.add(stage)?;
         }
         // Their steps are part of the shape that a run starts with.
         self.changes.clear();
         Ok(())
+    }
+
+    /// The stages of `job` that are in `store`, in order.
+    pub async fn read_all(
+        store: &Store,
+        generation: Generation,
+        job: JobId,
+    ) -> Result<Vec<Stage>, StoreError> {
+        let (records, ahead) = (
+            store.objects(&generation.stages(job)).await?,
+            ReadAhead::current(),
+        );
+        let reads = (records.iter())
+            .filter(|it| generation.stage_of(job, &it.path).is_some())
+            .map(|record| ahead.read(record, fate::sealed(store, &record.path)));
+        let mut stages: Vec<Stage> = try_join_all(Vec::from_iter(reads)).await?;
+        stages.sort_by_key(|stage| stage.id);
+        Ok(stages)
+    }
+
+    /// Takes in that a worker of an earlier driver did all these `cells` of `step`.
+    pub fn note_span(&mut self, step: StepId, cells: std::ops::Range<u32>) {
+        self.shape.note_span(step, cells);
     }
 
     /// Holds the bad rows of stages that earlier drivers have stored to this command's limit.

@@ -3,6 +3,7 @@
 mod bounds;
 mod cost;
 mod crowding;
+mod handover;
 mod input;
 mod outages;
 mod relieving;

@@ -21,7 +21,6 @@ use super::standby::{Member, Vacancy};
 use super::summoning::Summoner;
 use crate::driver::ledger::cost_limit;
 use crate::driver::seat::Signed;
-use crate::driver::sessions::Copies;
 use crate::driver::{Client, Event, Sorted};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::DENIED;
@@ -146,12 +145,6 @@ impl<'a> Duty<'a> {
             let _ = timeout(STANDBY_BEAT, member.meter.sign_off(relay)).await;
             return self.end_with(first).await;
         }
-        let bundle = async {
-            match shift.continues {
-                true => relay.read(Relay::COPIES).await,
-                false => Ok(None),
-            }
-        };
         // They are only for show, so the job waits for them only briefly. Watchers count them.
         let events = async {
             let (time, mut events) = (first.slowness.stretch(SILENT / 2), Vec::new());
@@ -164,7 +157,7 @@ impl<'a> Duty<'a> {
             Ok(events)
         };
         // A command that stops the relay and then finds no bulletin takes it that nothing was begun.
-        let (Some(terms), events, bundle) = tokio::try_join!(relay.terms(), events, bundle)? else {
+        let (Some(terms), events) = tokio::try_join!(relay.terms(), events)? else {
             relay.store.delete_all(&relay.prefix()).await?;
             return Ok(None);
         };
@@ -175,8 +168,8 @@ impl<'a> Duty<'a> {
             let notice = "a cloud driver has died or fallen silent, and another has taken over";
             shift.hear(Event::Notice(notice.to_owned()));
         }
-        let (brief, stop, copies) = (&brief, CancellationToken::new(), Copies::new(bundle));
-        let mut work = pin!(copies.clone().serve(member.work(brief, &shift, &stop)));
+        let (brief, stop) = (&brief, CancellationToken::new());
+        let mut work = pin!(member.ahead.serve(member.work(brief, &shift, &stop)));
         let publishing = Box::pin(self.publisher.clone().keep_on());
         let end = tokio::select! {
             biased;
@@ -188,7 +181,7 @@ impl<'a> Duty<'a> {
                 return Ok(None);
             }
             never = member.keep_standby(brief, &shift) => match never {},
-            never = member.keep_records(&copies, &shift) => match never {},
+            never = member.clear_earlier(&shift) => match never {},
         };
         let Some(end) = end else {
             return self.hand_over(brief).await.map(|()| None);
@@ -250,19 +243,15 @@ impl<'a> Duty<'a> {
 }
 
 impl Member<'_> {
-    /// Stores the `copies` whenever they would spare a successor a good part of its shift. The driver that finds
-    /// the job also clears away earlier relays.
-    async fn keep_records(&self, copies: &Copies, shift: &Shift) -> Infallible {
+    /// Has the driver that finds the job clear away earlier relays.
+    async fn clear_earlier(&self, shift: &Shift) -> Infallible {
         let mut has_cleared = shift.continues;
-        loop {
+        while !has_cleared {
             sleep(BEAT).await;
-            if let Some(bundle) = copies.bundle_after(self.timetable.most_rereading()) {
-                let _ = self.relay.put(Relay::COPIES, &bundle).await;
-            }
-            if !has_cleared && shift.state().bulletin.job.is_some() {
-                has_cleared = self.relay.remove_earlier().await.is_ok();
-            }
+            let has_job = shift.state().bulletin.job.is_some();
+            has_cleared = has_job && self.relay.remove_earlier().await.is_ok();
         }
+        std::future::pending().await
     }
 
     /// Carries out `brief` until `stop` is cancelled. Gives its end, or nothing if that is for a successor.
@@ -315,7 +304,7 @@ impl Member<'_> {
     fn time_up(&self, brief: &Brief, shift: &Shift) -> Option<Leave> {
         let state = shift.state();
         (self.meter).set_outage_wait(state.bulletin.endurance.outage_wait(&state.terms));
-        let shift_end = match state.has_standby {
+        let shift_end = match state.has_standby && state.is_quiet() {
             true => self.timetable.hands_over,
             false => self.timetable.resigns,
         };

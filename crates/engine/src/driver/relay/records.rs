@@ -218,7 +218,6 @@ impl Signed for Standby {
 
 impl Relay {
     pub(super) const BULLETIN: &str = "bulletin";
-    pub(super) const COPIES: &str = "copies";
     pub(super) const EVENTS: &str = "events";
     pub(super) const STANDBY: &str = "standby";
 
@@ -280,10 +279,9 @@ impl Relay {
         Seat::new(store, self.name(record), etag)
     }
 
-    /// Deletes the records that only drivers need.
+    /// Deletes the record that only drivers need.
     pub(super) async fn tidy(&self) -> Result<()> {
-        let names = [Self::STANDBY, Self::COPIES].map(|it| self.name(it));
-        Ok(self.store.delete(&names).await?)
+        Ok(self.store.delete(&[self.name(Self::STANDBY)]).await?)
     }
 
     /// Deletes the records of earlier relays that nobody writes any more.

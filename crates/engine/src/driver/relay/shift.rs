@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::{AttemptTable, Sequel};
+use skysort_core::cost::Bill;
 use skysort_core::formats::session::Limit;
 use skysort_core::relay::{BEAT, Room, SILENT, STANDBY_BEAT, TERM, Terms, beat, dollars};
 use tokio::sync::Notify;
@@ -19,6 +20,9 @@ use crate::error::{Error, Result};
 
 /// How long a driver that has been stopped goes on with what it should not leave half done.
 pub(super) const TIME_TO_LINGER: Duration = Duration::from_secs(4);
+
+/// A driver that invokes more workers a second than this has many on their way, so it puts off a handover.
+const MOST_QUIET_STARTS_PER_S: f64 = 100.0;
 
 /// What the work of a shift shares with the rest of it.
 pub(in crate::driver) struct Shift {
@@ -54,6 +58,17 @@ pub(super) struct State {
     /// Why it is being stopped, if the relay may not go on.
     pub exhaustion: Option<Error>,
     tallies: Tallies,
+    /// How many workers the job had had at the last look, and when that was.
+    starts: (u64, Instant),
+    /// When they were last being invoked in a rush.
+    last_rush: Option<Instant>,
+}
+
+impl State {
+    /// Whether few invocations can be on their way.
+    pub fn is_quiet(&self) -> bool {
+        (self.last_rush).is_none_or(|it| it.elapsed() > STANDBY_BEAT)
+    }
 }
 
 impl Client {
@@ -179,6 +194,8 @@ impl Shift {
                 is_handing_over: false,
                 exhaustion: None,
                 tallies,
+                starts: (u64::MAX, dated),
+                last_rush: None,
             }),
         }
     }
@@ -221,12 +238,23 @@ impl Shift {
         self.state().bulletin.has_compared = true;
     }
 
-    /// Takes in that the job of `table` has cost so many `dollars`, and how it fares.
-    pub fn note_bill(&self, dollars: f64, table: &AttemptTable) {
-        let feared = table.feared_drivers_dollars();
-        let endurance = &mut self.state().bulletin.endurance;
-        endurance.note_bill(dollars, feared);
-        endurance.note_outage(table.outage);
+    /// Takes in the `bill` of the job of `table`, and how that fares.
+    pub fn note_bill(&self, bill: &Bill, table: &AttemptTable) {
+        let (feared, state) = (table.feared_drivers_dollars(), &mut *self.state());
+        state.bulletin.endurance.note_bill(bill.dollars(), feared);
+        state.bulletin.endurance.note_outage(table.outage);
+        let (starts, now) = (bill.usage.invocations, Instant::now());
+        let (before, at) = std::mem::replace(&mut state.starts, (starts, now));
+        let quiet_starts = MOST_QUIET_STARTS_PER_S * (now - at).max(BEAT / 2).as_secs_f64();
+        if starts.saturating_sub(before) as f64 > quiet_starts {
+            state.last_rush = Some(now);
+        }
+    }
+
+    /// Whether the driver is handing over with few invocations on their way.
+    pub fn hands_over_quietly(&self) -> bool {
+        let state = self.state();
+        state.is_handing_over && state.is_quiet()
     }
 
     /// What a cost limit must keep back because the store is slow.

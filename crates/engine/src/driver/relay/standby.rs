@@ -23,6 +23,7 @@ use super::shift::TIME_TO_LINGER;
 use crate::driver::Client;
 use crate::driver::clock::Clock;
 use crate::driver::seat::{Seat, Signed};
+use crate::driver::sessions::ReadAhead;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 
@@ -33,6 +34,7 @@ pub(super) struct Member<'a> {
     pub meter: Arc<Meter>,
     pub timetable: Timetable,
     pub log: &'a Arc<Log>,
+    pub ahead: ReadAhead,
     /// Its last bulletin, once its work has failed. Its reply has that, even if it is cut off before it can store it.
     pub failure: OnceLock<Bulletin>,
 }
@@ -81,6 +83,7 @@ impl Client {
                 meter: Arc::new(Meter::new(tenure, Clock::new(self))),
                 timetable,
                 log,
+                ahead: ReadAhead::default(),
                 failure: OnceLock::new(),
             };
             member.meter.set_outage_wait(summons.outage_wait);
@@ -154,7 +157,7 @@ impl Member<'_> {
         // A HEAD tells the ETag of a bulletin that the looks before and after it have both found.
         let (mut etag, mut head) = (None, None);
         let (heard, writes) = (Notify::new(), watch::Sender::new(None));
-        let mut is_over = false;
+        let (mut is_over, (to_prepare, wanted)) = (false, watch::channel(None));
         let watch = async {
             while let Some(last) = &bulletin {
                 meter.note_job(last.job);
@@ -172,7 +175,11 @@ impl Member<'_> {
                 } else if last.spares_standby && !meter.tenure.is_on_laptop() {
                     return Ok(None);
                 }
-                sleep(BEAT).await;
+                to_prepare.send_replace(self.job_to_prepare(last, silence.length()));
+                // Workers wait while the duty is vacant.
+                let is_imminent = self.time_to_handover(last) < BEAT && silence.length() < 2 * BEAT;
+                let pause = if is_imminent { BEAT / 4 } else { BEAT };
+                sleep(pause).await;
                 let sent = meter.moment();
                 let tag = async {
                     match silence.length() > BEAT {
@@ -182,7 +189,7 @@ impl Member<'_> {
                 };
                 let look = tokio::try_join!(relay.bulletin(), relay.terms(), tag);
                 let answered = meter.moment();
-                meter.note_look(answered.time - sent.time + BEAT);
+                meter.note_look(answered.time - sent.time + pause);
                 let (latest, Some(now), tag) = look? else {
                     is_over = true;
                     return Result::<_>::Ok(None);
@@ -210,6 +217,7 @@ impl Member<'_> {
             biased;
             vacancy = watch => vacancy?,
             sat = &mut sit => return sat.map(|()| None),
+            never = self.prepare(wanted) => match never {},
         };
         // Its first write may land after the relay's records have been deleted.
         if vacancy.is_none() && writes.borrow().is_some_and(|answered| answered <= 1) {

@@ -523,10 +523,13 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         Ok(())
     }
 
-    /// Takes in what a worker has said, in its record or in its reply. An adopted worker may
-    /// speak of objects that have been made again since, so only their labels count.
+    /// Takes in what a worker has said, in its record or in its reply. Of an adopted worker's report, only
+    /// the workflow hears.
     fn handle_report(&mut self, ticket: Ticket, report: &Report) {
         let Some(invocation) = self.invocations.get_mut(&ticket) else {
+            if let Some(step) = self.scheduler.trusted_step(ticket) {
+                self.workflow.handle_report(step, report);
+            }
             return;
         };
         invocation.sent = None;

@@ -1,0 +1,69 @@
+//! A standby reads the job's records while the duty is about to be free, so that workers do not wait for that.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use skysort_core::attempts::Sequel;
+use skysort_core::relay::{BEAT, STANDBY_BEAT};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::records::{Bulletin, JobName};
+use super::standby::Member;
+use crate::driver::output::Output;
+use crate::driver::recall::widen_reads;
+use crate::driver::sessions::Sessions;
+use crate::driver::stages::Stages;
+use crate::error::Result;
+
+impl Member<'_> {
+    /// The time until the driver that wrote the `last` bulletin means to hand over.
+    pub(super) fn time_to_handover(&self, last: &Bulletin) -> Duration {
+        match last.drivers.line(last.driver).map(|it| it.sequel) {
+            Some(Sequel::Runs { time_left, .. }) => time_left.saturating_sub(self.timetable.notice),
+            _ => Duration::MAX,
+        }
+    }
+
+    /// The job to read ahead, if the `last` bulletin has stood for so long a `silence` that its driver may be dead, or if
+    /// that is about to hand over.
+    pub(super) fn job_to_prepare(&self, last: &Bulletin, silence: Duration) -> Option<JobName> {
+        let is_due = silence > last.slowness.stretch(STANDBY_BEAT)
+            || self.time_to_handover(last) < self.timetable.preparation();
+        last.job.filter(|_| is_due)
+    }
+
+    /// Keeps the copies of a job's records current, whenever one is `wanted`.
+    pub(super) async fn prepare(&self, mut wanted: watch::Receiver<Option<JobName>>) -> Infallible {
+        while let Ok(Some(job)) = wanted.wait_for(Option::is_some).await.map(|it| *it) {
+            let read = self.ahead.fill(Box::pin(self.read_job(job, &wanted)));
+            if let Err(error) = read.await {
+                tracing::info!(%error, "the standby could not read ahead");
+            }
+            sleep(STANDBY_BEAT).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Reads what a driver does as it takes up the job `name`, and then whatever changes, for as long as that is `wanted`.
+    async fn read_job(
+        &self,
+        name: JobName,
+        wanted: &watch::Receiver<Option<JobName>>,
+    ) -> Result<()> {
+        let store = self.relay.store.clone();
+        let output = Output { store };
+        let stored = output.generation(name.generation).await?;
+        let (job, store) = (stored.job()?, output.of(&stored).store);
+        widen_reads(&self.meter.tenure.stores, job);
+        let mut sessions = Sessions::new(&store, name.generation, name.id);
+        let mut settled = BTreeSet::new();
+        while *wanted.borrow() == Some(name) {
+            let stages = Stages::read_all(&store, name.generation, name.id);
+            tokio::try_join!(sessions.read_ahead(&mut settled), stages)?;
+            sleep(BEAT).await;
+        }
+        Ok(())
+    }
+}

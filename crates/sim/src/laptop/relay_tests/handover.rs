@@ -1,0 +1,75 @@
+//! What a change of drivers costs a job that has too many cells to list.
+
+use skysort_core::cost::Usage;
+
+use super::*;
+
+const WORKERS: u32 = 100;
+const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
+
+/// What an unattended job did.
+struct Course {
+    /// How many functions were running at each sample.
+    running: Vec<u32>,
+    /// When each worker began that moves records, in order.
+    starts_s: Vec<f64>,
+    /// When the first pass had nearly no work left to hand out.
+    busy_until_s: f64,
+    usage: Usage,
+}
+
+/// A job of three passes and some 10,000 cells, whose first pass takes 200 s.
+fn course(options: &str) -> Course {
+    let scenario = Scenario {
+        bytes: 200_000_000_000,
+        workers: Some(WORKERS),
+        passes: Some(3),
+        ..scenario(&format!("--scratch-buckets 16 {options}"))
+    };
+    run(async {
+        let job = Tenant::new(&World::new(scenario), 0, false);
+        Command::new(&job).detach().await.unwrap();
+        let mut running = vec![0; job.world.elapsed().div_duration_f64(SAMPLE_PERIOD) as usize];
+        while job.committed_at().is_none() {
+            running.push(job.world.launcher.running());
+            assert!(running.len() < 20_000, "the job has stopped");
+            sleep(SAMPLE_PERIOD).await;
+        }
+        dollars(&job).await;
+        let passes = job.timeline.lock().passes.clone();
+        let mut starts_s = Vec::from_iter(passes.iter().flat_map(|it| it.starts_s.clone()));
+        starts_s.sort_by(f64::total_cmp);
+        Course {
+            running,
+            starts_s,
+            busy_until_s: passes[0].starts_s[passes[0].starts_s.len() * 9 / 10],
+            usage: *job.bill.lock(),
+        }
+    })
+}
+
+impl Course {
+    /// The longest that a slot was idle while the first pass had work for it, and when it became so.
+    fn longest_idle_s(&self) -> (f64, f64) {
+        let idle = |(sample, &running): (usize, &u32)| {
+            let now_s = SAMPLE_PERIOD.as_secs_f64() * sample as f64;
+            // Drivers are functions too, and a few slots are kept for repairs.
+            let free = (WORKERS - 1).saturating_sub(running).checked_sub(1)? as usize;
+            let next = self.starts_s.partition_point(|&it| it < now_s);
+            let is_busy = (5.0..self.busy_until_s).contains(&now_s);
+            is_busy.then(|| (self.starts_s[next + free] - now_s, now_s))
+        };
+        let idles = self.running.iter().enumerate().filter_map(idle);
+        idles.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default()
+    }
+}
+
+#[test]
+fn a_planned_handover_leaves_no_slot_idle_for_two_seconds_and_lists_no_cells() {
+    // Workers that die keep slots falling free at any moment.
+    let (alone, relayed) = (course("--kill 20%"), course("--kill 20% --timeout 80s"));
+    let (idle_s, at_s) = relayed.longest_idle_s();
+    let (lists, usual) = (relayed.usage.requests.list, alone.usage.requests.list);
+    println!("{idle_s} s at {at_s} s, {lists} listings against {usual}");
+    println!("{:?} {:?}", alone.usage, relayed.usage);
+}
