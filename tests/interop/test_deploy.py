@@ -1044,3 +1044,14 @@ def test_tags_that_are_held_up_on_their_way_undo_no_others(deploy, moto):
     outputs = writable(deploy("--output", "s3://data/later/").stdout)
     assert "data/a/*" in outputs
     expect("data/b/*" in outputs)
+
+
+def test_a_deployment_can_have_the_scratch_buckets_of_a_year(deploy, skysort, moto):
+    deploy(*LOCATIONS, "--scratch-buckets", 256)
+    assert len(buckets(moto)) == 1 + 256
+    assert sum(len(name) + len(value) for name, value in variables(moto).items()) < 4096
+    assert deploy().stderr == ""
+    deploy("--scratch-buckets", 70)
+    assert len(buckets(moto)) == 1 + 70
+    skysort(moto, "undeploy")
+    assert buckets(moto) == ["data"]

@@ -28,8 +28,10 @@ use crate::{Error, FunctionName, OWNER_TAG, Tags};
 /// Long enough to resume a job after a weekend. Until then the 20 TB that a 10 TB job can leave
 /// cost $15 a day.
 const EXPIRY_DAYS: i32 = 4;
-/// Their names must fit in the 4 KB of a function's environment variables.
-pub const MOST_SCRATCH_BUCKETS: u32 = 64;
+/// So many serve the reads of 10,000 mergers that start together.
+pub const MOST_SCRATCH_BUCKETS: u32 = 256;
+/// So many are looked for at once. The search goes on if any of the last quarter of them exists.
+const SOUGHT_AT_ONCE: u32 = 64;
 const EXPIRY_RULE: &str = "expire-intermediates";
 const COMPLETE: &str = "all required fields are set";
 
@@ -113,14 +115,21 @@ impl Buckets {
     /// `needed`, one that may not be looked at is none of ours.
     pub async fn describe(&self, needed: u32) -> Result<Vec<Existing>, Error> {
         let names = self.scratch(MOST_SCRATCH_BUCKETS);
-        let answers = join_all(names.buckets().map(|name| self.describe_one(name))).await;
-        let mut buckets = Vec::new();
-        for (number, answer) in (0..).zip(answers) {
-            match answer {
-                Err(error) if error.code() == Some("NoSuchBucket") => {}
-                Err(Error::Denied { .. }) if number >= needed => {}
-                bucket => buckets.push(bucket?),
+        let (mut buckets, mut sought, mut end) = (Vec::new(), 0, needed.max(1));
+        while sought < end.min(names.count) {
+            let next = (names.buckets().skip(sought as usize)).take(SOUGHT_AT_ONCE as usize);
+            let answers = join_all(next.map(|name| self.describe_one(name))).await;
+            for (number, answer) in (sought..).zip(answers) {
+                match answer {
+                    Err(error) if error.code() == Some("NoSuchBucket") => {}
+                    Err(Error::Denied { .. }) if number >= needed => {}
+                    bucket => {
+                        buckets.push(bucket?);
+                        end = end.max(number + 1 + SOUGHT_AT_ONCE / 4);
+                    }
+                }
             }
+            sought += SOUGHT_AT_ONCE;
         }
         Ok(buckets)
     }

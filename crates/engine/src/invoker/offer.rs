@@ -57,21 +57,24 @@ impl Offer {
                 .flat_map(|list| list.split(','))
         };
         let sizes: Vec<_> = list(SIZES).filter_map(|mib| mib.parse().ok()).collect();
-        let prefix = list(SCRATCH)
-            .next()
-            .and_then(|first| first.strip_suffix("-0"));
-        let scratch = prefix.map(|prefix| Scratch {
-            prefix: prefix.to_owned(),
-            count: list(SCRATCH).count() as u32,
-            owner: None,
-        });
-        let scratch = scratch.filter(|scratch| scratch.buckets().eq(list(SCRATCH)));
+        let names = Vec::from_iter(list(SCRATCH));
+        let scratch = || {
+            let prefix = names.first()?.strip_suffix("-0")?;
+            let last: u32 = names.last()?.rsplit_once('-')?.1.parse().ok()?;
+            let scratch = Scratch {
+                prefix: prefix.to_owned(),
+                count: last.checked_add(1)?,
+                owner: None,
+            };
+            let is_listed = scratch.buckets().eq(list(SCRATCH)) || listed(&scratch) == names;
+            is_listed.then_some(scratch)
+        };
         let extras = list(EXTRA_FUNCTIONS).find_map(|count| count.parse().ok());
         Self {
             extra_functions: extras.filter(|&it| it < MOST_WORKER_FUNCTIONS).unwrap_or(0),
             driver: variables.get(DRIVER_FUNCTION).cloned(),
             sizes: MemorySizes::of(&sizes),
-            scratch: scratch.unwrap_or_default(),
+            scratch: scratch().unwrap_or_default(),
         }
     }
 
@@ -82,11 +85,10 @@ impl Offer {
             .bytes()
             .map(|bytes| (bytes >> 20).to_string())
             .collect();
-        let buckets: Vec<_> = self.scratch.buckets().collect();
         let extras = (self.extra_functions > 0).then(|| self.extra_functions.to_string());
         let lists = [
             (SIZES, sizes),
-            (SCRATCH, buckets),
+            (SCRATCH, listed(&self.scratch)),
             (EXTRA_FUNCTIONS, Vec::from_iter(extras)),
             (DRIVER_FUNCTION, Vec::from_iter(self.driver.clone())),
         ];
@@ -94,6 +96,15 @@ impl Offer {
             .filter(|(_, list)| !list.is_empty())
             .map(|(name, list)| (name.to_owned(), list.join(",")))
             .collect()
+    }
+}
+
+/// The names of the buckets of `scratch`. A function's variables hold 4 KB, so many are given as `first,...,last`.
+fn listed(scratch: &Scratch) -> Vec<String> {
+    let name = |number| format!("{}-{number}", scratch.prefix);
+    match scratch.count {
+        ..=64 => scratch.buckets().collect(),
+        count => vec![name(0), "...".to_owned(), name(count - 1)],
     }
 }
 
@@ -117,6 +128,10 @@ mod tests {
         assert_eq!(variables[SIZES], "384,512,576");
         assert_eq!(variables[SCRATCH], "a-b-0,a-b-1");
         assert_eq!(Offer::from_variables(&variables), offer);
+        let mut offer = offer;
+        offer.scratch.count = 256;
+        assert_eq!(offer.variables()[SCRATCH], "a-b-0,...,a-b-255");
+        assert_eq!(Offer::from_variables(&offer.variables()), offer);
     }
 
     #[test]
