@@ -58,14 +58,13 @@ impl Store {
             prefix: prefix.to_owned(),
             ..Query::default()
         };
-        let delete = async |(stripe, listing): (_, Result<Vec<Object>>)| {
-            let mut names: Vec<_> = listing?.into_iter().map(|object| object.path).collect();
-            names.retain(|name| is_chosen(name));
-            let count = names.len() as u64;
-            self.delete_from(stripe, names).await.map(|()| count)
+        let choose = |object: Object| is_chosen(&object.path).then_some(object.path);
+        let delete = async |(stripe, names): (_, Result<Vec<String>>)| {
+            let count = names.as_ref().map_or(0, Vec::len) as u64;
+            self.delete_from(stripe, names?).await.map(|()| count)
         };
         let objects = async {
-            let listings = self.list_stripes(&query, |_| false).await?;
+            let listings = self.list_stripes_as(&query, |_| false, choose).await?;
             let deleted = join_all(Vec::from_iter(listings.into_iter().map(delete))).await;
             self.tidy(prefix).await?;
             deleted.into_iter().sum()

@@ -196,9 +196,19 @@ impl Store {
         query: &Query,
         enough: impl Fn(&Object) -> bool,
     ) -> Result<Vec<(&Stripe, Result<Vec<Object>>)>> {
+        self.list_stripes_as(query, enough, Some).await
+    }
+
+    /// The same, but it holds only what it `keeps` of each object. A job can have millions.
+    pub(super) async fn list_stripes_as<T>(
+        &self,
+        query: &Query,
+        enough: impl Fn(&Object) -> bool,
+        keeps: impl Fn(Object) -> Option<T>,
+    ) -> Result<Vec<(&Stripe, Result<Vec<T>>)>> {
         let stripes = self.stripes.under(&query.prefix);
         let list = async |stripe, may_give_up| match self
-            .list_stripe(stripe, query, &enough, may_give_up)
+            .list_stripe(stripe, query, (&enough, &keeps), may_give_up)
             .await
         {
             listing @ (Ok(_) | Err(StoreError::Dead(..))) => Ok((stripe, listing)),
@@ -217,13 +227,13 @@ impl Store {
         }
     }
 
-    async fn list_stripe(
+    async fn list_stripe<T>(
         &self,
         stripe: &Stripe,
         query: &Query,
-        enough: &impl Fn(&Object) -> bool,
+        (enough, keeps): (&impl Fn(&Object) -> bool, &impl Fn(Object) -> Option<T>),
         may_give_up: bool,
-    ) -> Result<Vec<Object>> {
+    ) -> Result<Vec<T>> {
         let mut objects = Vec::new();
         let mut token = None;
         loop {
@@ -231,7 +241,7 @@ impl Store {
                 .page(stripe, query, token.as_deref(), may_give_up)
                 .await?;
             token = page.next.filter(|_| !page.objects.iter().any(enough));
-            objects.extend(page.objects);
+            objects.extend(page.objects.into_iter().filter_map(keeps));
             if token.is_none() {
                 return Ok(objects);
             }
