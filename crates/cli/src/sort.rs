@@ -3,7 +3,7 @@
 use clap::{Args, ValueHint};
 use serde::Serialize;
 use skysort_engine::job::Share;
-use skysort_engine::plan::{Plan, Prefer, SUGGESTED_SCRATCH_BUCKETS};
+use skysort_engine::plan::{Plan, Prefer};
 use skysort_engine::result::{Checksum, Column, Manifest, REJECTED, Rejected, Table, Totals};
 use skysort_engine::spec::{Format, JobSpec};
 use skysort_engine::word;
@@ -427,12 +427,15 @@ pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, jso
     println!("Output  {parts} in {output}{more}");
     println!("Time    about {}", human::seconds(preview.forecast.seconds));
     println!("Cost    {bill}");
-    if let Some(faster) = &preview.with_scratch_buckets {
-        progress::note(&format!(
-            "one bucket's request rate holds this job back. After `skysort deploy \
-             --scratch-buckets {SUGGESTED_SCRATCH_BUCKETS}` it would take about {}",
-            human::seconds(faster.seconds)
-        ));
+    for upgrade in &preview.upgrades {
+        let buckets = (upgrade.scratch_buckets).map(|it| format!(" --scratch-buckets {it}"));
+        let deploy = format!("`skysort deploy{}`", buckets.unwrap_or_default());
+        let remedy = match upgrade.quota {
+            None => format!("the store's request rate holds this job back. After {deploy}"),
+            Some(quota) => format!("with a concurrency quota of {quota}, and after {deploy},"),
+        };
+        let time = human::seconds(upgrade.forecast.seconds);
+        progress::note(&format!("{remedy} it would take about {time}"));
     }
     eprintln!("This was a dry run: nothing was started or written.");
 }

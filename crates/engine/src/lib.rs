@@ -42,6 +42,7 @@ mod sifting;
 pub mod taken;
 pub mod worker;
 
+pub use driver::Upgrade;
 pub use driver::{
     Check, Cleaned, Client, CloudDrivers, Content, Driver, Environment, Event, Fleet, FolderLevel,
     GenerateRequest, Generated, JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles,

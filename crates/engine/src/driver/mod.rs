@@ -43,6 +43,7 @@ mod sessions;
 mod sort;
 mod stages;
 mod sweeping;
+mod upgrades;
 mod verify;
 mod workflow;
 
@@ -79,6 +80,7 @@ use skysort_units as units;
 pub use sort::{Preview, Sorted};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+pub use upgrades::Upgrade;
 pub use verify::{Verification, Verified};
 
 use crate::aws;

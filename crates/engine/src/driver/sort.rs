@@ -13,7 +13,7 @@ use skysort_core::input::{Input, Share};
 use skysort_core::lifecycle::Command;
 use skysort_core::names::{MANIFEST, SUCCESS};
 use skysort_core::plan::Plan;
-use skysort_core::planner::{self, Forecast};
+use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
 use skysort_core::shape::Shape;
 use skysort_core::spec::JobSpec;
@@ -31,6 +31,7 @@ use super::relay::{Relay, Subject};
 use super::request::Occupant;
 use super::sessions::{Purpose, Sessions};
 use super::sweeping::Sweep;
+use super::upgrades::{Upgrade, upgrades};
 use super::{Client, Event, SortOptions, SortRequest};
 use crate::error::{ErrorKind, Remedy, Result};
 
@@ -62,8 +63,8 @@ pub struct Preview {
     pub form: Form,
     /// The keys of a few of its records, by which to tell whether the layout is right.
     pub keys: Vec<Vec<u8>>,
-    /// What the sort would take with scratch buckets, if it has none and they would help.
-    pub with_scratch_buckets: Option<Forecast>,
+    /// What the sort would take with more scratch buckets or a higher quota, where those would help.
+    pub upgrades: Vec<Upgrade>,
 }
 
 /// A committed sort.
@@ -134,8 +135,9 @@ impl Client {
         Ok(Preview {
             form: job.form.clone(),
             keys: input.survey.sample.keys.clone(),
-            with_scratch_buckets: planner::with_scratch_buckets(
+            upgrades: upgrades(
                 &input.problem,
+                &input.survey.results,
                 &open.fleet.platform,
                 &forecast,
             ),
