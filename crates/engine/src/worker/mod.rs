@@ -35,8 +35,8 @@ mod unpack;
 #[cfg(target_os = "linux")]
 mod watchdog;
 
+pub use fetch::Intermediate;
 pub(crate) use fetch::cuts;
-pub use fetch::{Intermediate, packer};
 pub use indexes::unless_lost;
 pub use invocation::Invocation;
 pub use merge::{OldFile, is_checked, pins_of_job};

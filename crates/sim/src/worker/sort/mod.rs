@@ -7,13 +7,16 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::{try_join, try_join3};
 use rand::Rng;
+use serde_json::value::RawValue;
 use skysort_core::facts::{Bundle, SplitFacts};
+use skysort_core::formats::sealed::unseal;
 use skysort_core::group::Target;
 use skysort_core::input::{Evidence, Piece, Selection};
+use skysort_core::names::Generation;
 use skysort_core::task::Stop;
 use skysort_core::tuning::READ_LEAD;
-use skysort_engine::store::Store;
-use skysort_engine::worker::{input_stop, packer, resolve};
+use skysort_engine::store::{END, Store};
+use skysort_engine::worker::{input_stop, resolve, store_stop};
 use skysort_local_cloud::Server;
 use tokio::time::{Instant, sleep_until};
 
@@ -99,8 +102,14 @@ impl Worker<'_> {
 
     /// Reads the job's model, if it `is_needed`.
     pub(super) async fn read_model(&self, is_needed: bool) -> Result<(), Stop> {
-        if is_needed {
-            Box::pin(packer(self.invocation)).await?;
+        let generation = self.invocation.task.context.generation;
+        // Nothing is packed here, and building the model's tables would be slow.
+        if let Some(name) = generation.filter(|_| is_needed).map(Generation::job) {
+            let read = self
+                .invocation
+                .output
+                .fetch(&name, 0..END, unseal::<Box<RawValue>>);
+            Box::pin(read).await.map_err(store_stop)?;
         }
         Ok(())
     }
