@@ -43,7 +43,7 @@ impl Status {
         let subject = self.subject.open(Work::Sort, WorkerFlags::default())?;
         let output = subject.output.clone();
         let job = subject.client.job(&output);
-        let status = match subject.find(job.status()).await {
+        let status = match subject.find(job.brief_status()).await {
             Ok(Found::Job(status)) => status,
             Ok(Found::Table(lake)) => {
                 let table = lake.status().await?;
@@ -170,9 +170,10 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
     if let Some(holding) = holding(output, status) {
         row("Holds", holding.words());
     }
-    if !history.invocations.is_empty() {
-        let invocations = human::count(history.invocations.len(), "invocation");
-        let incidents = Incident::ALL.map(|it| human::count(history.count(it), it.noun()));
+    if status.counts.invocations > 0 {
+        let invocations = human::count(status.counts.invocations, "invocation");
+        let incidents = Incident::ALL.into_iter().zip(status.counts.incidents);
+        let incidents = Vec::from_iter(incidents.map(|(it, count)| human::count(count, it.noun())));
         row(
             "Workers",
             format!("{invocations}: {}", incidents.join(", ")),
@@ -213,7 +214,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
     }
     let job = &status.job;
     let state = status.state;
-    let incidents = Incident::ALL.map(|it| (format!("{}s", it.noun()), history.count(it)));
+    let incidents = Incident::ALL.map(|it| format!("{}s", it.noun()));
     figures::print_json(&Json {
         state: state::name(state),
         running: state == State::Running,
@@ -236,7 +237,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
         },
         progress: status.passes.iter().map(figures::share_done).collect(),
         held_bytes: holding(output, status).map(|it| it.bytes),
-        incidents: incidents.into(),
+        incidents: incidents.into_iter().zip(status.counts.incidents).collect(),
         plan: &job.plan,
     });
 }

@@ -83,6 +83,7 @@ pub mod job {
     pub use skysort_core::attempts::{Incident, Setback, quantile, setbacks};
     pub use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
     pub use skysort_core::formats::sealed::unseal;
+    pub use skysort_core::formats::session::Counts;
     pub use skysort_core::formats::session::{
         AttemptEntry, Fate, Hold, Limit, Limits, Reason, Request, Session,
     };

@@ -147,6 +147,14 @@ impl Command {
         Ok((output, status))
     }
 
+    /// What `status` shows, and how long it takes.
+    #[cfg(test)]
+    pub async fn brief_status(&self) -> (Status, Duration) {
+        let began = tokio::time::Instant::now();
+        let status = self.client.job(&self.output()).brief_status().await;
+        (status.unwrap(), began.elapsed())
+    }
+
     /// Presses Ctrl-C.
     pub fn interrupt(&self) {
         self.interrupt.cancel();

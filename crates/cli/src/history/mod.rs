@@ -122,7 +122,7 @@ fn lay_out(sessions: &[Session]) -> Vec<Run<'_>> {
     let mut origin = busy_until;
     let mut runs = Vec::new();
     for session in sessions {
-        let seconds = length_s(session);
+        let seconds = session.length_s();
         origin += (session.started_at - busy_until).max(0.0);
         busy_until = busy_until.max(session.started_at + seconds);
         let start_s = session.started_at - origin;
@@ -133,15 +133,6 @@ fn lay_out(sessions: &[Session]) -> Vec<Run<'_>> {
         });
     }
     runs
-}
-
-/// The workers of a driver that was killed or interrupted carried the job on until they ended.
-fn length_s(session: &Session) -> f64 {
-    let is_over = session.committed_s.is_some();
-    let carried_on = session.attempts.iter().filter(|_| !is_over);
-    carried_on
-        .map(|attempt| attempt.end_s.into())
-        .fold(session.seconds, f64::max)
 }
 
 /// Gives each span of time, in order of start, the lowest row that is free. So there are as many

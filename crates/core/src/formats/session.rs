@@ -10,8 +10,8 @@ use std::time::Duration;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::attempts::Roster;
-use crate::cost::{InputReads, Prices, Requests, Usage};
+use crate::attempts::{Incident, Roster, setbacks};
+use crate::cost::{Bill, InputReads, Prices, Requests, Usage};
 use crate::input::Filter;
 use crate::names::{JobId, Scratch, Series};
 use crate::relay::Bounds;
@@ -83,6 +83,54 @@ pub struct Session {
     /// The bytes that are done and the bytes in all, for each pass.
     #[serde(default)]
     pub progress: Vec<(u64, u64)>,
+}
+
+/// What all the sessions of a large job add up to. Its leader keeps this current, so that `status` need not read every row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overall {
+    /// The job.
+    pub job: JobId,
+    /// Its sessions, oldest first. As stored, they have only their times and their progress.
+    pub sessions: Vec<Session>,
+    /// What they have cost together.
+    pub bill: Bill,
+    /// How many workers may be running.
+    pub running: u32,
+    /// How many passes have run.
+    pub passes: usize,
+    /// Its invocations.
+    pub counts: Counts,
+}
+
+/// How many invocations a job has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// In all.
+    pub invocations: usize,
+    /// With each incident, in the order of [`Incident::ALL`].
+    pub incidents: [usize; Incident::ALL.len()],
+}
+
+impl Counts {
+    /// Counts the attempts of `sessions`.
+    pub fn of(sessions: &[Session]) -> Self {
+        let setbacks = sessions.iter().flat_map(|it| setbacks(&it.attempts));
+        let incidents = Vec::from_iter(setbacks.map(|it| Some(it?.incident)));
+        let count = |incident| incidents.iter().filter(|it| **it == Some(incident)).count();
+        Self {
+            invocations: incidents.len(),
+            incidents: Incident::ALL.map(count),
+        }
+    }
+}
+
+impl Session {
+    /// How long it lasted. The workers of a driver that was killed or interrupted carried the job on until they ended.
+    pub fn length_s(&self) -> f64 {
+        let carried_on = self.attempts.iter().filter(|_| self.committed_s.is_none());
+        let ends = carried_on.map(|attempt| attempt.end_s.into());
+        ends.fold(self.seconds, f64::max)
+    }
 }
 
 /// A worker that may be running.

@@ -3,13 +3,15 @@
 //! A run lends the table to its scheduler. So the two are separate fields, and what a
 //! [`Recorder`] does meanwhile takes the table as an argument.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use skysort_core::attempts::{AttemptTable, DriverLine};
 use skysort_core::cost::{Bill, Prices, Requests, Usage};
 use skysort_core::formats::job::Job;
-use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
+use skysort_core::formats::session::{
+    AttemptEntry, Hold, Limit, Limits, Overall, Request, Session,
+};
 use skysort_core::names::Generation;
 use skysort_core::platform::Platform;
 use skysort_core::relay::{Bounds, WINDING_UP, expected_usage};
@@ -27,7 +29,7 @@ use super::queue::Queue;
 use super::relay::Shift;
 use super::run::Outbound;
 use super::sessions::{
-    ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Known, News, Purpose, Sessions, Writer,
+    ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Known, News, Purpose, Sessions, Writer, overall,
 };
 use super::{Access, Check, Client, Progress, take_finished};
 use crate::error::{Error, ErrorKind, Remedy, Result};
@@ -95,6 +97,8 @@ struct Joined {
     next_look: Instant,
     /// What the job had cost at the last look.
     last_look_dollars: f64,
+    /// When the sum of the sessions was last drafted.
+    last_overall: Mutex<Instant>,
 }
 
 impl Ledger {
@@ -264,6 +268,7 @@ impl Ledger {
             looking: None,
             next_look: Instant::now() + PERIOD,
             last_look_dollars: f64::MIN,
+            last_overall: Instant::now().into(),
         });
     }
 
@@ -593,6 +598,7 @@ impl Recorder {
         let Requests { get, put, list, .. } = table.bill().usage.requests;
         Draft {
             made: Instant::now(),
+            overall: self.overall(table),
             session,
             closed: table.take_unsaved(),
             slack: Requests {
@@ -602,6 +608,19 @@ impl Recorder {
             },
             pending: None,
         }
+    }
+
+    /// The sum of the job's sessions, if this driver leads and that is due. A successor stores the next after a handover.
+    fn overall(&self, table: &AttemptTable) -> Option<Overall> {
+        let (job, bill) = (self.job.as_ref()?, self.bill(table));
+        let (period, mut last) = (overall::period(&bill)?, job.last_overall.lock().ok()?);
+        let is_handing_over = self.shift.as_ref().is_some_and(|it| it.is_handing_over());
+        if self.term.is_none() || is_handing_over || !self.session.ended && last.elapsed() < period
+        {
+            return None;
+        }
+        *last = Instant::now();
+        Some(job.sessions.add_up(&self.session, table, bill))
     }
 
     fn joined(&mut self) -> &mut Joined {

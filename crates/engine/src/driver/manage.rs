@@ -7,7 +7,7 @@ use serde::Serialize;
 use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{File, Manifest, Overview};
-use skysort_core::formats::session::Session;
+use skysort_core::formats::session::{Counts, Session};
 use skysort_core::input::InputFile;
 use skysort_core::lifecycle::Command;
 pub use skysort_core::lifecycle::State;
@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use super::Client;
 use super::output::{Output, StoredJob, load};
 use super::relay::{CloudDrivers, Found, Relay};
-use super::sessions::{Purpose, Sessions};
+use super::sessions::{Purpose, Sessions, overall};
 use super::stages::Stages;
 use super::sweeping::Sweep;
 use super::verify::committed;
@@ -67,6 +67,8 @@ pub struct Status {
     pub held_bytes: Option<u64>,
     /// The runs of its drivers, oldest first.
     pub sessions: Vec<Session>,
+    /// How many invocations they have made.
+    pub counts: Counts,
     /// What they have cost together.
     pub bill: Bill,
 }
@@ -95,23 +97,43 @@ impl Client {
 impl JobHandle<'_> {
     /// Looks at the job, and changes nothing.
     pub async fn status(&self) -> Result<Status> {
+        self.look(false).await
+    }
+
+    /// The same, but much sooner for a job of thousands of invocations. Its sessions then lack their attempts, and the
+    /// figures of one that is running can be ten seconds old.
+    pub async fn brief_status(&self) -> Result<Status> {
+        self.look(true).await
+    }
+
+    async fn look(&self, is_brief: bool) -> Result<Status> {
         self.with_latest(async |output, stored| {
             let job = stored.job()?;
-            let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
             let reader = self.client.new_session_id();
-            let table = async { Result::<_>::Ok(sessions.table(reader, Purpose::Look).await?) };
+            let sum = async {
+                if is_brief
+                    && let Some((sum, silence)) =
+                        overall::read(&output.store, stored.generation, job.id).await?
+                {
+                    return Result::<_>::Ok((sum, silence, silence.is_some()));
+                }
+                let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
+                let mut table = sessions.table(reader, Purpose::Look).await?;
+                table.set_first_usage(job.first_usage);
+                Ok((
+                    sessions.in_full(&table),
+                    sessions.silence(),
+                    sessions.are_heard(),
+                ))
+            };
             let first_files = first_files(output, job).map(Ok);
             let drivers = Relay::drivers_of(&output.store, job.id);
-            let (mut table, first_files, drivers) = tokio::try_join!(table, first_files, drivers)?;
-            table.set_first_usage(job.first_usage);
-            let silence = sessions.silence();
-            let is_led = silence.is_some_and(|silence| silence < sessions.lapse())
-                || drivers == Some(CloudDrivers::Running);
+            let ((sum, silence, is_heard), first_files, drivers) =
+                tokio::try_join!(Box::pin(sum), first_files, drivers)?;
+            let is_led = is_heard || drivers == Some(CloudDrivers::Running);
             let mut errand = output.errand(stored, reader);
             let (state, outcome) = errand.run(Command::Status { is_led }).await?;
-            let sessions = sessions.with_rows(&table);
-            let (passes, held_bytes) =
-                progress(output, stored, &sessions, table.full_passes()).await?;
+            let (passes, held_bytes) = progress(output, stored, &sum.sessions, sum.passes).await?;
             Ok(Status {
                 passes,
                 held_bytes,
@@ -120,18 +142,19 @@ impl JobHandle<'_> {
                 state,
                 silence,
                 cloud_drivers: drivers,
-                workers: table.running(),
+                workers: sum.running,
                 outcome,
                 manifest: errand.manifest.filter(|_| state == State::Committed),
                 result_files: Vec::new(),
-                sessions,
-                bill: table.bill(),
+                sessions: sum.sessions,
+                counts: sum.counts,
+                bill: sum.bill,
             })
         })
         .await
     }
 
-    /// The same, with the result's list of files, which can take many megabytes.
+    /// The [`status`](Self::status), with the result's list of files, which can take many megabytes.
     pub async fn status_with_files(&self) -> Result<Status> {
         let mut status = self.status().await?;
         if status.manifest.is_some() {

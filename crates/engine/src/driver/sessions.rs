@@ -4,6 +4,7 @@
 //! [`writer`]. What its workers have done since is in their records, and nowhere else.
 
 mod ahead;
+pub(super) mod overall;
 mod writer;
 
 use std::cmp::Reverse;
@@ -281,8 +282,8 @@ impl Sessions {
         LAPSE.saturating_add(self.leader.map_or(Duration::ZERO, |it| it.extra))
     }
 
-    /// Every session, oldest first, with its rows of `table`.
-    pub fn with_rows(&self, table: &AttemptTable) -> Vec<Session> {
+    /// Every session, oldest first, with its rows of `table`. That has a session of its `own` if it is a driver's.
+    fn with_rows(&self, table: &AttemptTable, own: Option<&Session>) -> Vec<Session> {
         let starts = self.stored.values().map(|(it, _)| it.started_at);
         // This stands in for a session that is damaged, or whose driver died before it saved it.
         let unsaved = Session {
@@ -292,10 +293,15 @@ impl Sessions {
         };
         let mut ids = table.sessions();
         ids.extend(self.stored.keys());
+        ids.extend(own.map(|_| table.session()));
+        let saved = |id| match id == table.session() {
+            true => own,
+            false => self.stored.get(&id).map(|(it, _)| it),
+        };
         let whole = |id| Session {
             attempts: table.entries_of(id),
             running: Vec::new(),
-            ..self.stored.get(&id).map_or(&unsaved, |(it, _)| it).clone()
+            ..saved(id).unwrap_or(&unsaved).clone()
         };
         let mut sessions: Vec<_> = ids.into_iter().map(whole).collect();
         sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));

@@ -42,10 +42,8 @@ pub(super) fn upgrades(
     let best_on = |platform: Platform, quota: Option<u32>| {
         let own = platform.scratch_buckets;
         let upgrade = |scratch_buckets: u32| {
-            let platform = Platform {
-                scratch_buckets,
-                ..platform
-            };
+            let mut platform = platform;
+            platform.scratch_buckets = scratch_buckets;
             let plan = planner::plan_with(problem, &platform, results).ok()?;
             Some(Upgrade {
                 scratch_buckets: Some(scratch_buckets).filter(|&it| it > own),

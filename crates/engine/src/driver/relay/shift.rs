@@ -161,7 +161,7 @@ impl Client {
 
     /// Whether this driver is stopping only so that another can go on.
     pub(in crate::driver) fn is_handing_over(&self) -> bool {
-        (self.shift.as_ref()).is_some_and(|it| it.state().is_handing_over)
+        (self.shift.as_ref()).is_some_and(|it| it.is_handing_over())
     }
 }
 
@@ -249,6 +249,11 @@ impl Shift {
         if starts.saturating_sub(before) as f64 > quiet_starts {
             state.last_rush = Some(now);
         }
+    }
+
+    /// Whether the work is being stopped for a handover.
+    pub fn is_handing_over(&self) -> bool {
+        self.state().is_handing_over
     }
 
     /// Whether the driver is handing over with few invocations on their way.

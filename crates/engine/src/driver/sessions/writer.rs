@@ -9,14 +9,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use skysort_core::cost::Requests;
 use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::{AttemptEntry, AttemptPage, Session};
+use skysort_core::formats::session::{AttemptEntry, AttemptPage, Overall, Session};
 use skysort_core::names::Generation;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::driver::lease::PERIOD;
 use crate::store::{Condition, END, Payload, Store, StoreError, Stores, Written, optional};
 
 /// At about 400 bytes each, this many take 2% of a 20 Mbit/s link when they are saved every 2 s.
@@ -30,6 +32,8 @@ pub(in crate::driver) struct Draft {
     pub session: Session,
     /// The entries of the rows that have been closed since the last draft.
     pub closed: Vec<AttemptEntry>,
+    /// The sum of all the job's sessions, if that is due to be stored.
+    pub overall: Option<Overall>,
     /// So many more reads, or listings, call for another save.
     pub slack: Requests,
     /// Told once it has been saved, and dropped if that has failed.
@@ -131,9 +135,17 @@ impl Saves {
             let saved = self.stores.committed();
             self.unpaged.append(&mut draft.closed);
             self.busy_since.send_replace(Some(Instant::now()));
+            let (store, name) = (self.store.clone(), super::overall::name(self.generation));
+            let overall = async {
+                let payload = seal(&draft.overall.take()?).into();
+                timeout(PERIOD, store.put(&name, &payload, &Condition::Any))
+                    .await
+                    .ok()
+            };
+            let save = join(self.save(draft.session.clone(), saved), overall);
             let is_saved = tokio::select! {
                 biased;
-                is_saved = self.save(draft.session.clone(), saved) => is_saved,
+                (is_saved, _) = save => is_saved,
                 () = given_up.notified() => false,
             };
             self.busy_since.send_replace(None);

@@ -1,6 +1,7 @@
 //! What a change of drivers costs a job that has too many cells to list.
 
 use skysort_core::cost::Usage;
+use skysort_engine::State;
 
 use super::*;
 
@@ -19,15 +20,18 @@ struct Course {
 }
 
 /// A job of three passes and some 10,000 cells, whose first pass takes 200 s.
-fn course(options: &str) -> Course {
-    let scenario = Scenario {
+fn large_scenario(options: &str) -> Scenario {
+    Scenario {
         bytes: 200_000_000_000,
         workers: Some(WORKERS),
         passes: Some(3),
         ..scenario(&format!("--scratch-buckets 16 {options}"))
-    };
+    }
+}
+
+fn course(options: &str) -> Course {
     run(async {
-        let job = Tenant::new(&World::new(scenario), 0, false);
+        let job = Tenant::new(&World::new(large_scenario(options)), 0, false);
         Command::new(&job).detach().await.unwrap();
         let mut running = vec![0; job.world.elapsed().div_duration_f64(SAMPLE_PERIOD) as usize];
         while job.committed_at().is_none() {
@@ -65,11 +69,59 @@ impl Course {
 }
 
 #[test]
-fn a_planned_handover_leaves_no_slot_idle_for_two_seconds_and_lists_no_cells() {
+fn a_planned_handover_leaves_no_slot_idle_for_two_seconds() {
     // Workers that die keep slots falling free at any moment.
-    let (alone, relayed) = (course("--kill 20%"), course("--kill 20% --timeout 80s"));
-    let (idle_s, at_s) = relayed.longest_idle_s();
-    let (lists, usual) = (relayed.usage.requests.list, alone.usage.requests.list);
-    println!("{idle_s} s at {at_s} s, {lists} listings against {usual}");
-    println!("{:?} {:?}", alone.usage, relayed.usage);
+    let (idle_s, at_s) = course("--kill 20% --timeout 80s").longest_idle_s();
+    assert!(idle_s < 2.0, "{idle_s} s from {at_s} s");
+}
+
+#[test]
+fn a_killed_drivers_heir_starts_work_within_ten_seconds_and_neither_lists_nor_remakes_the_cells() {
+    let calm = course("--timeout 200s").usage.requests;
+    for moment_s in [70, 140] {
+        let kill = format!("--kill-first-drivers 1 --strike-drivers-after {moment_s}s");
+        let killed = course(&format!("--timeout 200s {kill}"));
+        let (idle_s, at_s) = killed.longest_idle_s();
+        assert!(
+            idle_s < 10.0,
+            "{idle_s} s from {at_s} s, killed at {moment_s} s"
+        );
+        let requests = killed.usage.requests;
+        let is_thrifty = requests.list < calm.list + 200 && requests.put < calm.put + calm.put / 50;
+        assert!(
+            is_thrifty,
+            "{requests:?} against {calm:?}, killed at {moment_s} s"
+        );
+    }
+}
+
+#[test]
+fn the_status_of_a_job_of_thousands_of_invocations_takes_a_laptop_under_three_seconds() {
+    let scenario = Scenario {
+        workers: Some(1000),
+        ..large_scenario("--timeout 20s")
+    };
+    run(async {
+        let job = Tenant::new(&World::new(scenario), 0, false);
+        Command::new(&job).detach().await.unwrap();
+        let starts = || job.bill.lock().invocations;
+        while starts() < 3000 {
+            sleep(SECOND).await;
+        }
+        let (running, time) = Command::new(&job).brief_status().await;
+        assert_eq!(running.state, State::Running);
+        assert!(
+            time < 3 * SECOND && running.workers > 0,
+            "{time:?}, {}",
+            running.workers
+        );
+
+        dollars(&job).await;
+        let (brief, time) = Command::new(&job).brief_status().await;
+        let (_, full) = Command::new(&job).status().await.unwrap();
+        assert!(time < 3 * SECOND, "{time:?}");
+        assert_eq!((brief.state, brief.counts), (State::Committed, full.counts));
+        let dollars = [brief, full].map(|it| it.bill.dollars());
+        assert!((dollars[0] / dollars[1] - 1.0).abs() < 0.002, "{dollars:?}");
+    });
 }
