@@ -5,6 +5,7 @@
 //! that fit whatever they hold.
 
 use super::{Budget, ODD_PAGES, PAGES_PER_CHUNK};
+use crate::group::Group;
 
 /// A split is planned to fit if its packed records are this many times as large as the sample's.
 const DRIFT_FACTOR: f64 = 1.1;
@@ -19,6 +20,15 @@ pub struct PackedRoom {
     /// The pages that must stay free for it to be merged: one for each chunk, and a few for the
     /// bytes that blocks add.
     pub reserve_pages: u64,
+}
+
+impl Group {
+    /// Whether its mergers hold their cells as packed records.
+    pub fn stays_packed(&self) -> bool {
+        let holds_parts = self.pieces.is_some_and(|it| it.may_stay_packed);
+        let holds_parts = holds_parts && self.ties.are_ignored() && !self.has_ready_runs();
+        self.is_packed && (self.target.blocks.is_some() || holds_parts)
+    }
 }
 
 impl Budget {
@@ -36,9 +46,14 @@ impl Budget {
 
     /// The largest split to plan for, if its sample is `ratio` times smaller packed.
     pub fn packed_split_bytes(&self, ratio: f64) -> u64 {
+        self.packed_pool_bytes(ratio / DRIFT_FACTOR)
+    }
+
+    /// How much of such records a sorter holds, if they are just like the sample.
+    pub fn packed_pool_bytes(&self, ratio: f64) -> u64 {
         let room = self.packed_room();
         // On average, half of a chunk's last page is empty.
-        let chunk_pages = PAGES_PER_CHUNK as f64 / ratio * DRIFT_FACTOR + 0.5;
+        let chunk_pages = PAGES_PER_CHUNK as f64 / ratio + 0.5;
         let chunks = ((room.pages as f64 / chunk_pages) as u64).min(room.chunks);
         chunks * self.chunk_bytes()
     }

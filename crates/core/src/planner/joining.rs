@@ -82,7 +82,7 @@ pub(super) fn at_once(
         problem.layout,
         merge.memory_bytes.unwrap_or(plan.memory_bytes),
     );
-    let room = budget.merge_cell_bytes(merge.fan_in, merge.blocks.bytes) as f64;
+    let room = budget.send_bytes(merge.fan_in, merge.blocks.bytes) as f64;
     let batch = |(making, held_ratio): (f64, f64)| {
         let most_cells = (held_ratio * room * cells / bytes)
             .floor()

@@ -158,7 +158,8 @@ pub(super) fn plan(
         weight: rest.weight,
         ..*problem
     };
-    let mut last = sizing::merges(&all, &smaller, &narrowed, plan.runs.max(1), &fan_ins)?.pop()?;
+    let mut last =
+        sizing::merges(&all, &smaller, &narrowed, plan.runs.max(1), &fan_ins, true)?.pop()?;
     (last.fan_in, last.memory_bytes) = (own_fan_in, Some(choice.last_memory));
     plan.merges.push(last);
     (plan.workers, plan.ties, plan.ready) = (choice.workers, problem.ties, ready);

@@ -92,7 +92,7 @@ impl Uplink {
             unreachable!("only mergers make pieces");
         };
         let budget = invocation.budget;
-        let room = budget.merge_cell_bytes(group.fan_in(), group.block_bytes);
+        let room = budget.send_bytes(group.fan_in(), group.block_bytes);
         let most_cells = MOST_SEND_BYTES / budget.merge(group).cell_bytes.max(1);
         Self {
             places: Semaphore::new(UPLOADS_AT_ONCE),
