@@ -20,7 +20,7 @@ use crate::formats::digest::{Digest, Spans};
 use crate::formats::index::Index;
 use crate::formats::manifest::KEY_BYTES;
 use crate::group::{Group, Sources, Target};
-use crate::input::{Contour, Input, Ready, Splits};
+use crate::input::{Contour, Files, Input, Ready, Splits};
 use crate::names::{GroupId, JobId, Series, StageId};
 use crate::plan::Plan;
 use crate::planner::pin_bytes;
@@ -40,6 +40,9 @@ const LABEL_BYTES: u64 = 2 << 10;
 
 /// The time that a shard of cuts may take of its worker's processor. A worker of another size takes as long to start.
 const PLACING_TIME_S: f64 = 0.15;
+
+/// So much of a stored list of files takes a worker at most 5 MB as pieces.
+const FEW_LISTED_BYTES: u64 = 1 << 20;
 
 /// The steps of a sort, as far as its stages have been decided.
 #[derive(Clone, Debug)]
@@ -465,7 +468,24 @@ impl Shape {
             ..Step::new(Kind::Sort, cells, split_weight)
         };
         let budget = Budget::new(self.layout, self.plan.memory_bytes);
-        (step.naming_input()).spanning(budget.span_cells(SplitFacts::MAX_BYTES, 0))
+        let step = step.spanning(budget.span_cells(SplitFacts::MAX_BYTES, 0));
+        match self.has_few_files(batch) {
+            true => step,
+            false => step.naming_input(),
+        }
+    }
+
+    /// Whether one task could name all the files of `batch`, however large they are.
+    fn has_few_files(&self, batch: StepId) -> bool {
+        let listed_bytes = || {
+            let all = self.splits[batch].select("", 0..self.batches[batch].len() as u32);
+            let frames = all
+                .excerpts()
+                .iter()
+                .map(|it| it.bytes.end - it.bytes.start);
+            frames.reduce(|a, b| a + b).unwrap_or(u64::MAX)
+        };
+        self.input.files() <= Files::MOST_INLINE as u64 || listed_bytes() <= FEW_LISTED_BYTES
     }
 
     fn add_group(&mut self, stage: &Stage, group: &Group) {
