@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use skysort_core::attempts::Sequel;
-use skysort_core::relay::{BEAT, STANDBY_BEAT};
+use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -17,6 +17,14 @@ use crate::driver::sessions::Sessions;
 use crate::driver::stages::Stages;
 use crate::error::Result;
 
+/// A duty that may soon be free.
+#[derive(Clone, Copy)]
+pub(super) struct Prospect {
+    job: JobName,
+    /// The time until then.
+    wait: Duration,
+}
+
 impl Member<'_> {
     /// The time until the driver that wrote the `last` bulletin means to hand over.
     pub(super) fn time_to_handover(&self, last: &Bulletin) -> Duration {
@@ -26,17 +34,25 @@ impl Member<'_> {
         }
     }
 
-    /// The job to read ahead, if the `last` bulletin has stood for so long a `silence` that its driver may be dead, or if
+    /// What to read ahead, if the `last` bulletin has stood for so long a `silence` that its driver may be dead, or if
     /// that is about to hand over.
-    pub(super) fn job_to_prepare(&self, last: &Bulletin, silence: Duration) -> Option<JobName> {
-        let is_due = silence > last.slowness.stretch(STANDBY_BEAT)
-            || self.time_to_handover(last) < self.timetable.preparation();
-        last.job.filter(|_| is_due)
+    pub(super) fn prospect(&self, last: &Bulletin, silence: Duration) -> Option<Prospect> {
+        let handover =
+            Some(self.time_to_handover(last)).filter(|&it| it < self.timetable.preparation());
+        let is_silent = silence > last.slowness.stretch(STANDBY_BEAT);
+        let rescue = is_silent.then(|| last.slowness.stretch(SILENT).saturating_sub(silence));
+        let wait = handover.into_iter().chain(rescue).min()?;
+        last.job.map(|job| Prospect { job, wait })
     }
 
     /// Keeps the copies of a job's records current, whenever one is `wanted`.
-    pub(super) async fn prepare(&self, mut wanted: watch::Receiver<Option<JobName>>) -> Infallible {
-        while let Ok(Some(job)) = wanted.wait_for(Option::is_some).await.map(|it| *it) {
+    pub(super) async fn prepare(
+        &self,
+        mut wanted: watch::Receiver<Option<Prospect>>,
+    ) -> Infallible {
+        while let Ok(Some(Prospect { job, .. })) =
+            wanted.wait_for(Option::is_some).await.map(|it| *it)
+        {
             let read = self.ahead.fill(Box::pin(self.read_job(job, &wanted)));
             if let Err(error) = read.await {
                 tracing::info!(%error, "the standby could not read ahead");
@@ -50,7 +66,7 @@ impl Member<'_> {
     async fn read_job(
         &self,
         name: JobName,
-        wanted: &watch::Receiver<Option<JobName>>,
+        wanted: &watch::Receiver<Option<Prospect>>,
     ) -> Result<()> {
         let store = self.relay.store.clone();
         let output = Output { store };
@@ -59,10 +75,12 @@ impl Member<'_> {
         widen_reads(&self.meter.tenure.stores, job);
         let mut sessions = Sessions::new(&store, name.generation, name.id);
         let mut settled = BTreeSet::new();
-        while *wanted.borrow() == Some(name) {
+        let wait = || Some(wanted.borrow().filter(|it| it.job == name)?.wait);
+        while wait().is_some() {
             let stages = Stages::read_all(&store, name.generation, name.id);
             tokio::try_join!(sessions.read_ahead(&mut settled), stages)?;
-            sleep(BEAT).await;
+            // Each round lists every scratch bucket, and only the last few need to be close together.
+            sleep((wait().unwrap_or_default() / 2).max(BEAT)).await;
         }
         Ok(())
     }

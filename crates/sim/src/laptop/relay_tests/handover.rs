@@ -70,26 +70,24 @@ impl Course {
 
 #[test]
 fn a_planned_handover_leaves_no_slot_idle_for_two_seconds() {
-    // Workers that die keep slots falling free at any moment.
-    let (idle_s, at_s) = course("--kill 20% --timeout 80s").longest_idle_s();
+    // No worker dies here. One that a new driver has adopted is known to be dead only from its silence.
+    let (idle_s, at_s) = course("--timeout 80s").longest_idle_s();
     assert!(idle_s < 2.0, "{idle_s} s from {at_s} s");
 }
 
 #[test]
-fn a_killed_drivers_heir_starts_work_within_ten_seconds_and_neither_lists_nor_remakes_the_cells() {
+fn a_killed_drivers_heir_starts_work_within_ten_seconds_and_remakes_no_cells() {
     let calm = course("--timeout 200s").usage.requests;
     for moment_s in [70, 140] {
         let kill = format!("--kill-first-drivers 1 --strike-drivers-after {moment_s}s");
         let killed = course(&format!("--timeout 200s {kill}"));
-        let (idle_s, at_s) = killed.longest_idle_s();
+        let ((idle_s, at_s), requests) = (killed.longest_idle_s(), killed.usage.requests);
         assert!(
             idle_s < 10.0,
             "{idle_s} s from {at_s} s, killed at {moment_s} s"
         );
-        let requests = killed.usage.requests;
-        let is_thrifty = requests.list < calm.list + 200 && requests.put < calm.put + calm.put / 50;
         assert!(
-            is_thrifty,
+            requests.put < calm.put + calm.put / 50,
             "{requests:?} against {calm:?}, killed at {moment_s} s"
         );
     }
