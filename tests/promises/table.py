@@ -208,12 +208,16 @@ class Table:
         return records
 
 
+def partitioned(plain: Table) -> Table:
+    """The same rows, sorted into a folder for each hour."""
+    hourly = [row | {"hour": row["ts"] and row["ts"] - row["ts"] % _HOUR_MICROS} for row in plain.rows]
+    return replace(plain, rows=hourly, is_partitioned=True)
+
+
 def draw(rng: random.Random, form: str, size_bytes: int, keys: str | None, ties: Ties) -> Table:
     """`csv` is one file that many splits share, and the files of `csv-gzip` are too large for one run each."""
     if form == "partitioned":
-        plain = draw(rng, rng.choice(FORMS), size_bytes, keys, ties)
-        hourly = [row | {"hour": row["ts"] and row["ts"] - row["ts"] % _HOUR_MICROS} for row in plain.rows]
-        return replace(plain, rows=hourly, is_partitioned=True)
+        return partitioned(draw(rng, rng.choice(FORMS), size_bytes, keys, ties))
     if form == "dirty":
         plain = draw(rng, rng.choice([it for it in FORMS if it != "parquet"]), size_bytes, keys, ties)
         serials = rng.sample(range(len(plain.rows)), len(plain.rows) // 200)

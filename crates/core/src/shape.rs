@@ -101,7 +101,9 @@ impl Shape {
             .collect();
         // With nothing to sort, the one stage follows from the plan alone, and needs no record.
         if shape.batches.is_empty() && !plan.ready.runs.is_empty() {
-            let stage = shape.planner(0).after_pass(&[]);
+            let mut stage = shape.planner(0).after_pass(&[]);
+            stage.groups[0].profile.clone_from(&plan.ready.profile);
+            stage.census = plan.ready.census();
             shape.add_group(&stage, &stage.groups[0]);
             shape.stages.insert(stage.id, stage);
         }

@@ -38,9 +38,9 @@ pub use io::{File, Rows};
 pub use listing::Listing;
 
 pub use parquet::{
-    BlockChecksums, Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, Share,
-    Sought, Source, column_type, columns, decimal_storage, key_columns, merge_files,
-    merge_profiles, named_as_partition, target,
+    BlockChecksums, Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, ResultFile,
+    Share, Sought, Source, column_type, columns, decimal_storage, key_columns, merge_files,
+    merge_profiles, named_as_partition, profile_of_result, target,
 };
 pub use partitions::expected_partitions;
 pub use print::keyed::{KeyedLine, TableFile};

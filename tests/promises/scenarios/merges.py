@@ -1,16 +1,18 @@
 """Earlier results among the INPUTs, which are merged in one pass. A hot key lies on every side."""
 
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from ..data import STANDARD, Dataset, Rows
+from .. import table
+from ..data import STANDARD, Dataset, Rows, Ties
 from ..job import Job
 from ..steps import reaches
 from ..trial import Trial, scenario
 from . import tables  # noqa: F401 (so that these get no other forms)
 
+KILLS = "--kill 10% --invoke-twice 20% --kill-after-put 5%"
 #: The order of the INPUTs.
 PLACES = (("old", "in"), ("in", "old"), ("in", "old", "later"))
 
@@ -25,16 +27,17 @@ class Scattered(Dataset):
         return np.frombuffer(self.whole, np.uint8).reshape(-1, self.layout.record_size)
 
 
-def _result_of(trial: Trial, records: bytes, codec: str) -> dict[str, bytes]:
+def _result_of(trial: Trial, files: dict[str, bytes], options: str) -> dict[str, bytes]:
     """The files of a result, without its job's records."""
     folder = trial.folder / "earlier"
-    folder.mkdir()
-    (folder / "records").write_bytes(records)
-    options = f"--record-size 100 --workers 2 --file-size 2MB --compress {codec}"
-    command = [str(trial.binary), "sort", "records", "old/", *options.split()]
+    for name, file in files.items():
+        (folder / "in" / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / "in" / name).write_bytes(file)
+    command = [str(trial.binary), "sort", "in/", "old/", "--workers", "2", *options.split()]
     env = {"HOME": str(folder), "AWS_EC2_METADATA_DISABLED": "true"}
     subprocess.run(command, cwd=folder, env=env, check=True, capture_output=True)
-    return {path.name: path.read_bytes() for path in (folder / "old").iterdir() if path.is_file()}
+    paths = (path for path in (folder / "old").rglob("*") if path.is_file() and path.parent.name != "_job")
+    return {str(path.relative_to(folder / "old")): path.read_bytes() for path in paths}
 
 
 def _merging_job(trial: Trial, faults: str = "", codec: str = "none") -> Job:
@@ -48,7 +51,8 @@ def _merging_job(trial: Trial, faults: str = "", codec: str = "none") -> Job:
     scattered = Scattered(STANDARD, {"a": shares["in"]}, f"{dataset.description}, as {places}", whole=whole)
     job = trial.job(scattered, f"--workers 4 --passes {len(places)} --file-size 3MB")
     root = job.record.root
-    job.protect({f"{root}old/{name}": file for name, file in _result_of(trial, shares["old"], codec).items()})
+    old = _result_of(trial, {"records": shares["old"]}, f"--record-size 100 --file-size 2MB --compress {codec}")
+    job.protect({f"{root}old/{name}": file for name, file in old.items()})
     job.protect({f"{root}later/a": shares["later"]} if "later" in shares else {})
     job.sources = [f"{root}{place}/" for place in places]
     return job
@@ -60,7 +64,30 @@ def _was_merged(trial: Trial, job: Job) -> None:
 
 @scenario(repeats=6, needs="merged")
 def merge_outlasts_its_workers_and_driver(trial: Trial) -> None:
-    job = _merging_job(trial, "--kill 10% --invoke-twice 20% --kill-after-put 5%", ("none", "zstd")[trial.seed % 2])
+    _outlast(trial, _merging_job(trial, KILLS, ("none", "zstd")[trial.seed % 2]))
+
+
+@scenario(repeats=8, needs="merged")
+def merge_of_rows_outlasts_its_workers_and_driver(trial: Trial) -> None:
+    """The result is Parquet in three histories of four, and one of those has partitions."""
+    trial.start_cloud(f"{KILLS} --memory {trial.rng.choice((128, 192))}MiB")
+    ties = trial.rng.choice((Ties(), Ties(), Ties(unique=True)))
+    whole = trial.draw_table(("to-parquet", "parquet", "jsonl", "to-parquet")[trial.seed % 4], "hot")
+    whole = table.partitioned(whole) if trial.seed % 4 == 3 else whole
+    count, is_first = len(whole.rows), trial.rng.random() < 0.5
+    old_rows, new_rows = (whole.rows[: count * 9 // 10], whole.rows[count * 9 // 10 :])
+    old, new = (replace(whole, rows=rows, cuts=[0, len(rows) // 2, len(rows)]) for rows in (old_rows, new_rows))
+    whole = replace(whole, rows=old_rows + new_rows if is_first else new_rows + old_rows, ties=ties)
+    vars(whole)["files"] = new.files
+    job = trial.job(whole, "--workers 4 --file-size 1MB --worker-link 1MiB")
+    options = " ".join(f"{name} {value}" for name, value in old.options.items())
+    files = _result_of(trial, old.files, f"{options} --file-size 500kB")
+    job.protect({f"{job.record.root}old/{name}": file for name, file in files.items()})
+    job.sources = [f"{job.record.root}{place}/" for place in PLACES[not is_first]]
+    _outlast(trial, job)
+
+
+def _outlast(trial: Trial, job: Job) -> None:
     trial.cloud.set_faults("--cut-body 10% --lost-reply 10% --slow-down 10%")
     run = job.start("sort")
     if reaches(job, run, "part-", 2):

@@ -188,7 +188,7 @@ fn a_result_whose_rows_or_order_would_change_is_sorted_again() {
     let world = World::local();
     result(&world, ("old", 1), "csv", "");
     world.put("wide/0.csv", b"k,v,w\n1,a,b\n");
-    world.run("sort old by-text --by v").ok();
+    world.run("sort old by-text --by v:text").ok();
     let cases = [
         ("old", "--by k:desc", "another key"),
         ("old", "--by k:text", "another key"),
@@ -196,8 +196,8 @@ fn a_result_whose_rows_or_order_would_change_is_sorted_again() {
         ("old", "--by k --select k", "changes its rows"),
         ("old", "--by k --null 500", "changes its rows"),
         ("old wide", "--by k", "changes its rows"),
-        ("old", "--by k --to parquet", "Parquet"),
-        ("by-text", "--by v", "NAME:text"),
+        ("old", "--by k --to parquet", "changes its rows"),
+        ("by-text", "--by v", "could refuse"),
     ];
     for (number, (inputs, options, why)) in cases.into_iter().enumerate() {
         world
@@ -227,15 +227,61 @@ fn a_damaged_file_of_text_is_named_and_a_misread_one_is_read_again() {
 }
 
 #[test]
-fn a_sound_file_that_this_sort_reads_otherwise_is_not_called_damaged() {
+fn a_result_that_this_sort_reads_more_strictly_is_sorted_again() {
     let world = World::cloud("");
-    let rows = String::from_iter((0..40_000).map(|key| format!("{{\"k\":{key}}}\n")));
-    world.put("raw/a.jsonl", (rows + "{\"k\":\"999999\"}\n").as_bytes());
-    world
-        .run(&format!("sort @raw/ @old/ --by k:number {WORKERS}"))
-        .ok();
-    let line = format!("sort @old/ @out/ --by k {WORKERS} --passes 1");
-    let ran = world.run(&line);
-    assert!(!ran.err.contains("damaged"), "{}", ran.err);
-    ran.fails(1, &["old/part-", "matches its checksum"]);
+    let json = String::from_iter((0..40_000).map(|key| format!("{{\"k\":{key}}}\n")));
+    let csv = String::from_iter((0..40_000).map(|key| format!("key {key:05},a value,1\n")));
+    let cases = [
+        ("jsonl", json + "{\"k\":\"999999\"}\n", "k:number", "k"),
+        (
+            "csv",
+            format!("k,v,w\n{csv}k,v,2\n"),
+            "k:text --select k,v",
+            "k:text",
+        ),
+    ];
+    for (format, text, told, guessed) in cases {
+        world.put(&format!("raw-{format}/a.{format}"), text.as_bytes());
+        let line = format!("sort @raw-{format}/ @old-{format}/ --by {told} {WORKERS}");
+        world.run(&line).ok();
+        let line =
+            format!("sort @old-{format}/ @{format}/ --by {guessed} {WORKERS} --max-bad-rows 1");
+        world.run(&line).fails(0, &["is sorted again", "refuse"]);
+        assert_eq!(world.manifest(format).records, 40_000, "{format}");
+    }
+}
+
+#[test]
+fn more_results_are_merged_at_once_than_a_worker_has_threads_for_its_files() {
+    let world = World::local();
+    let parts = Vec::from_iter((1..=8).map(|seed| rows(seed, 3000)));
+    for (number, rows) in parts.iter().enumerate() {
+        world.put(&format!("raw{number}.csv"), &text("csv", rows));
+        world
+            .run(&format!("sort raw{number}.csv r{number} --by k"))
+            .ok();
+    }
+    let line = "sort r0 r1 r2 r3 r4 r5 r6 r7 out --by k --workers 2 --memory 256MiB --passes 1";
+    world.run(line).fails(0, &[IS_MERGED]);
+    assert_rows(&world, "out", "csv", &sorted(&[&parts.concat()]));
+}
+
+#[test]
+fn a_key_that_is_guessed_to_be_text_is_merged_week_after_week() {
+    let world = World::local();
+    let mut all = rows(1, 25_000);
+    let options = format!("--by v {WORKERS} --file-size 100kB");
+    all.retain(|it| it.1.len() < 200);
+    world.put("raw/0.csv", &text("csv", &all));
+    world.run(&format!("sort raw week0 {options}")).ok();
+    for week in 1..3 {
+        let mut new = rows(week + 1, 1000);
+        new.retain(|it| it.1.len() < 200);
+        world.put(&format!("new{week}/0.csv"), &text("csv", &new));
+        let line = format!("sort week{} new{week} week{week} {options}", week - 1);
+        world.run(&line).fails(0, &[IS_MERGED]);
+        all.extend(new);
+        all.sort_by_key(|it| format!("{},", it.1));
+        assert_rows(&world, &format!("week{week}"), "csv", &all);
+    }
 }

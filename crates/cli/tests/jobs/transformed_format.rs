@@ -27,7 +27,7 @@ fn every_table_has_format_9() {
         let world = World::local();
         world.put("in.jsonl", ROWS);
         world.run(&format!("sort in.jsonl out {options}")).ok();
-        assert_eq!(world.manifest("out").format, 9, "{options}");
+        assert_eq!(world.manifest("out").format, 10, "{options}");
         world.run("verify out --input in.jsonl").ok();
     }
 }

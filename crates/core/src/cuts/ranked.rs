@@ -166,7 +166,9 @@ impl Seek {
         let start = |(run, straddle): (usize, &Straddle)| {
             // What the other runs cannot hold must be in this one.
             let others = after.most - after.tracks[run].bytes.end;
-            let counted = u64::from(straddle.is_plain) * self.bytes.saturating_sub(others);
+            let can_skip = straddle.is_plain || !self.layout.is_fixed();
+            let counted = u64::from(can_skip) * self.bytes.saturating_sub(others);
+            let counted = counted - counted % self.layout.record_size() as u64;
             before.tracks[run].bytes.start.max(counted)
         };
         self.runs.iter().enumerate().map(start).collect()

@@ -127,6 +127,16 @@ impl Census {
         }
     }
 
+    /// The same, with examples that have yet to be given their places.
+    #[must_use]
+    pub fn without_places(&self) -> Self {
+        let mut census = self.clone();
+        for spread in [&mut census.layouts, &mut census.units] {
+            (spread.usual.iter_mut().chain(&mut spread.odd)).for_each(|it| it.place.clear());
+        }
+        census
+    }
+
     /// Adds to the census of each key that of its `later` values. Either list may be empty.
     pub fn merge(keys: &mut Vec<Self>, later: Vec<Self>) {
         keys.resize_with(keys.len().max(later.len()), Self::default);

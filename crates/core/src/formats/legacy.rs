@@ -14,7 +14,7 @@
 //! | 10 | 0.9 | other rules for storing parts and for typing columns |
 //! | 11 | 0.9.1 | other rules for cancelling and for typing folders |
 //! | 12 | 0.10 | the manifest's format 9, and that no job of an earlier protocol is resumed or mended |
-//! | 13 | 0.11 | |
+//! | 13 | 0.11 | the manifest's format 10 |
 //!
 //! A field that an earlier protocol lacks has a default where it is declared. Such a job is read and cleaned up
 //! after, but never resumed, mended or compared with its input.
@@ -26,7 +26,7 @@ use serde::Deserialize;
 
 use super::Protocol;
 use super::job::{Cause, Failure};
-use super::manifest::{Manifest, TABLE_FORMAT};
+use super::manifest::{Manifest, PIECES_FORMAT, TABLE_FORMAT};
 use crate::form::Form;
 use crate::table::Format;
 
@@ -56,7 +56,12 @@ impl Protocol {
 impl Manifest {
     /// Whether it is of a table that a release up to 0.9.1 sorted.
     pub fn is_earlier_table(&self) -> bool {
-        self.form.table().is_some() && self.format < TABLE_FORMAT
+        self.form.table().is_some() && self.format < PIECES_FORMAT
+    }
+
+    /// Whether it has the [findings](crate::input::Findings) of a table's rows, as it does from release 0.11.
+    pub fn has_findings(&self) -> bool {
+        self.format >= TABLE_FORMAT
     }
 
     /// The form in which the result's files give the keys that they were sorted by.

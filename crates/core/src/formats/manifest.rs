@@ -11,7 +11,7 @@ pub use self::index::{Excerpt, Hashed, ManifestIndex, Section};
 pub use self::proof::{Expected, Subtotal};
 use super::Damage;
 use crate::commit::{LaterEditions, Renamed, superseded};
-use crate::facts::Rejected;
+use crate::facts::{Census, Rejected};
 use crate::form::Form;
 use crate::names::{JobId, edition_of};
 use crate::pieces::ListedPiece;
@@ -26,8 +26,11 @@ const ENCODED_FORMAT: u64 = 2;
 /// The version of compressed fixed-width records, which a reader of the others would take for
 /// plain ones.
 const COMPRESSED_FORMAT: u64 = 3;
-/// The version of a table, and of any result but a plain one whose files list their pieces. Releases up to 0.9.1 gave a table 2, or 4 to 8.
-pub(super) const TABLE_FORMAT: u64 = 9;
+/// The version of either of those if its files list their pieces, and of a table of release 0.10. Releases up to 0.9.1
+/// gave a table 2, or 4 to 8.
+pub(super) const PIECES_FORMAT: u64 = 9;
+/// The version of a table.
+pub(super) const TABLE_FORMAT: u64 = 10;
 /// What the last field starts with. It is the CRC-32 of all the bytes before this.
 const SEAL: &str = r#","crc32":"#;
 /// How much of a key a manifest has, which is all of any fixed-width key.
@@ -54,6 +57,9 @@ pub struct Manifest {
     /// What the input showed of its columns, if the files are Parquet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub profile: Option<Profile>,
+    /// The census of each key, if one was only guessed to be text. Its examples have no places.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub census: Vec<Census>,
     /// What was done about equal keys.
     #[serde(default, skip_serializing_if = "Ties::are_ignored")]
     pub ties: Ties,
@@ -279,14 +285,14 @@ impl Manifest {
     fn check_head(&self, has_files: bool) -> Result<(), Damage> {
         Damage::unless(
             self.form.compression().is_none() != (self.format == COMPRESSED_FORMAT)
-                || self.format == TABLE_FORMAT,
+                || self.format == PIECES_FORMAT,
             "its compression does not fit its format",
         )?;
         Damage::unless(
             match self.format {
                 PLAIN_FORMAT | COMPRESSED_FORMAT => self.form.table().is_none(),
                 ENCODED_FORMAT => self.form.partitioned().is_none(),
-                TABLE_FORMAT => true,
+                PIECES_FORMAT => true,
                 _ => self.form.table().is_some(),
             },
             "its table does not fit its format",

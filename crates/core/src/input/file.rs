@@ -10,7 +10,6 @@ use crate::form::Form;
 use crate::formats::manifest::{File, Manifest};
 use crate::names::{JobId, Series};
 use crate::records::Layout;
-use crate::table::Format;
 
 /// One input file, pinned to the version that the job began with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,11 +81,7 @@ impl InputFile {
         if own.is_fixed() && layout.is_fixed() {
             self.expand(manifest, listed);
         }
-        let is_text = manifest
-            .form
-            .table()
-            .is_some_and(|it| it.output != Format::Parquet);
-        if (own.is_fixed() && own == *layout || is_text && !layout.is_fixed()) && !is_renamed {
+        if (own == *layout || !own.is_fixed() && !layout.is_fixed()) && !is_renamed {
             self.marks = Mark::all(manifest, listed);
         }
     }

@@ -11,12 +11,16 @@ use serde::{Deserialize, Serialize};
 
 use super::file::split_name;
 use super::sequence::weight;
-use super::{CrcKind, InputFile, Proof, Results, Roster, Sample, StorageClass, job_of_part};
+use super::{
+    CrcKind, Findings, InputFile, Proof, Results, Roster, Sample, StorageClass, job_of_part,
+    reading,
+};
+use crate::facts::Census;
 use crate::formats::manifest::{File, KEY_BYTES, Manifest};
 use crate::names::split_partition;
 use crate::pieces;
 use crate::records::{Layout, Totals};
-use crate::table::{Edits, Format, KeyType, Table};
+use crate::table::{FileProfile, Format, Profile};
 
 /// A survey reports no more results than this, so that its reply stays small. The others are sorted.
 const MOST_FOUND: usize = 2000;
@@ -24,6 +28,13 @@ const MOST_FOUND: usize = 2000;
 const ZSTD_BYTES: u64 = 1 << 20;
 /// What a decoder of text holds besides: its window on the text, and a few long rows.
 const TEXT_BYTES: u64 = 4 << 20;
+/// The least and the most that a decoder of Parquet has for a row group, and what it has besides for each column.
+const GROUP_BYTES: Range<u64> = 16 << 20..128 << 20;
+const COLUMN_BYTES: u64 = 256 << 10;
+/// The rows of a result's row group. A decoder holds one if it has four times its stored size.
+const GROUP_ROWS: u64 = 120_000;
+/// The profiles of the ready runs must fit a survey's reply. Those that come later are sorted.
+const MOST_PROFILE_BYTES: usize = 2 << 20;
 /// Handing a larger block to the thread that merges gains nothing.
 const MOST_BLOCK_BYTES: u64 = 256 << 10;
 
@@ -59,22 +70,29 @@ pub struct ReadyRun {
     pub marks: u64,
     /// What their manifest says that they add up to.
     pub totals: Totals,
+    /// The memory that decoding them takes, if they are rows.
+    #[serde(default, skip_serializing_if = "crate::group::is_zero")]
+    pub decoder_bytes: u64,
+    /// What else the manifest says of those rows.
+    #[serde(default, skip_serializing_if = "Findings::is_empty")]
+    pub findings: Findings,
 }
 
 /// Why a result among the INPUTs is sorted again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Unready {
-    /// It is Parquet or has partitions, or the job's result does.
+    /// Release 0.10 did not merge Parquet or partitions.
     Unsupported,
     /// The job reads or writes its records otherwise than they are stored.
     OtherForm,
     /// It has other keys, or their types differ.
     OtherKey,
-    /// It has an earlier [version](Table::ORDER_VERSION) of the order, or its manifest has no CRCs.
+    /// It has an earlier [version](crate::table::Table::ORDER_VERSION) of the order, or its manifest lacks CRCs or [`Findings`].
     OldRelease,
-    /// A key is only guessed to be text, and all its values must bear that out.
-    GuessedKey,
+    /// The job might refuse a row that the result's own sort has accepted.
+    #[serde(alias = "guessed_key")]
+    Stricter,
     /// Its manifest has only the start of some key.
     LongKeys,
     /// The input lacks some of its files, or has them apart or in another order.
@@ -93,7 +111,7 @@ pub struct FoundResult {
     obstacle: Option<Unready>,
     /// The size that its manifest lists, as its files are pinned.
     listed_bytes: u64,
-    /// The name of its first file, and of its last.
+    /// The path of its first file within it, and of its last.
     names: [String; 2],
 }
 
@@ -102,8 +120,11 @@ pub struct FoundResult {
 pub struct FoundResults {
     /// Each of them.
     pub results: Vec<FoundResult>,
-    /// How many files the stretch has, and their weight.
+    /// See [`Ready::profile`].
+    pub profile: Option<Profile>,
+    /// How many files the stretch has, their size and their weight.
     files: u64,
+    bytes: u64,
     weight: u64,
 }
 
@@ -116,13 +137,16 @@ pub struct Ready {
     pub probes: u8,
     /// The URLs of the first few others, each with the reason that it is sorted.
     pub others: Vec<(String, Unready)>,
+    /// What the columns of the runs add up to, if those are Parquet and all the input.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub profile: Option<Profile>,
 }
 
 impl Mark {
     /// The marks of the `listed` file of a `manifest`. It has none if its keys may be cut short there, or it has no CRC.
     pub(super) fn all(manifest: &Manifest, listed: &File) -> Box<[Self]> {
-        let is_text = manifest.form.table().is_some();
-        let is_cut = is_text && listed.first_key.len().max(listed.last_key.len()) >= KEY_BYTES;
+        let has_rows = manifest.form.table().is_some();
+        let is_cut = has_rows && listed.first_key.len().max(listed.last_key.len()) >= KEY_BYTES;
         let Some(file_crc32) = listed.crc32.filter(|_| !is_cut) else {
             return Box::default();
         };
@@ -140,7 +164,7 @@ impl Mark {
             (records, offset) = (records + before.records, offset + before.bytes);
             // A manifest may have only the start of a piece's key. That piece then goes on the stretch before it.
             let key = &piece.first_key;
-            if key.len() < pieces::KEY_BYTES || !is_text && key.len() == listed.first_key.len() {
+            if key.len() < pieces::KEY_BYTES || !has_rows && key.len() == listed.first_key.len() {
                 marks.push(mark(key, records, offset, piece.crc32));
             } else if let Some(last) = marks.last_mut() {
                 let crcs = [
@@ -151,9 +175,14 @@ impl Mark {
             }
         }
         // Without this mark, the last file could hold any later key, and every later merger would read it.
-        // In a file of text it also gives the number of rows.
-        if is_text || manifest.files.last() == Some(listed) {
-            marks.push(mark(&listed.last_key, listed.records, listed.bytes, 0));
+        // In a file of rows it also gives their number.
+        if has_rows || manifest.files.last() == Some(listed) {
+            // Parquet's footer follows the last piece.
+            let end = listed
+                .pieces
+                .last()
+                .map_or(listed.bytes, |it| offset + it.bytes);
+            marks.push(mark(&listed.last_key, listed.records, end, 0));
         }
         marks.into()
     }
@@ -163,6 +192,23 @@ impl FoundResult {
     /// Why it cannot be merged, if it cannot.
     pub fn obstacle(&self) -> Option<Unready> {
         self.obstacle
+    }
+
+    /// Notes what merging it takes, if it is rows. With its own, the input's results have so many `profile_bytes`.
+    fn take_rows(&mut self, manifest: &Manifest, findings: Findings, profile_bytes: usize) {
+        if profile_bytes > MOST_PROFILE_BYTES {
+            self.obstacle = Some(Unready::Quicker);
+            return;
+        }
+        let groups = (manifest.records / GROUP_ROWS).max(self.run.marks).max(1);
+        self.run.decoder_bytes = match manifest.form.table().map(|it| it.output) {
+            Some(Format::Parquet) => {
+                (4 * manifest.bytes / groups).clamp(GROUP_BYTES.start, GROUP_BYTES.end)
+                    + COLUMN_BYTES * manifest.schema.len() as u64
+            }
+            _ => TEXT_BYTES,
+        };
+        self.run.findings = findings;
     }
 
     /// The one `file`, which is the part at `url` of the result that has `manifest`.
@@ -175,10 +221,13 @@ impl FoundResult {
                 .filter(|it| split_partition(&url[it.len()..]).1 == name)
                 .unwrap_or(folder);
         }
-        let (own, stored_bytes) = (
-            manifest.form.layout(),
-            file.zstd_bytes.unwrap_or(file.bytes),
-        );
+        let (own, path) = (manifest.form.layout(), &url[folder.len()..]);
+        let end = file
+            .marks
+            .last()
+            .filter(|_| !own.is_fixed())
+            .map(|it| it.offset);
+        let end = end.or(file.zstd_bytes).unwrap_or(file.bytes);
         let obstacles = [
             (own.is_fixed() != layout.is_fixed(), Unready::OtherForm),
             (own.is_fixed() && own != *layout, Unready::OtherKey),
@@ -200,23 +249,25 @@ impl FoundResult {
                 weights: 0..weight(file),
                 bytes: file.bytes,
                 encoded_bytes: file.zstd_bytes.or((!own.is_fixed()).then_some(file.bytes)),
-                marks: (file.marks.iter().filter(|it| it.offset < stored_bytes)).count() as u64,
+                marks: (file.marks.iter().filter(|it| it.offset < end)).count() as u64,
                 totals: manifest.totals(),
+                ..ReadyRun::default()
             },
             obstacle: obstacles.into_iter().find(|it| it.0).map(|it| it.1),
             listed_bytes: match own.is_fixed() {
                 true => manifest.records.saturating_mul(own.unit()),
                 false => manifest.bytes,
             },
-            names: [name.to_owned(), name.to_owned()],
+            names: [path.to_owned(), path.to_owned()],
         }
     }
 
-    /// Whether the files of `next` follow its own, both in the input and in their result.
+    /// Whether the files of `next` follow its own, both in the input and in their result. Partitions may come in any
+    /// order, since they share no key.
     fn is_continued_by(&self, next: &Self) -> bool {
-        let (last, first) = (&self.names[1], &next.names[0]);
+        let (last, first) = (split_name(&self.names[1]), split_name(&next.names[0]));
         (self.run.files.end, &self.run.folder) == (next.run.files.start, &next.run.folder)
-            && job_of_part(last) == job_of_part(first)
+            && job_of_part(last.1) == job_of_part(first.1)
             && (last < first || self.obstacle.is_some())
     }
 }
@@ -231,27 +282,77 @@ impl FoundResults {
             let result = manifest.map(|manifest| FoundResult::of(&url(), file, manifest, layout));
             found.append(Self {
                 results: Vec::from_iter(result),
+                profile: None,
                 files: 1,
+                bytes: file.bytes,
                 weight: weight(file),
             });
         }
         found
     }
 
-    /// Those of a whole input, judged by its `sample` and by the `manifests` of its results.
+    /// Those of a whole input, judged by its `sample` and by the `manifests` of its results. The sample learns the usual
+    /// size of their rows.
     #[must_use]
-    pub fn judged(mut self, manifests: &Results, sample: &Sample) -> Self {
+    pub fn judged(mut self, manifests: &Results, sample: &mut Sample) -> Self {
+        let mut profile_bytes = 0;
         for result in &mut self.results {
-            let manifest = manifests.of(&InputFile::new(&result.names[0], 0, ""));
-            let old = manifest.and_then(|it| it.form.table());
-            let of_rows = (sample.table.as_ref().zip(old))
-                .and_then(|(new, old)| obstacle_of_rows(new, old, &result.run.folder));
+            let name = split_name(&result.names[0]).1;
+            let manifest = manifests.of(&InputFile::new(name, 0, ""));
             let is_whole = result.run.bytes == result.listed_bytes;
-            result.obstacle =
-                (of_rows.or(result.obstacle)).or((!is_whole).then_some(Unready::Incomplete));
+            result.obstacle = (result.obstacle).or((!is_whole).then_some(Unready::Incomplete));
+            if let Some((table, manifest)) = sample.table.as_ref().zip(manifest) {
+                let findings = job_of_part(name).and_then(|job| sample.findings.get(job));
+                let findings = findings.cloned().unwrap_or_default();
+                let obstacle = reading::obstacle(table, manifest, &findings, &result.run.folder);
+                result.obstacle = obstacle.or(result.obstacle);
+                if result.obstacle.is_none() {
+                    profile_bytes += findings.profile.as_ref().map_or(0, |it| it.profile.0.len());
+                    result.take_rows(manifest, findings, profile_bytes);
+                }
+            }
             result.run.bytes = sample.layout.decoded_bytes(result.run.bytes);
         }
+        let sound = || self.results.iter().filter(|it| it.obstacle.is_none());
+        let mut census = Vec::new();
+        sound().for_each(|it| Census::merge(&mut census, it.run.findings.census.clone()));
+        // A job that sorts nothing has no stage at which to stop for a key's type.
+        if census.iter().any(|it| it.doubt().is_some()) {
+            for result in &mut self.results {
+                result.obstacle.get_or_insert(Unready::Stricter);
+            }
+        }
+        self.profile = sample.profile_of_results.take();
+        self.weigh_rows(sample);
         self
+    }
+
+    /// Corrects the sizes in a `sample` of rows by the numbers of rows in the results, unless some must be sorted. Text
+    /// and Parquet differ tenfold in what they expand to.
+    fn weigh_rows(&mut self, sample: &mut Sample) {
+        let (Layout::Rows { rows }, has_rows) = (&mut sample.layout, !sample.keys.is_empty())
+        else {
+            return;
+        };
+        // Cells are cut by the usual size, so one that is too small would make files that no merger can hold.
+        for FoundResult { run, .. } in self.results.iter().filter(|it| it.obstacle.is_none()) {
+            let bytes = run.encoded_bytes.filter(|_| has_rows).unwrap_or(run.bytes);
+            rows.row_bytes = (rows.row_bytes).max((bytes / run.totals.records.max(1)) as u32);
+        }
+        if self.results.is_empty() || self.results.iter().any(|it| it.obstacle.is_some()) {
+            return;
+        }
+        let (mut other_bytes, mut bytes) = (self.bytes, 0);
+        for FoundResult { run, .. } in &mut self.results {
+            run.bytes = run.totals.records * u64::from(rows.row_bytes);
+            other_bytes -= run.encoded_bytes.unwrap_or(0);
+            bytes += run.bytes;
+        }
+        let percent = sample
+            .new_expansion_percent
+            .unwrap_or(rows.expansion_percent);
+        let percents = 100 * u128::from(bytes) + u128::from(other_bytes) * u128::from(percent);
+        rows.expansion_percent = percents.div_ceil(self.bytes.max(1).into()) as u32;
     }
 
     /// Takes in those of the `next` stretch.
@@ -275,45 +376,9 @@ impl FoundResults {
             }
         }
         self.files += next.files;
+        self.bytes += next.bytes;
         self.weight += next.weight;
     }
-}
-
-/// Why a job that sorts the table `new` would not just pass on the rows of the result of `old` in `folder`, in their order.
-fn obstacle_of_rows(new: &Table, old: &Table, folder: &str) -> Option<Unready> {
-    let is_plain_text = |it: &Table| it.output != Format::Parquet && it.partitions.is_empty();
-    let has_header = new.dialect.as_ref().is_some_and(|it| it.header.is_some());
-    let kept = Edits {
-        nulls: old.edits.nulls.clone(),
-        sets_aside: new.edits.sets_aside,
-        allows_cut_files: new.edits.allows_cut_files,
-        ..Edits::default()
-    };
-    let keeps_rows = (new.format, new.output, &new.dialect) == (old.output, old.output, &old.dialect)
-        && *new.edits == kept
-        && !new.has_parquet
-        && new.input_dialect.is_none()
-        // Under a header that names them, the old rows have the folders' columns already, unless they lie in such a folder.
-        && (has_header && !folder.contains('=') || new.folders.is_empty() && old.folders.is_empty())
-        && new.parts.is_empty()
-        && new.schema.unseen.is_empty();
-    let is_guessed =
-        (new.keys.iter()).any(|it| it.key_type == KeyType::Text && new.is_guessed(&it.name));
-    let obstacles = [
-        (
-            !is_plain_text(new) || !is_plain_text(old),
-            Unready::Unsupported,
-        ),
-        (
-            new.keys != old.keys
-                || (new.keys.iter()).any(|it| new.path(&it.name) != old.path(&it.name)),
-            Unready::OtherKey,
-        ),
-        (new.order_version != old.order_version, Unready::OldRelease),
-        (!keeps_rows, Unready::OtherForm),
-        (is_guessed, Unready::GuessedKey),
-    ];
-    obstacles.into_iter().find(|it| it.0).map(|it| it.1)
 }
 
 impl Ready {
@@ -343,6 +408,19 @@ impl Ready {
     /// What the runs add up to.
     pub fn totals(&self) -> Totals {
         self.runs.iter().map(|it| it.totals).sum()
+    }
+
+    /// The census of each key over all the runs.
+    pub fn census(&self) -> Vec<Census> {
+        let mut census = Vec::new();
+        (self.runs.iter()).for_each(|it| Census::merge(&mut census, it.findings.census.clone()));
+        census
+    }
+
+    /// The profiles of the runs that have these `numbers`.
+    pub fn profiles(&self, numbers: Range<u32>) -> Vec<FileProfile> {
+        let runs = &self.runs[numbers.start as usize..numbers.end as usize];
+        Vec::from_iter(runs.iter().filter_map(|it| it.findings.profile.clone()))
     }
 
     /// The stretches that must be sorted, of an input of this `weight`. Each comes with the number of runs before it.
@@ -382,18 +460,33 @@ impl Ready {
         let of_run = |run: &ReadyRun| {
             2 * block_bytes + run.encoded_bytes.map_or(0, |_| ZSTD_BYTES + block_bytes)
         };
-        let text_bytes = u64::from(!layout.is_fixed()) * (TEXT_BYTES + 2 * block_bytes);
-        self.runs.iter().map(|run| of_run(run) + text_bytes).sum()
+        let row_bytes = u64::from(!layout.is_fixed()) * 2 * block_bytes;
+        (self
+            .runs
+            .iter()
+            .map(|run| of_run(run) + run.decoder_bytes + row_bytes))
+        .sum()
+    }
+
+    /// How much smaller a worker is that has as much room for its cells. A merger of rows gives a share of all its memory
+    /// to its encoder, whatever is reserved.
+    pub fn displaced_bytes(&self, layout: &Layout, memory_bytes: u64) -> u64 {
+        let bytes = self.reserved_bytes(layout, memory_bytes);
+        bytes + u64::from(!layout.is_fixed()) * bytes / 2
     }
 
     /// About how many bytes of records a merger reads before its first cell, in a merge of so many `bytes`.
     ///
     /// All that it knows of a run is a key at each mark, so it must start about that far back in each. Probes
-    /// shorten that in plain runs, and in a lone plain run it can count its way to the place.
+    /// shorten that in plain runs. In a lone run it can count its way to the place, and pass over plain records and
+    /// Parquet's row groups.
     pub fn lead_bytes(&self, bytes: u64) -> u64 {
         let spacing = |run: &ReadyRun| run.bytes as f64 / run.marks.max(1) as f64;
         let unseen_share = |run: &ReadyRun| match (run.encoded_bytes, self.runs.len()) {
             (None, 1) => 0.0,
+            (Some(_), 1) if run.decoder_bytes >= GROUP_BYTES.start => {
+                (GROUP_ROWS as f64 * run.marks as f64 / run.totals.records as f64).min(1.0) / 2.0
+            }
             (Some(_), 1) => 0.5,
             (None, _) => crate::cuts::PROBED_SHARE.powi(self.probes.into()),
             (Some(_), _) => 1.0,
@@ -408,13 +501,11 @@ impl Ready {
 impl fmt::Display for Unready {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Unsupported => "Parquet and partitions are not merged in one pass",
+            Self::Unsupported => "that release did not merge Parquet or partitions",
             Self::OtherForm => "this sort changes its rows, its columns or its format",
             Self::OtherKey => "it was sorted by another key",
-            Self::OldRelease => "an earlier release made it, with another order or without CRCs",
-            Self::GuessedKey => {
-                "a key is only guessed to be text; to merge it, write NAME:text in --by"
-            }
+            Self::OldRelease => "an earlier release made it, and its order or its manifest will not do",
+            Self::Stricter => "this sort could refuse a row that its own accepted; give it the same types and --quote",
             Self::LongKeys => "its keys are longer than its manifest keeps",
             Self::Incomplete => "the input does not have all its files together and in order",
             Self::Fee => "its storage class has a retrieval fee",

@@ -1,12 +1,14 @@
 //! What is found out about an input before a job starts or resumes, by the driver or by a worker on
 //! its behalf.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::taken::Sieve;
 use super::{
-    Files, Filter, FoundResults, InputFile, Refusal, Share, Skipped, Stretch, StretchTask,
-    Testimony,
+    Files, Filter, Findings, FoundResults, InputFile, Refusal, Share, Skipped, Stretch,
+    StretchTask, Testimony,
 };
 use crate::cost::InputReads;
 use crate::form::Form;
@@ -15,7 +17,7 @@ use crate::formats::frame::Codec;
 use crate::formats::packed_block::PackedBlock;
 use crate::planner::Ratios;
 use crate::records::{Fixed, Layout, Model, Packed, Packer, Sorter};
-use crate::table::{self, Compression, Table};
+use crate::table::{self, Compression, Profile, Table};
 
 /// How many keys a [`Sample`] shows.
 const KEYS: usize = 3;
@@ -108,6 +110,15 @@ pub struct Sample {
     /// What it took, which may carry a retrieval fee.
     #[serde(default)]
     pub reads: InputReads,
+    /// The findings of each result among its files, under the job in its parts' names.
+    #[serde(skip)]
+    pub findings: BTreeMap<String, Findings>,
+    /// What their profiles add up to, if there are no other files.
+    #[serde(skip)]
+    pub profile_of_results: Option<Profile>,
+    /// The [expansion](crate::records::RowEstimate::expansion_percent) of the other files alone.
+    #[serde(skip)]
+    pub new_expansion_percent: Option<u32>,
 }
 
 /// What a forecast needs to know of a [`Sample`].
@@ -213,6 +224,9 @@ impl Sample {
             reread_share: 0.0,
             partitions: 0,
             reads: InputReads::default(),
+            findings: BTreeMap::new(),
+            profile_of_results: None,
+            new_expansion_percent: None,
         }
     }
 

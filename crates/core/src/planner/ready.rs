@@ -4,11 +4,11 @@ use super::cutting::Cutting;
 use super::search::{self, Choice};
 use super::{Encoding, Problem, sizing};
 use crate::budget::Budget;
-use crate::formats::frame::Codec;
-use crate::input::{FoundResults, Ready, ReadyRun, Unready};
+
+use crate::input::{Findings, FoundResults, Ready, ReadyRun, Unready};
 use crate::plan::Plan;
 use crate::platform::Platform;
-use crate::processor::blocks_s;
+
 use crate::records::Ties;
 
 /// The processor seconds that a merge with ready runs takes more for a GB, to check their order and to count.
@@ -28,6 +28,8 @@ impl Problem {
         let input_weight: u64 = gaps.map(|(_, it)| it.end - it.start).sum();
         // The size of rows is only an estimate, which must not make some of none, or none of some.
         let bytes = (self.bytes.saturating_sub(ready.bytes()).max(1)) * input_weight.min(1);
+        let ready_bytes: u64 = ready.runs.iter().filter_map(|it| it.encoded_bytes).sum();
+        let stored_bytes = self.bytes as f64 / self.input.ratio - ready_bytes as f64;
         Self {
             bytes,
             weight: match self.layout.is_fixed() {
@@ -35,6 +37,13 @@ impl Problem {
                 false => bytes.max(input_weight),
             },
             input_weight,
+            input: match self.layout.is_fixed() {
+                true => self.input,
+                false => Encoding {
+                    ratio: bytes.max(1) as f64 / stored_bytes.max(1.0),
+                    ..self.input
+                },
+            },
             files: self.files - ready.files(),
             ..*self
         }
@@ -45,15 +54,12 @@ impl Problem {
         let own_bytes = self.without(ready).bytes as f64;
         let mut stored_bytes = own_bytes / own.ratio;
         let mut work = own_bytes * (own.decode_s + own.packing_s(Encoding::PLAIN));
-        let decode_s = match self.layout.is_fixed() {
-            true => blocks_s(Codec::Zstd).1,
-            false => self.input.decode_s,
-        };
+
         for run in &ready.runs {
             stored_bytes += run.encoded_bytes.unwrap_or(run.bytes) as f64;
             work += run
                 .encoded_bytes
-                .map_or(0.0, |_| run.bytes as f64 * decode_s);
+                .map_or(0.0, |_| run.bytes as f64 * self.ready_decode_s);
         }
         Encoding {
             ratio: self.bytes as f64 / stored_bytes,
@@ -75,6 +81,7 @@ pub(super) fn best(problem: &Problem, platform: &Platform, found: &FoundResults)
         let mut runs = Vec::from_iter(largest[..count].iter().map(|&run| ReadyRun {
             // The search copies a plan many thousand times.
             folder: String::new(),
+            findings: Findings::default(),
             ..run.clone()
         }));
         runs.sort_by_key(|run| run.files.start);
@@ -84,11 +91,12 @@ pub(super) fn best(problem: &Problem, platform: &Platform, found: &FoundResults)
         Some((rank, plan))
     });
     let mut plan = plans.min_by(|a, b| a.0.total_cmp(&b.0))?.1;
+    plan.ready.profile = found.profile.clone().filter(|_| plan.runs == 0);
     let Ready { runs, others, .. } = &mut plan.ready;
     for result in &found.results {
         let folder = &result.run.folder;
         match runs.iter_mut().find(|it| it.files == result.run.files) {
-            Some(run) => run.folder.clone_from(folder),
+            Some(run) => run.clone_from(&result.run),
             None if others.len() == MOST_OTHERS || others.iter().any(|it| it.0 == *folder) => {}
             None => others.push((
                 folder.clone(),
@@ -112,7 +120,7 @@ pub(super) fn plan(
     let ready = Ready {
         runs: runs.to_vec(),
         probes: choice.probes,
-        others: Vec::new(),
+        ..Ready::default()
     };
     let rest = problem.without(&ready);
     // No run and no group may span the place of a ready run, and runs of several batches take a middle pass.
@@ -144,7 +152,7 @@ pub(super) fn plan(
     let own_fan_in = plan.merges.pop().map_or(1, |it| it.fan_in);
     let fan_in = own_fan_in + 2 * gaps.saturating_sub(1) + runs.len() as u32;
     let fan_ins = Vec::from_iter(plan.merges.iter().map(|it| it.fan_in).chain([fan_in]));
-    let reserved_bytes = ready.reserved_bytes(&problem.layout, choice.last_memory);
+    let reserved_bytes = ready.displaced_bytes(&problem.layout, choice.last_memory);
     let less = |bytes: u64| bytes.checked_sub(reserved_bytes);
     let narrowed = Choice {
         last_memory: less(choice.last_memory).filter(|_| fan_in <= platform.streams)?,

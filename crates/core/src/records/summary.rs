@@ -81,9 +81,15 @@ impl Totals {
     /// Those of the one record that has this `payload`.
     #[inline]
     pub fn of(payload: &[u8]) -> Self {
+        Self::of_crc32(crc32fast::hash(payload))
+    }
+
+    /// Those of the one record that has this CRC-32.
+    #[inline]
+    pub fn of_crc32(crc32: u32) -> Self {
         Self {
             records: 1,
-            checksum: Checksum(crc32fast::hash(payload).into()),
+            checksum: Checksum(crc32.into()),
         }
     }
 

@@ -173,6 +173,7 @@ impl<'a> Stages<'a> {
             schema: schema.transpose().map_err(Stop::Abort)?.unwrap_or_default(),
             key_columns: key_columns.unwrap_or_default(),
             profile: profile.cloned(),
+            census: self.shape.census().to_vec(),
             sifted,
             together_bytes: self.shape.together_bytes(),
             ..Expected::new(self.job, self.shape.parts(), self.shape.totals())
@@ -308,6 +309,8 @@ impl<'a> Stages<'a> {
         let first_split = self.first_split(stage.id);
         let has_all_rows =
             stage.splits.is_empty() || stage.splits.len() == self.shape.split_count() as usize;
+        let planner = self.shape.planner(self.streams);
+        let with_ready = (stage.id.pass == 1).then(|| planner.with_ready_profiles(stage.id.batch));
         let (asked, input) = (self.asked.clone(), self.job.input.clone());
         let (account, limit) = (has_all_rows.then(|| self.account()), self.bad_row_limit);
         let request = async move {
@@ -331,7 +334,9 @@ impl<'a> Stages<'a> {
                     columns::read(&store, job, stage.id.batch, &stage.splits).await
                 };
                 match read.await {
-                    Ok(read) => profiles.extend(read),
+                    Ok(read) => {
+                        profiles.extend(with_ready.into_iter().fold(read, |read, add| add(read)))
+                    }
                     Err(Unread::Lost { cell }) => {
                         return Ok(Answer::NoProfiles(first_split + cell));
                     }

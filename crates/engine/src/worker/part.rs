@@ -20,6 +20,7 @@ use self::folders::Folders;
 pub(super) use self::folders::{BATCH_FILES, check_count};
 use super::cell::{PageWriter, labelled, piece};
 use super::invocation::Invocation;
+use super::merge::{have_checksums, split_checksum};
 use super::outbox::{Cell, Outbox};
 use super::pool::Pool;
 use super::stop::{io_stop, table_stop};
@@ -32,6 +33,8 @@ const STEP_BYTES: usize = 64 << 10;
 pub(super) struct PartWriter {
     /// Whether they are only pieces of the result's files.
     makes_pieces: bool,
+    /// See [`have_checksums`].
+    have_checksums: bool,
     job: JobId,
     layout: Layout,
     form: Form,
@@ -69,6 +72,7 @@ impl PartWriter {
         let is_plain = form.is_plain() && group.ties.are_ignored();
         (group.is_last() && !is_plain).then(|| Self {
             makes_pieces: group.pieces.is_some(),
+            have_checksums: have_checksums(group),
             job: invocation.task.context.job,
             layout: invocation.layout,
             form: form.clone(),
@@ -109,7 +113,7 @@ impl PartWriter {
             let skip = |record: &[u8]| {
                 layout.key(record).clone_into(&mut last_key);
                 if let Some(duplicates) = &mut duplicates {
-                    duplicates.keep(layout.payload(record));
+                    duplicates.keep(self.payload(record).0);
                 }
                 Ok(())
             };
@@ -171,7 +175,7 @@ impl PartWriter {
                         .advance(std::mem::take(&mut uncounted_bytes) as u64);
                     self.check_memory(part)?;
                 }
-                let payload = layout.payload(record);
+                let (payload, as_read) = self.payload(record);
                 match &mut duplicates {
                     Some(duplicates) if is_dropped => duplicates
                         .check(layout.key(record), payload)
@@ -185,7 +189,8 @@ impl PartWriter {
                     }
                     None => None,
                 };
-                part.take(key, payload, converted, is_dropped)
+                let converted = converted.or(self.have_checksums.then_some(payload));
+                part.take(key, (payload, as_read), converted, is_dropped)
             };
             divider.take_cell(
                 merger,
@@ -212,6 +217,15 @@ impl PartWriter {
             }
         }
         Ok(())
+    }
+
+    /// The payload of `record`, and what that adds to the job's proof.
+    #[inline]
+    fn payload<'a>(&self, record: &'a [u8]) -> (&'a [u8], Totals) {
+        match self.layout.payload(record) {
+            payload if self.have_checksums => split_checksum(payload),
+            payload => (payload, Totals::of(payload)),
+        }
     }
 
     /// Fails if what the encoder of `part` keeps about its columns and pages will not fit.
@@ -319,11 +333,10 @@ impl Part {
     fn take(
         &mut self,
         key: &[u8],
-        payload: &[u8],
+        (payload, as_read): (&[u8], Totals),
         converted: Option<&[u8]>,
         is_dropped: bool,
     ) -> Result<(), Stop> {
-        let as_read = Totals::of(payload);
         self.encoded.taken += as_read;
         let as_written = converted.map_or(as_read, Totals::of);
         if is_dropped {
@@ -362,6 +375,7 @@ mod tests {
         let (uploads, _queue) = mpsc::unbounded_channel();
         let writer = PartWriter {
             makes_pieces: false,
+            have_checksums: false,
             job: JobId([0; 6]),
             layout,
             form: Form::default(),

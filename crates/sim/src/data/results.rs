@@ -91,6 +91,7 @@ impl OldResult {
             schema: Vec::new(),
             key_columns: Vec::new(),
             profile: None,
+            census: Vec::new(),
             ties: Default::default(),
             together_bytes: 0,
             parts: self.files.len() as u32,

@@ -29,6 +29,7 @@ mod presence;
 mod profile;
 mod projection;
 mod read;
+mod result_hints;
 mod schema;
 mod stored_keys;
 mod target;
@@ -50,6 +51,7 @@ pub use meaning::column_type;
 pub(crate) use meaning::int96_nanos;
 pub(crate) use profile::spellings_of_text;
 pub use profile::{columns, merge_files, merge_profiles};
+pub use read::result::{ResultFile, profile_of_result};
 pub(crate) use read::{
     Decoder, align, bounding_seconds, infer, paths_in_samples, wanted_tail_bytes,
 };

@@ -34,8 +34,13 @@ pub(super) enum Seen {
     Schemas(Vec<String>),
     /// The same, with the hints of the rows that have each, if there are any.
     Hinted(Vec<(String, Hints)>),
-    /// What Parquet files that differ add up to: the result's schema, and their [`Layouts`].
-    Union { schema: String, layouts: String },
+    /// What Parquet files that differ add up to: the result's schema, their [`Layouts`], and the result's hints.
+    Union {
+        schema: String,
+        layouts: String,
+        #[serde(default)]
+        hints: Hints,
+    },
     /// The fields of text records.
     Fields(Fields),
     /// Those of records in which two names differ only in case, and the names of their columns.
@@ -145,7 +150,8 @@ impl Seen {
             }
             Self::Union { layouts, .. } => return Layouts::from_text(layouts).map_err(of_input),
             Self::Mixed { all, .. } => return all.layouts(),
-            Self::Hinted(_) | Self::Fields(_) | Self::Renamed { .. } => {}
+            Self::Hinted(all) => return Self::Hinted(all.clone()).without_hints().layouts(),
+            Self::Fields(_) | Self::Renamed { .. } => {}
         }
         Ok(layouts)
     }
@@ -404,7 +410,8 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
     if let Some(target) = &table.target {
         union.schema = fit(table, target, &union)?;
     } else if !union.is_mixed && marked.iter().all(Option::is_none) {
-        return Ok(Seen::Schemas(vec![first.schema.clone()]));
+        let hints = Hints::of_union(&union.schema, &union.needed, &union.far);
+        return Ok(Seen::of_schemas(vec![(first.schema.clone(), hints)]));
     } else if !table.edits.select.is_empty() {
         union.schema = union
             .schema
@@ -430,7 +437,12 @@ fn unite(table: &Table, kinds: &[Kind]) -> fault::Result<Seen> {
         }
     }
     let (schema, layouts) = (union.schema.to_text()?, union.layouts.to_text()?);
-    Ok(Seen::Union { schema, layouts })
+    let hints = Hints::of_union(&union.schema, &union.needed, &union.far);
+    Ok(Seen::Union {
+        schema,
+        layouts,
+        hints,
+    })
 }
 
 fn mixed() -> io::Error {

@@ -34,6 +34,8 @@ pub(super) struct Union {
     pub schema: Schema,
     /// Its root, with the null type for each field that has no values in any file.
     pub needed: TypePtr,
+    /// See [`Hints::far_paths`].
+    pub far: HashSet<String>,
     /// Whether any file differs from the first, if only in its notes.
     pub is_mixed: bool,
     pub layouts: Layouts,
@@ -68,6 +70,7 @@ impl Union {
             );
         }
         let needed = needed.expect("there is a file");
+        let far = uniter.far.clone();
         let schema = match is_mixed {
             true => complete(uniter, &needed, members, &layouts)?,
             false => first,
@@ -75,6 +78,7 @@ impl Union {
         Ok(Self {
             schema,
             needed,
+            far,
             is_mixed,
             layouts,
             spellings,

@@ -207,6 +207,7 @@ impl Sorted {
             schema: columns(&self.table, &self.profile).unwrap(),
             form: Form::rows(RowEstimate::default(), self.table),
             profile: Some(self.profile),
+            census: Vec::new(),
             ties: Default::default(),
             dropped: None,
             dropped_nulls: None,

@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     COMPRESSED_FORMAT, ENCODED_FORMAT, File, Hashed, Manifest, ManifestIndex, Overview,
-    PLAIN_FORMAT, Section, TABLE_FORMAT, check_files,
+    PIECES_FORMAT, PLAIN_FORMAT, Section, TABLE_FORMAT, check_files,
 };
-use crate::facts::Sifted;
+use crate::facts::{Census, Sifted};
 use crate::form::Form;
 use crate::formats::Damage;
 use crate::formats::job::Job;
@@ -29,6 +29,9 @@ pub struct Expected {
     pub key_columns: Vec<Column>,
     /// What its rows showed of their columns, if the parts are Parquet.
     pub profile: Option<Profile>,
+    /// The census of each key over those rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub census: Vec<Census>,
     /// What was done about equal keys.
     pub ties: Ties,
     /// Up to how many bytes of records a group must lie in one of them.
@@ -109,6 +112,7 @@ impl Expected {
             schema: Vec::new(),
             key_columns: Vec::new(),
             profile: None,
+            census: Vec::new(),
             ties: job.plan.ties,
             together_bytes: 0,
             parts,
@@ -217,7 +221,8 @@ impl Expected {
         let head = Manifest {
             format: match self.form.compression() {
                 Compression::None if self.is_plain() => PLAIN_FORMAT,
-                _ if self.form.table().is_some() || sums.has_pieces => TABLE_FORMAT,
+                _ if self.form.table().is_some() => TABLE_FORMAT,
+                _ if sums.has_pieces => PIECES_FORMAT,
                 Compression::None => ENCODED_FORMAT,
                 _ => COMPRESSED_FORMAT,
             },
@@ -227,6 +232,7 @@ impl Expected {
             form: self.form.clone(),
             schema: self.schema.clone(),
             profile: self.profile.clone(),
+            census: self.census.iter().map(Census::without_places).collect(),
             ties: self.ties,
             dropped: self.ties.unique.then_some(dropped),
             dropped_nulls: (dropped_nulls > 0).then_some(dropped_nulls),

@@ -162,6 +162,7 @@ fn expected(task: &Task, parts: u32) -> Expected {
         form: task.context.form.clone(),
         schema: Vec::new(),
         profile: None,
+        census: Vec::new(),
         ties: Default::default(),
         parts,
         bytes: 0,

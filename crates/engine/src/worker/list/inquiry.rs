@@ -204,9 +204,9 @@ impl Inquiry {
         let (roster, shares) = Testimony::judge(all, self.task.filter.matcher()?)?;
         let origin = Origin::new(stores, &roster.folder)?;
         let (layout, table) = (&self.task.layout, self.task.table.as_ref());
-        let sample = sample::examine(&origin, &roster, layout, table, waivers).await?;
+        let mut sample = sample::examine(&origin, &roster, layout, table, waivers).await?;
         let difference = self.difference.flatten();
-        let results = results.judged(&roster.results, &sample);
+        let results = results.judged(&roster.results, &mut sample);
         Ok(Survey {
             largest: roster.largest().cloned(),
             folder: roster.folder,

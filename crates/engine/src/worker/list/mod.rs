@@ -184,14 +184,14 @@ impl Examined {
     /// Compares the files with those that the job at `output` has `pinned`. If they need a stored
     /// list and it is to be kept, stores it. That also restores the list of a job that has lost it.
     pub async fn pin(
-        self,
+        mut self,
         output: &Store,
         pinned: Option<&Files>,
         keep: bool,
     ) -> Result<Survey, StoreError> {
         let largest = self.roster.largest().cloned();
         let results = FoundResults::among(&self.roster, &self.sample.layout)
-            .judged(&self.roster.results, &self.sample);
+            .judged(&self.roster.results, &mut self.sample);
         let Roster {
             folder,
             files: found,

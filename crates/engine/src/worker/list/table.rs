@@ -1,14 +1,17 @@
 //! Reading the ends of a few files of a table, to learn its format, its keys' types and its size.
 
 use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use skysort_core::input::{InputFile, Piece, Refusal, Results, Sample};
+use skysort_core::input::{
+    Findings, InputFile, Piece, Refusal, Results, Sample, is_part, job_of_part,
+};
 use skysort_core::records::{Layout, Row, RowEstimate};
-use skysort_core::table::{Format, Request};
+use skysort_core::table::{FileProfile, Format, Request};
 use skysort_tables::{self as tables, Inferred, Listing, Pruner};
 
 use super::SurveyError;
@@ -96,6 +99,9 @@ pub(super) async fn examine(
     }
     let mut inferred = inferred.map_err(refuse)?;
     // Files are planned whole only if no plain one is larger than all that must be read so.
+    // A result is seldom sorted, so the new files decide.
+    let new = files.iter().filter(|it| results.of(it).is_none());
+    let largest = new.max_by_key(|it| it.bytes).or(largest);
     if let Some(largest) = largest.filter(|_| inferred.is_compressed) {
         let url = origin.url(&largest.path);
         inferred.is_compressed = match samples.iter().find(|sample| sample.name == url) {
@@ -105,10 +111,60 @@ pub(super) async fn examine(
     }
     let bytes = files.iter().map(|it| it.bytes).sum();
     let partitions = tables::expected_partitions(&inferred, &listing, &samples, bytes);
-    Ok(Sample {
+    let has_legacy_calendar = samples.iter().any(tables::Sample::has_legacy_calendar);
+    let sampled = samples.len();
+    samples.retain(|it| !it.name.rsplit('/').next().is_some_and(is_part));
+    let new = (1..sampled).contains(&samples.len());
+    let new = new.then(|| tables::infer_in(request, &listing, &samples).ok());
+    let mut sample = Sample {
         partitions,
+        new_expansion_percent: new.flatten().map(|it| (it.expansion * 100.0).ceil() as u32),
         ..summarize(inferred)
-    })
+    };
+    add_findings(&mut sample, origin, files, results, has_legacy_calendar);
+    Ok(sample)
+}
+
+/// Gives `sample` the findings of the `results` among its `files`.
+fn add_findings(
+    sample: &mut Sample,
+    origin: &Origin,
+    files: &[&InputFile],
+    results: &Results,
+    has_legacy_calendar: bool,
+) {
+    let table = sample.table.as_ref().expect("it is a table");
+    let mut profiles = Some(Vec::new());
+    for file in files {
+        let job = file.path.rsplit('/').next().and_then(job_of_part);
+        let Some((job, manifest)) = job.zip(results.of(file)) else {
+            profiles = None;
+            continue;
+        };
+        if let Entry::Vacant(entry) = sample.findings.entry(job.to_owned()) {
+            let profile = tables::profile_of_result(table, &file.path, manifest);
+            let profile = (profile.filter(|_| !has_legacy_calendar)).map(|profile| FileProfile {
+                file: origin.url(&file.path),
+                profile,
+            });
+            profiles
+                .iter_mut()
+                .for_each(|it| it.extend(profile.clone()));
+            entry.insert(Findings {
+                profile,
+                ..Findings::new(table, manifest, &file.path)
+            });
+        }
+    }
+    // Results that disagree are sorted, and that reports how.
+    match profiles
+        .filter(|it| !it.is_empty())
+        .map(|it| tables::merge_files(table, it))
+    {
+        Some(Ok((_, profile))) => sample.profile_of_results = Some(profile),
+        Some(Err(_)) => sample.findings.clear(),
+        None => {}
+    }
 }
 
 /// Up to `count` places among so many `files`, with the first and the last.

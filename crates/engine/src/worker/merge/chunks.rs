@@ -38,6 +38,8 @@ pub(super) struct Excerpt {
     pub bytes: Range<u64>,
     /// Their size. A row counts as one of the usual size.
     pub record_bytes: u64,
+    /// How many of their first rows the merge does not want.
+    pub skipped_rows: u64,
     /// The stored bytes and the CRC-32 of each of their stretches. The first may start before they do.
     pub stretches: VecDeque<(Range<u64>, u32)>,
 }
@@ -80,6 +82,11 @@ impl OldFile {
         let crc = (head.filter(|it| it.etag == self.pin.etag)).and_then(|it| it.crc);
         let crc = crc.filter(|it| it.kind == CrcKind::Crc32);
         Ok(crc.is_some_and(|it| self.pin.proof.as_deref() == Some(&Proof::Crc32(it.value as u32))))
+    }
+
+    /// Its size in the store.
+    pub(super) fn stored_bytes(&self) -> u64 {
+        self.pin.zstd_bytes.unwrap_or(self.pin.bytes)
     }
 
     pub(super) fn url(&self) -> String {

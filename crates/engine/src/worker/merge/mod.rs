@@ -7,6 +7,7 @@ mod chunks;
 mod counted;
 mod legs;
 mod old_files;
+mod old_parquet;
 mod old_rows;
 mod pins;
 mod ready;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 pub use chunks::OldFile;
 use counted::Counted;
+pub(super) use counted::{have_checksums, split_checksum};
 use futures::future::OptionFuture;
 pub use pins::pins_of_job;
 use ready::Reading;

@@ -37,6 +37,8 @@ pub async fn pins_of_job(invocation: &Invocation, group: &Group) -> Result<(Pins
         files
             .iter_mut()
             .for_each(|it| it.weigh_rows(&invocation.layout));
+        // The names of partitions need not be in the order of their keys.
+        files.sort_by(|a, b| a.marks[0].key.cmp(&b.marks[0].key));
         Ok::<_, Stop>((0, files))
     };
     let runs = try_join_all(job.plan.ready.runs.iter().map(files)).await?;

@@ -104,9 +104,9 @@ impl Reading {
             };
             let decoding = Decoding {
                 table: table.clone(),
+                budget: invocation.budget,
                 layout: invocation.layout,
-                decoder_bytes: invocation.budget.decoder_bytes(),
-                block_bytes: block_bytes as usize,
+                places: group.ready.clone(),
                 is_checked,
             };
             Box::new(decoding.start(excerpts, blocks))
@@ -137,9 +137,13 @@ fn excerpts(
 ) -> Result<Vec<Excerpt>, Stop> {
     let mut excerpts = Vec::<Excerpt>::new();
     for stretch in stretches {
-        // Only a plain run is started between two marks.
         let skipped = skipped_bytes.min(stretch.bytes);
         skipped_bytes -= skipped;
+        // Plain records are read from the first that is wanted, and rows from a mark.
+        let (unread, skipped_rows) = match invocation.layout {
+            layout if layout.is_fixed() => (skipped, 0),
+            layout => (0, layout.count(skipped)),
+        };
         let listed = (stretch.mark.offset..stretch.stored_end, stretch.mark.crc32);
         match excerpts
             .last_mut()
@@ -153,8 +157,9 @@ fn excerpts(
             }
             None => excerpts.push(Excerpt {
                 file: OldFile::new(&invocation.stores, folder, stretch.file)?,
-                bytes: stretch.mark.offset + skipped..stretch.stored_end,
-                record_bytes: stretch.bytes - skipped,
+                bytes: stretch.mark.offset + unread..stretch.stored_end,
+                record_bytes: stretch.bytes - unread,
+                skipped_rows,
                 stretches: [listed].into(),
             }),
         }
