@@ -54,7 +54,7 @@ class Dataset:
     @property
     def claims(self) -> Json:
         """What the manifest must say of the layout."""
-        return asdict(self.layout) | ({} if self.codec == "none" else {"format": 3, "compression": self.codec})
+        return asdict(self.layout) | ({} if self.codec == "none" else {"compression": self.codec})
 
     def recut(self, file_bytes: int) -> "Dataset":
         """The same records, in files of that size."""

@@ -101,9 +101,15 @@ class Job(Subject):
             self._read_result(snapshot, [file["path"] for file in json.loads(manifest)["files"]])
             rejected = (self.store.get(key) or b"" for key in objects if key.startswith(self.output + REJECTED))
             snapshot.bad_rows = [bad_row(line) for file in rejected for line in file.splitlines()]
+        if moment == "success" and any("--local" in it.arguments for it in self.record.sorts):
+            self._note_plans([key for key in objects if key.endswith(".job.json")])
         if moment in ("settled", "cleaned"):
             snapshot.uploads = self.store.uploads(self.record.root)
         return snapshot
+
+    def _note_plans(self, keys: list[str]) -> None:
+        jobs = (json.loads(self.store.get(key) or "")["record"] for key in keys)
+        self.record.joining_mergers = [it["id"] for it in jobs if it["plan"]["merges"][-1].get("joins_at_once")]
 
     def _read_result(self, snapshot: Snapshot, paths: list[str]) -> None:
         whole = hashlib.sha256()

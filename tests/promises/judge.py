@@ -139,6 +139,9 @@ def manifest_is_true(record: Record, history: History) -> Iterator[str]:
             continue
         if "format" not in manifest:
             yield "it has no format version"
+        if not record.is_table and "compression" in record.layout:
+            has_pieces = any(file.get("pieces") for file in manifest["files"])
+            yield from _differences(manifest, {"format": 9 if has_pieces else 3}, ("format",))
         yield from _differences(manifest, snapshot.expected, TOTALS)
         yield from _differences(manifest.get("table", manifest), record.layout, tuple(record.layout))
         if manifest["bytes"] != sum(file["bytes"] for file in manifest["files"]):
@@ -221,7 +224,9 @@ def passes_are_those_that_ran(record: Record, history: History) -> Iterator[str]
             levels = {match[1] for change in history.stored(CELL) if (match := re.search(folder, change.key))}
             # Mergers that make the files themselves leave no pass of joins.
             makers = (history.pieces_of(it.request) for it in history.stored("/pieces/"))
-            if any(it and it.get("are_joined_at_once") for it in makers):
+            # No log has the tasks of local workers, so there the job's record has to say.
+            is_planned = _job_of_part(part) in record.joining_mergers
+            if is_planned or any(it and it.get("are_joined_at_once") for it in makers):
                 levels.discard("pieces/")
             if report["passes"] != len(levels) + 1:
                 yield f"--json gives {report['passes']} passes, but {len(levels) + 1} ran"

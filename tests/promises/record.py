@@ -113,6 +113,8 @@ class Record:
     frozen: list[int] = field(default_factory=list)
     #: The keys that the store was set to refuse to delete, until the job had settled.
     undeletable: list[str] = field(default_factory=list)
+    #: Noted only after a sort with `--local`: the jobs whose records plan that mergers join their own pieces.
+    joining_mergers: list[str] = field(default_factory=list)
     #: A bad row that lies further into its file may have no `line`.
     counted_bytes: int = 256 << 20
     #: Given if the bill is to be checked.

@@ -71,9 +71,12 @@ def cost_limit_on_slow_links(trial: Trial) -> None:
     job.settle()
 
 
-@scenario(repeats=4, needs="stall")
+@scenario(repeats=4, needs="stalled-to-the-limit")
 def cost_limit_while_the_store_stalls(trial: Trial) -> None:
-    """Workers are billed while they wait. In half of the trials their records stall too, so no driver can stop them."""
+    """Workers are billed while they wait. In half of the trials their records stall too, so no driver can stop them.
+
+    If few workers wait, as with one large gzip file, the limit may outlast the stall. Such a trial does not count.
+    """
     job = _large_job(trial)
     run = job.start("sort", _limit(job, 2))
     reaches(job, run, "runs-")
@@ -82,8 +85,12 @@ def cost_limit_while_the_store_stalls(trial: Trial) -> None:
     )
     wait_until(run.ended, 60)
     trial.cloud.set_faults("")
-    job.fails_as(run.wait(), "cost_limit", resumable=True)
+    command = run.wait()
+    trial.cloud.wait_for_workers()
+    if command.exit or dollars_spent(job) > command.limit("--max-cost"):
+        job.fails_as(command, "cost_limit", resumable=True)
     _stopped_then_finished(trial, job)
+    trial.struck["stalled-to-the-limit"] += bool(command.exit) and any(it.get("fault") for it in job.requests())
 
 
 @scenario(repeats=4)

@@ -1,9 +1,11 @@
 """Files that are larger than their workers' memory, and so are joined from pieces."""
 
-from ..data import STANDARD
+from dataclasses import replace
+
+from ..data import STANDARD, draw
 from ..job import Job
 from ..steps import STEPS, alter, reaches, spoil
-from ..trial import Trial, scenario
+from ..trial import MB, Trial, scenario
 from . import tables  # noqa: F401 (so that these get no other forms)
 
 PIECES = "/pieces/"
@@ -11,9 +13,9 @@ LABELS = "/labels/"
 JOINED = r"part-"
 
 
-def _job(trial: Trial, faults: str = "") -> Job:
+def _job(trial: Trial, faults: str = "", codec: str = "none") -> Job:
     trial.start_cloud(f"--memory 64MiB --link 20MiB --copy-rate 10MiB {faults}")
-    dataset = trial.dataset(150, STANDARD)
+    dataset = replace(draw(trial.rng, 150 * MB, STANDARD), codec=codec)
     return trial.job(dataset, "--workers 4 --passes 2 --file-size 50MB")
 
 
@@ -107,6 +109,20 @@ def driver_and_mergers_die_while_they_stream(trial: Trial) -> None:
     trial.cloud.set_faults("--kill-keys nothing")
     job.finish(job.start("resume"))
     _was_streamed(trial, job)
+
+
+@scenario(repeats=2, needs="streamed")
+def local_workers_stream(trial: Trial) -> None:
+    job = _streaming_job(trial)
+    job.finish(job.start("sort", "--local --memory 64MiB"))
+    _was_streamed(trial, job)
+
+
+@scenario(repeats=2, needs="joined")
+def compressed_files_have_pieces(trial: Trial) -> None:
+    job = _job(trial, "--kill 5%", "zstd")
+    job.finish()
+    _was_joined(trial, job)
 
 
 @scenario(repeats=2, needs="altered")
