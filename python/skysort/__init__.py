@@ -12,10 +12,13 @@ from .commands import (
     cancel,
     clean,
     compact,
+    delete,
     deploy,
     doctor,
+    expire,
     gen,
     jobs,
+    register,
     report,
     resume,
     simulate,
@@ -40,7 +43,7 @@ from .errors import (
     UsageError,
     WorkerError,
 )
-from .figures import Change, DataFigures, Job, Plan, Progress, Status
+from .figures import Change, DataFigures, Expired, Job, Plan, Progress, Status
 from .result import Result, Sorted
 
 __all__ = [
@@ -50,6 +53,7 @@ __all__ = [
     "DamagedError",
     "DataFigures",
     "Error",
+    "Expired",
     "InputError",
     "InterruptError",
     "Job",
@@ -69,10 +73,13 @@ __all__ = [
     "cancel",
     "clean",
     "compact",
+    "delete",
     "deploy",
     "doctor",
+    "expire",
     "gen",
     "jobs",
+    "register",
     "report",
     "resume",
     "simulate",

@@ -2,10 +2,11 @@
 
 import os
 from collections.abc import Sequence
+from datetime import date, timedelta
 from typing import Literal, overload
 
 from .arguments import Path
-from .figures import Change, DataFigures, Job, Json, Plan, Status
+from .figures import Change, DataFigures, Expired, Job, Json, Plan, Status
 from .program import OnProgress, print_progress, run, run_for_json
 from .result import Sorted
 
@@ -79,14 +80,37 @@ def append(
 
     A table that other writers have filled must first be told which files it has. `all_new` says none. `mark_taken` adds
     no rows and needs no `by`: it notes the files that are `inputs` themselves, or that `include` chooses.
+    `replace` is SQL that chooses the partitions whose place the new rows take.
     """
     own = {"by": by, "all_new": all_new or None, "mark_taken": mark_taken or None}
     return Change(run_for_json("append", _paths(inputs, table), {**options, **own}, progress))
 
 
 def compact(table: Path, *, progress: OnProgress = print_progress, **options: object) -> Change:
-    """Makes one sorted run of each partition of the Iceberg `table`."""
+    """Makes one sorted run of each partition of the Iceberg `table`, and applies its delete files.
+
+    `unique_by` also removes duplicates, `type` changes columns' types, and `by` sets the table's sort order.
+    """
     return Change(run_for_json("compact", [table], options, progress))
+
+
+def delete(table: Path, *, where: str, progress: OnProgress = print_progress, **options: object) -> Change:
+    """Removes the rows of the Iceberg `table` that satisfy the SQL in `where`. Older snapshots keep them."""
+    return Change(run_for_json("delete", [table], {**options, "where": where}, progress))
+
+
+def expire(table: Path, *, older_than: str | timedelta | date, **options: object) -> Expired:
+    """Removes the snapshots of the Iceberg `table` from up to an age or a time, and the files that only they list.
+
+    A time without a zone is in UTC.
+    """
+    cutoff = f"{older_than // timedelta(milliseconds=1)}ms" if isinstance(older_than, timedelta) else str(older_than)
+    return Expired(run_for_json("expire", [table], {**options, "older_than": cutoff}))
+
+
+def register(table: Path, name: str, *, catalog: str, **options: object) -> Json:
+    """Moves the Iceberg `table` from its folder into the REST `catalog`, as `name`, which is NAMESPACE.NAME."""
+    return run_for_json("register", [table, name], {**options, "catalog": catalog})
 
 
 def _paths(inputs: Path | Sequence[Path], last: Path) -> list[Path]:

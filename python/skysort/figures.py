@@ -38,7 +38,7 @@ class Plan(Figures):
 
 
 class Change(Figures):
-    """What `append` or `compact` has committed to a table. A dry run gives only the forecast and `input_files`."""
+    """What a command has committed to a table. A dry run gives only the forecast, `input_files` and what goes whole."""
 
     input_files: int
     files: int
@@ -53,9 +53,31 @@ class Change(Figures):
     rejected: int
     """How many were set aside as bad rows."""
     cut_files: int
+    deleted: int
+    """How many of the rows that were read had been taken away by delete files."""
+    removed: int
+    """How many rows have left the table."""
+    removed_files: int
+    """How many files have left it whole, without being read."""
     metadata: str | None
     """The table's current metadata file, which any reader of Iceberg opens."""
     snapshot: int | None
+
+
+class Expired(Fields):
+    """What `expire` has removed, or in a dry run would."""
+
+    snapshots: int
+    files: int
+    """How many data files and delete files."""
+    rejected_files: int
+    other_files: int
+    """How many manifests and records."""
+    bytes: int
+    kept: Json
+    """What may still hold rows that the current snapshot lacks."""
+    seconds: float
+    dollars: float
 
 
 class DataFigures(Figures):

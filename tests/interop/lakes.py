@@ -1,5 +1,6 @@
 """An Iceberg table and the folder of files that feeds it, as skysort, pyiceberg and DuckDB reach them."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -11,7 +12,7 @@ import pyarrow.parquet as pq
 from botocore.config import Config
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.table import StaticTable
-from support import client
+from support import client, serving
 
 BUCKET = "lake"
 NAME = "web.clicks"
@@ -55,7 +56,8 @@ class Lake:
             Path(self.raw, name).write_bytes(content)
 
     def start(self, *arguments):
-        command = [os.environ["SKYSORT"], *map(str, arguments), "--json", "--workers", "3"]
+        command = [os.environ["SKYSORT"], *map(str, arguments), "--json"]
+        command += ["--workers", "3"] * (arguments[0] not in ("expire", "register", "status"))
         return subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
     def start_append(self, *options, by="id"):
@@ -69,6 +71,29 @@ class Lake:
 
     def compact(self, *options, fails=False):
         return outcome(self.start("compact", *self.table, *options), fails)
+
+    def delete(self, condition, *options, fails=False):
+        return outcome(self.start("delete", *self.table, f"--where={condition}", *options), fails)
+
+    def expire(self, *options, age="0s", fails=False):
+        return outcome(self.start("expire", *self.table, f"--older-than={age}", *options), fails)
+
+    def cat(self, *options):
+        """The rows that `cat` prints, in its order."""
+        command = [os.environ["SKYSORT"], "cat", *self.table, *options]
+        done = subprocess.run(command, env=self.env, capture_output=True, text=True, timeout=600)
+        assert done.returncode == 0, done.stderr
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def stored(self):
+        """The bytes of each object in the table's folder, by its name there."""
+        if not self.s3:
+            files = (it for it in Path(self.location).rglob("*") if it.is_file())
+            return {str(it.relative_to(self.location)): it.read_bytes() for it in files}
+        pages = self.s3.get_paginator("list_objects_v2").paginate(Bucket=self.bucket, Prefix="web/clicks/")
+        keys = [it["Key"] for page in pages for it in page.get("Contents", [])]
+        read = self.s3.get_object
+        return {it.removeprefix("web/clicks/"): read(Bucket=self.bucket, Key=it)["Body"].read() for it in keys}
 
     def sort(self, name, fails=False):
         """The ids that `sort` gives of a local table into the folder `name`, or if it `fails`, its message."""
@@ -102,6 +127,22 @@ class Lake:
 
     def files(self):
         return [task.file for task in self.load().scan().plan_files()]
+
+
+@contextlib.contextmanager
+def before_first_commit(lake, act):
+    """Lets skysort reach the catalog only by way of a server that first does `act`, once."""
+    acts, direct = [act], lake.table
+
+    def answer(exchange):
+        if exchange.command == "POST" and acts:
+            acts.pop()()
+        exchange.forward(lake.catalog_url)
+
+    with serving(answer) as url:
+        lake.table = [NAME, "--catalog", f"{url}/_catalog"]
+        yield
+    lake.table = direct
 
 
 def clicks(first, count=40):

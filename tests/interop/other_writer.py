@@ -51,25 +51,39 @@ class DeletesWriter(manifest.ManifestWriterV2):
         return super()._meta | {"content": "deletes"}
 
 
+POSITIONS = [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
+
+
 def delete_row(table, data, position):
     """Commits a delete of the row at `position` in the file `data`, as engines that merge on read do."""
-    columns = [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
-    add_deletes(table, columns, [data.file_path, position], data.spec_id, data.partition)
+    add_deletes(table, POSITIONS, [data.file_path, position], data.spec_id, data.partition)
 
 
 def add_deletes(table, columns, row, spec_id, partition, equality_ids=None):
     """Commits a delete file of one `row`, whose `columns` have a name, a type and an id."""
-    name, snapshot = f"{table.location()}/metadata/{uuid.uuid4()}", table.metadata.new_snapshot_id()
-    schema = pa.schema(pa.field(it[0], it[1], False, {"PARQUET:field_id": it[2]}) for it in columns)
+    add_delete_file(table, with_ids(columns, [row]), spec_id, partition, equality_ids)
+
+
+def with_ids(columns, rows):
+    schema = pa.schema(
+        pa.field(it[0], it[1], None in values, {"PARQUET:field_id": it[2]})
+        for it, *values in zip(columns, *rows, strict=True)
+    )
+    return pa.table(list(zip(*rows, strict=True)), schema)
+
+
+def add_delete_file(table, rows, spec_id, partition, equality_ids=None, **options):
+    """Commits a delete file of these Arrow `rows`, which is written with the `options` of pyarrow."""
+    name, snapshot = f"{table.location().rstrip('/')}/metadata/{uuid.uuid4()}", table.metadata.new_snapshot_id()
     with (stored := table.io.new_output(f"{name}.parquet")).create() as stream:
-        pq.write_table(pa.table([[it] for it in row], schema), stream)
+        pq.write_table(rows, stream, **options)
     file = manifest.DataFile.from_args(
         content=manifest.DataFileContent(2 if equality_ids else 1),
         equality_ids=equality_ids,
         file_path=f"{name}.parquet",
         file_format=manifest.FileFormat.PARQUET,
         partition=partition,
-        record_count=1,
+        record_count=len(rows),
         file_size_in_bytes=len(stored),
     )
     output = table.io.new_output(f"{name}-m0.avro")

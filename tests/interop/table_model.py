@@ -41,7 +41,7 @@ class Column:
 class History:
     def __init__(self, seed, writer, location, folder, env=None):
         self.rng, self.writer, self.location, self.folder, self.env = random.Random(seed), writer, location, folder, env
-        self.numbers, self.columns, self.has_deletes = itertools.count(), [], False
+        self.numbers, self.columns = itertools.count(), []
         #: The values of each row by their columns' numbers, now and in each snapshot that it can go back to.
         self.rows, self.earlier = {}, []
         (folder / "raw").mkdir()
@@ -50,7 +50,7 @@ class History:
         self.append()
         for act in [self.add] * 3 + [self.repartition] * 2:
             act()
-        own = [self.append, self.resume, self.compact, self.compact, self.sort]
+        own = [self.append, self.resume, self.compact, self.compact, self.sort, self.erase]
         others = [self.insert, self.delete, self.rewrite, self.roll_back, self.expire]
         changes = [self.add, self.rename, self.drop, self.widen, self.repartition]
         for _ in range(steps):
@@ -60,7 +60,7 @@ class History:
             self.check()
 
     def check(self):
-        self.earlier.append((self.writer.snapshot(), copy.deepcopy(self.rows), self.has_deletes))
+        self.earlier.append((self.writer.snapshot(), copy.deepcopy(self.rows)))
         rows = self.named(self.rows)
         found = sorted(self.writer.rows(), key=lambda row: row["id"])
         assert found == rows, next(it for it in itertools.zip_longest(found, rows) if it[0] != it[1])
@@ -68,10 +68,10 @@ class History:
             value = self.rng.choice([*VALUES[it.kind], None])
             expected = [row["id"] for row in rows if row[it.name] == value]
             assert sorted(self.writer.ids_where(it, value)) == expected, (it, value)
-        refusal, middle = self.has_deletes and "delete file", rows[len(rows) // 2]["id"]
+        middle = rows[len(rows) // 2]["id"]
         for options, ids in [([], sorted(self.rows)), ([f"--key={middle}"], [middle])]:
-            if (printed := self.skysort("cat", self.location, *options, refusal=refusal)) is not None:
-                assert sorted(json.loads(it)["id"] for it in printed.splitlines()) == ids
+            printed = self.skysort("cat", self.location, *options)
+            assert sorted(json.loads(it)["id"] for it in printed.splitlines()) == ids
 
     def named(self, rows):
         return [{"id": id} | {it.name: row.get(it.number) for it in self.columns} for id, row in sorted(rows.items())]
@@ -123,7 +123,7 @@ class History:
         self.rows |= {row["id"]: {it.number: row[it.name] for it in self.columns} for row in named}
 
     def read(self, verb, *arguments):
-        return self.skysort(verb, self.location, *arguments, "--workers=2", refusal=self.has_deletes and "delete file")
+        return self.skysort(verb, self.location, *arguments, "--workers=2")
 
     def compact(self):
         some = self.one(lambda it: it.is_partition and it.kind != "timestamp" and self.rng.random() < 0.5)
@@ -137,6 +137,20 @@ class History:
             assert sorted(self.skysort("cat", self.location).splitlines()) == sorted(lines)
         self.skysort("verify", self.location, "--workers=2")
 
+    def erase(self):
+        """Deletes one row by its id, or those that have some value."""
+        ids = [self.rng.choice(sorted(self.rows))]
+        condition = f"id = {ids[0]}"
+        for it in self.one(lambda _: self.rng.random() < 0.7):
+            value = self.rows[ids[0]].get(it.number)
+            ids = [id for id, row in self.rows.items() if row.get(it.number) == value]
+            condition = f'"{it.name}" ' + (
+                "IS NULL" if value is None else f"= '{str(value).lower() if it.kind == 'boolean' else value}'"
+            )
+        if len(ids) < len(self.rows):
+            assert json.loads(self.read("delete", f"--where={condition}", "--json"))["removed"] == len(ids), condition
+            self.rows = {id: row for id, row in self.rows.items() if id not in ids}
+
     def insert(self):
         self.writer.insert(self.columns, self.named(rows := self.draw()))
         self.rows |= rows
@@ -145,20 +159,18 @@ class History:
         if len(self.rows) > 1:
             self.writer.delete_by_position(id := self.rng.choice(sorted(self.rows)))
             del self.rows[id]
-            self.has_deletes = True
 
     def rewrite(self):
         self.writer.rewrite()
-        self.has_deletes = False
 
     def roll_back(self):
         if self.earlier:
             del self.earlier[self.rng.randrange(len(self.earlier)) + 1 :]
-            snapshot, self.rows, self.has_deletes = self.earlier.pop()
+            snapshot, self.rows = self.earlier.pop()
             self.writer.roll_back(snapshot)
 
     def expire(self):
-        self.writer.expire()
+        self.rng.choice([self.writer.expire, lambda: self.skysort("expire", self.location, "--older-than=0s")])()
         self.earlier.clear()
 
     def add(self, name=None, kind=None):

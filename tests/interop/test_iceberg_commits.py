@@ -112,8 +112,9 @@ def test_a_table_leaves_the_files_of_another_in_its_location(cataloged):
             rivals.pop()()
         exchange.forward(lake.catalog_url)
 
+    lake.catalog().create_table("web.twin", lake.load().schema(), lake.location)
     with serving(answer) as url:
-        twin = ["web.twin", f"--catalog={url}/_catalog", "--location", lake.location]
+        twin = ["web.twin", f"--catalog={url}/_catalog"]
         outcome(lake.start("append", lake.raw, *twin, "--by=id"))
     assert not rivals and len(lake.catalog().load_table("web.twin").scan().to_arrow()) == 2
 

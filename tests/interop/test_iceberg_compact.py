@@ -1,20 +1,18 @@
 """`compact`, and a table as the INPUT of `sort`, on tables that pyiceberg has written and changed."""
 
-import contextlib
 import json
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from lakes import NAME, Lake, clicks, outcome
+from lakes import NAME, Lake, before_first_commit, clicks, outcome
 from other_writer import other
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.sorting import NullOrder
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DoubleType, LongType, StringType
-from support import serving
 
 
 @pytest.fixture
@@ -45,22 +43,6 @@ def evolved(stand_in, tmp_path):
 
 def compact(lake, *options, fails=False):
     return outcome(lake.start("compact", *lake.table, *options), fails)
-
-
-@contextlib.contextmanager
-def before_first_commit(lake, act):
-    """Lets skysort reach the catalog only by way of a server that first does `act`, once."""
-    acts, direct = [act], lake.table
-
-    def answer(exchange):
-        if exchange.command == "POST" and acts:
-            acts.pop()()
-        exchange.forward(lake.catalog_url)
-
-    with serving(answer) as url:
-        lake.table = [NAME, "--catalog", f"{url}/_catalog"]
-        yield
-    lake.table = direct
 
 
 def test_a_table_with_renamed_and_dropped_columns_keeps_its_rows(evolved):

@@ -43,8 +43,8 @@ def test_a_deleted_row_does_not_come_back(lake, name, widens):
     if widens:
         other(lake).update_schema().update_column(name, LongType()).commit()
     delete_row(other(lake), lake.files()[0], 0)
-    assert "delete file" in lake.sort("out", fails=True)
-    assert "rewrite_position_delete_files" in lake.compact("--by=id:desc", fails=True)
+    assert lake.sort("out") == [2]
+    assert lake.compact()["deleted"] == 1
     assert lake.ids() == [2]
 
 
@@ -140,10 +140,11 @@ def test_a_compaction_moves_no_rows_under_a_delete_of_their_new_partition(stand_
         lake.compact("--local")
     # pyiceberg reads no such deletes. They apply to the files of their partition that have a lower number.
     table = lake.load()
-    entries = [
-        entry for it in table.current_snapshot().manifests(table.io) for entry in it.fetch_manifest_entry(table.io)
-    ]
-    data, delete = sorted(entries, key=lambda it: it.data_file.content.value)
+    manifests = table.current_snapshot().manifests(table.io)
+    entries = [entry for it in manifests for entry in it.fetch_manifest_entry(table.io, discard_deleted=False)]
+    (data,) = (it for it in entries if it.status.name == "ADDED")
+    (delete,) = (it for it in entries if it.data_file.equality_ids)
+    assert lake.ids() == [1]
     assert data.data_file.partition == Record(7) and data.sequence_number >= delete.sequence_number
 
 

@@ -116,8 +116,8 @@ def test_another_writers_files_follow_the_sorted_runs_and_its_deletes_are_not_ig
     )
     assert "1 sorted run, and 1 file in no known order" in run(lake, "status")
     delete_row(other(lake), own, 0)
-    for command in ("cat", "files"):
-        assert "delete file" in run(lake, command, fails=True)
+    assert ids(lake) == [4, 5, 4, 3, 2, 1, 0]
+    assert "delete file" in run(lake, "files", fails=True)
     assert json.loads(run(lake, "status", "--json"))["delete_files"] == 1
     run(lake, "verify")
 

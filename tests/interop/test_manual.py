@@ -124,7 +124,7 @@ def test_the_guide_to_erasure_leaves_everyone_else(follow, two_weeks):
     others = sorted(user for user in users if user != USER)
     assert 0 < len(others) < len(users)
     assert pq.read_table(sorted(map(str, Path("sorted-2").glob("part-*"))))["user_id"].to_pylist() == others
-    assert sorted(StaticTable.from_metadata("clicks-2").scan().to_arrow()["user_id"].to_pylist()) == others
+    assert sorted(StaticTable.from_metadata("clicks").scan().to_arrow()["user_id"].to_pylist()) == others
 
 
 def anchors(page):

@@ -109,7 +109,6 @@ def test_sparks_table_keeps_its_rows_through_compact_and_takes_appends(spark, wa
 @pytest.mark.parametrize(
     "name, setting, cause",
     [
-        ("deletes", "'write.delete.mode' = 'merge-on-read'", "delete files are not supported"),
         ("orc", "'write.format.default' = 'orc'", "only Parquet"),
         ("first", "'format-version' = '1'", "format 1"),
         ("third", "'format-version' = '3'", "format 3"),

@@ -44,7 +44,13 @@ enum Command {
     /// Sort the files that an Iceberg table has not yet taken, and commit them to it
     Append(Box<lake::Append>),
     /// Make one sorted run of each partition of an Iceberg table
-    Compact(Box<lake::Compact>),
+    Compact(Box<lake::rewriting::Compact>),
+    /// Remove the rows of an Iceberg table that satisfy a condition
+    Delete(Box<lake::rewriting::Delete>),
+    /// Remove an Iceberg table's old snapshots, and delete the files that only they list
+    Expire(lake::upkeep::Expire),
+    /// Move an Iceberg table from a folder into a catalog, such as Glue
+    Register(lake::upkeep::Register),
     /// Go on with the job in OUTPUT, from any machine
     Resume(resume::Resume),
     /// Follow the job in OUTPUT to its end, from any machine
@@ -112,6 +118,9 @@ impl Cli {
             Command::Sort(sort) => block_on(sort.run(adviser)),
             Command::Append(append) => block_on(append.run()),
             Command::Compact(compact) => block_on(compact.run()),
+            Command::Delete(delete) => block_on(delete.run()),
+            Command::Expire(expire) => block_on(expire.run()),
+            Command::Register(register) => block_on(register.run()),
             Command::Resume(resume) => block_on(resume.run(adviser)),
             Command::Wait(wait) => block_on(wait.run(adviser)),
             Command::Gen(generate) => block_on(generate.run()),

@@ -1,6 +1,7 @@
 //! `skysort files`.
 
 use clap::Args;
+use skysort_engine::ErrorKind;
 
 use crate::cat::KeyFlags;
 use crate::figures;
@@ -34,7 +35,17 @@ impl Files {
         let of_result = client.files(&subject.output, |it| keys.bounds_in_result(it));
         let (found, is_table) = match subject.find(of_result).await? {
             Found::Job(files) => (files, false),
-            Found::Table(lake) => (client.files_of(&keys.page_of(&lake).await?.1)?, true),
+            Found::Table(lake) => {
+                let (_, dataset) = keys.page_of(&lake).await?;
+                if let Some(delete) = dataset.deletes.files.first() {
+                    return Err(ErrorKind::Input.error(format!(
+                        "the delete file {} takes rows away from these files, so they cannot be read alone. Apply it \
+                         with `skysort compact`, or read the rows with `skysort cat`",
+                        delete.url()
+                    )).into());
+                }
+                (client.files_of(&dataset)?, true)
+            }
         };
         match self.json {
             true => {

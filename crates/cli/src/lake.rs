@@ -1,20 +1,23 @@
-//! `skysort append` and `compact`, and an Iceberg table as an INPUT.
+//! `skysort append`, an Iceberg table as an INPUT, and what all the commands on tables share.
+
+pub mod rewriting;
+pub mod upkeep;
 
 use std::collections::BTreeMap;
 
 use clap::Args;
 use serde::Serialize;
-use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
-use skysort_engine::{Client, Error, ErrorKind, Location, Preview};
+use skysort_engine::spec::JobSpec;
+use skysort_engine::{Client, Error, ErrorKind, Location};
 use skysort_lake::{
-    Address, Appending, Authorization, Changed, Compaction, Inheriting, Lake, RestAddress,
+    Address, Appending, Authorization, Changed, Inheriting, Lake, Planned, RestAddress,
 };
 use tokio::time::Instant;
 
 use crate::figures::{self, Bill, Figures};
+use crate::human;
 use crate::progress::{Display, Work};
 use crate::sort::{self, RunFlags, SortFlags};
-use crate::{flags, human};
 
 const TOKEN_VARIABLE: &str = "SKYSORT_CATALOG_TOKEN";
 
@@ -24,17 +27,12 @@ Examples:
   skysort append raw/ clicks/
   skysort append s3://lake/raw/ s3://lake/clicks/ --by user_id --partition-by dt
   skysort append s3://lake/raw/ web.clicks --by user_id --catalog https://catalog.example.com
+  skysort append fixed/ clicks/ --by user_id,ts --replace \"dt = '2026-12-01'\" --dry-run
   skysort append raw/ clicks/ --mark-taken --include '2025/*' --dry-run
 
 Run the same command every week: it takes only the files that are new, and never takes one twice.
 The table remembers the first run's keys, types and drops, and each later run inherits them.
 If it is stopped, run it again. It goes on from where it was, and commits a sort that has finished meanwhile.";
-
-const COMPACT_EXAMPLES: &str = "\
-Example:
-  skysort compact s3://lake/clicks/
-
-Other writers may append meanwhile. The old files stay until another tool expires their snapshots.";
 
 #[derive(Args)]
 #[command(after_help = APPEND_EXAMPLES, override_usage = "skysort append [OPTIONS] <INPUT>... <TABLE>")]
@@ -70,32 +68,20 @@ pub struct Append {
         help_heading = "A table that has rows already"
     )]
     mark_taken: bool,
+    /// Remove, in the same snapshot, the partitions that satisfy this SQL, such as "dt = '2026-12-01'"; all the new rows must lie in them
+    #[arg(
+        long,
+        value_name = "CONDITION",
+        allow_hyphen_values = true,
+        conflicts_with = "mark_taken",
+        help_heading = "A table that has rows already"
+    )]
+    replace: Option<String>,
     #[command(flatten)]
     catalog: CatalogFlags,
     /// Where a new table is to lie [default: the catalog chooses]
     #[arg(long, value_name = "PREFIX", requires = "catalog", value_parser = Location::parse_output)]
     location: Option<Location>,
-}
-
-#[derive(Args)]
-#[command(after_help = COMPACT_EXAMPLES)]
-pub struct Compact {
-    /// The table's folder or prefix, or with --catalog, its NAMESPACE.NAME
-    #[arg(value_name = "TABLE", value_hint = clap::ValueHint::DirPath)]
-    output: String,
-    /// The columns to sort by, each as NAME[:asc|desc] [default: the table's sort order]
-    #[arg(long, value_name = "KEY,...", value_delimiter = ',', action = clap::ArgAction::Set)]
-    by: Vec<KeyRequest>,
-    /// Only the partitions that satisfy this SQL, such as "dt >= '2026-12-01'"
-    #[arg(long = "where", value_name = "CONDITION", allow_hyphen_values = true)]
-    condition: Option<String>,
-    /// The new files' compression [default: zstd]
-    #[arg(long, value_name = "CODEC", value_parser = flags::compression())]
-    compress: Option<Compression>,
-    #[command(flatten)]
-    run: RunFlags,
-    #[command(flatten)]
-    catalog: CatalogFlags,
 }
 
 /// An argument of `sort`, as the help of `append` shows it.
@@ -196,6 +182,7 @@ impl Append {
                 kept: self.keep,
                 remembers: self.remember,
             },
+            replaced: self.replace,
             options: run.options(),
         };
         if run.dry_run {
@@ -215,41 +202,6 @@ impl Append {
     }
 }
 
-impl Compact {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let (started, run) = (Instant::now(), self.run);
-        let how = Compaction {
-            by: self.by,
-            condition: self.condition,
-            compression: self.compress,
-            file_bytes: run.file_size,
-        };
-        let address = self.catalog.address(&self.output, None)?;
-        let display = Display::new(
-            Work::Sort,
-            address.folder().unwrap_or(&Location::any_bucket()),
-        );
-        let client = run.client(&display)?;
-        let lake = Lake::open(&client, &address).await?;
-        if run.dry_run {
-            print_plan(
-                lake.preview_compact(&how, run.options()).await?,
-                &display,
-                run.json,
-            );
-            return Ok(());
-        }
-        let changed = display.during(lake.compact(&how, run.options())).await?;
-        let summary = Summary::new(&changed, started);
-        match (run.json, changed.sorts.is_empty()) {
-            (true, _) => figures::print_json(&summary),
-            (false, true) => println!("Nothing to compact: each partition is one sorted run."),
-            (false, false) => summary.print("Compacted", &changed),
-        }
-        Ok(())
-    }
-}
-
 fn print_marked(marked: &[String], summary: &Summary, run: &RunFlags) {
     if run.json {
         let mut figures = serde_json::json!(summary);
@@ -264,11 +216,20 @@ fn print_marked(marked: &[String], summary: &Summary, run: &RunFlags) {
     println!("{verb} {files} as taken. No append adds a marked file's rows.");
 }
 
-fn print_plan(plan: Option<(Location, Preview)>, display: &Display, json: bool) {
-    match plan {
-        Some((output, preview)) => {
-            sort::print_preview(&output, &preview, display.saw_assumption(), json)
-        }
+fn print_plan(plan: Planned, display: &Display, json: bool) {
+    let removal = serde_json::json!({"removed": plan.removed, "removed_files": plan.removed_files});
+    if plan.removed_files > 0 && !json {
+        let [rows, files] = [(plan.removed, "row"), (plan.removed_files, "file")]
+            .map(|it| human::count(it.0, it.1));
+        println!("Remove  {rows} in {files}, which go whole and unread");
+    }
+    match plan.sort {
+        Some((output, preview)) => sort::print_preview(
+            &output,
+            &preview,
+            display.saw_assumption(),
+            json.then_some(&removal),
+        ),
         None if json => {
             let mut nothing = serde_json::json!(Figures {
                 records: 0,
@@ -278,8 +239,11 @@ fn print_plan(plan: Option<(Location, Preview)>, display: &Display, json: bool) 
                 bill: Bill::new(&Default::default(), false)
             });
             (nothing["input_files"], nothing["output_files"]) = (0.into(), 0.into());
+            (nothing["removed"], nothing["removed_files"]) =
+                (plan.removed.into(), plan.removed_files.into());
             figures::print_json(&nothing)
         }
+        None if plan.removed_files > 0 => eprintln!("This was a dry run: nothing was changed."),
         None => println!("There is nothing to do."),
     }
 }
@@ -300,6 +264,11 @@ struct Summary<'a> {
     dropped: u64,
     filtered: u64,
     rejected: u64,
+    /// How many rows that were read had been taken away by delete files.
+    deleted: u64,
+    /// How many rows have left the table, and how many files have done so whole.
+    removed: u64,
+    removed_files: u64,
     /// How many files were cut short, so that an unknown number of rows are lost.
     cut_files: u64,
     /// The OUTPUT of each sort.
@@ -327,6 +296,9 @@ impl<'a> Summary<'a> {
             dropped: manifests().filter_map(|it| Some(it.dropped?.records)).sum(),
             filtered: manifests().filter_map(|it| it.filtered).sum(),
             rejected: rejected().map(|it| it.records).sum(),
+            deleted: manifests().filter_map(|it| it.deleted).sum(),
+            removed: changed.removed,
+            removed_files: changed.removed_files,
             cut_files: rejected().map(|it| it.cut_files).sum(),
             outputs: changed.sorts.iter().map(|it| it.0.to_string()).collect(),
             seconds: started.elapsed().as_secs_f64(),
@@ -346,11 +318,20 @@ impl<'a> Summary<'a> {
         for (output, manifest) in &changed.sorts {
             sort::print_left_out(output, manifest);
         }
+        if self.removed_files > 0 {
+            let [rows, files] = [(self.removed, "row"), (self.removed_files, "file")]
+                .map(|it| human::count(it.0, it.1));
+            println!("They have taken the place of {rows} in {files}.");
+        }
         if !self.new_columns.is_empty() {
             let columns = changed.new_columns.iter();
             let columns = Vec::from_iter(columns.map(|(name, words)| format!("{name} ({words})")));
             println!("New columns: {}", human::printable(&columns.join(", ")));
         }
+        self.print_table();
+    }
+
+    fn print_table(&self) {
         println!(
             "Table: {}",
             human::printable(self.metadata.unwrap_or(self.location))

@@ -159,7 +159,12 @@ impl Sort {
             .await?;
         if run.dry_run {
             let preview = client.preview(&spec, options).await?;
-            print_preview(&output, &preview, display.saw_assumption(), run.json);
+            print_preview(
+                &output,
+                &preview,
+                display.saw_assumption(),
+                run.json.then_some(&serde_json::json!({})),
+            );
             return Ok(());
         }
         if self.detach {
@@ -227,6 +232,8 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
         #[serde(skip_serializing_if = "Option::is_none")]
         filtered: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
+        deleted: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         rejected: Option<Rejected>,
         #[serde(skip_serializing_if = "Option::is_none")]
         table: Option<&'a Table>,
@@ -245,6 +252,7 @@ fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
             dropped: manifest.dropped,
             dropped_nulls: manifest.dropped_nulls,
             filtered: manifest.filtered,
+            deleted: manifest.deleted,
             rejected: manifest.rejected,
             table: manifest.form.table(),
             schema: &manifest.schema,
@@ -296,6 +304,9 @@ pub fn print_left_out(output: &Location, manifest: &Manifest) {
 
 /// The rows that the job with this `manifest` filtered, and those that it set aside under `output`.
 pub fn print_sifted(output: &Location, manifest: &Manifest) {
+    if let Some(deleted) = manifest.deleted {
+        println!("Delete files took away {}.", human::count(deleted, "row"));
+    }
     if let Some(filtered) = manifest.filtered {
         let prunes = (manifest.form.table()).is_some_and(|it| !it.pruning.is_empty());
         let unread = if prunes {
@@ -359,9 +370,17 @@ fn warning_for_spark(column: &Column) -> Option<String> {
     ))
 }
 
-pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, json: bool) {
+/// With `json`, it prints one object, which has those members too.
+pub fn print_preview(
+    output: &Location,
+    preview: &Preview,
+    is_assumed: bool,
+    json: Option<&serde_json::Value>,
+) {
     #[derive(Serialize)]
     struct Json<'a> {
+        #[serde(flatten)]
+        more: &'a serde_json::Value,
         #[serde(flatten)]
         figures: Figures,
         inputs: &'a [Share],
@@ -377,8 +396,9 @@ pub fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, jso
     let decoded_bytes = preview.form.layout().decoded_bytes(preview.bytes);
     let records = preview.form.layout().count(decoded_bytes);
     let bill = Bill::new(&preview.bill, output.is_s3());
-    if json {
+    if let Some(more) = json {
         return figures::print_json(&Json {
+            more,
             figures: Figures {
                 records,
                 bytes: preview.bytes,

@@ -164,7 +164,7 @@ impl NextStep {
 /// The command that asks for `spec`, if that writes into an Iceberg table.
 fn table_command(spec: &JobSpec) -> Option<&'static str> {
     match spec.sink.target.as_ref()?.is_source {
-        true => skysort_lake::is_compaction(spec).then_some("compact"),
+        true => skysort_lake::rewriting_command(spec),
         false => Some("append"),
     }
 }

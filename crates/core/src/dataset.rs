@@ -5,7 +5,10 @@
 
 mod bounds;
 
+use std::sync::Arc;
+
 pub use self::bounds::KeyBounds;
+use crate::deletes::Deletes;
 use crate::form::Form;
 use crate::formats::manifest::{File, Manifest};
 use crate::input::InputFile;
@@ -28,6 +31,8 @@ pub struct Dataset {
     pub ties: Ties,
     /// The runs of each partition in turn, the oldest first. That is the order of equal keys.
     pub runs: Vec<Run>,
+    /// The delete files that take rows away from them.
+    pub deletes: Arc<Deletes>,
 }
 
 /// Files that are read end to end.
@@ -60,8 +65,6 @@ pub struct DataFile {
     pub crc32: Option<u32>,
     /// The stretches at its start that can each be read and checked alone, if a manifest lists any.
     pub pieces: Vec<ListedPiece>,
-    /// The URL of a delete file that may apply to it, if there is any.
-    pub delete_file: Option<String>,
 }
 
 impl From<InputFile> for DataFile {
@@ -75,7 +78,6 @@ impl From<InputFile> for DataFile {
             checksum: None,
             crc32: None,
             pieces: Vec::new(),
-            delete_file: None,
         }
     }
 }
@@ -100,6 +102,7 @@ impl Dataset {
             profile: manifest.profile.clone(),
             ties: manifest.ties,
             runs: Vec::new(),
+            deletes: Arc::default(),
         }
     }
 

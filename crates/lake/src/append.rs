@@ -6,14 +6,14 @@ use iceberg::spec::{ManifestFile, Operation, TableMetadataBuilder};
 use skysort_core::input::Roster;
 use skysort_core::shell;
 use skysort_engine::spec::JobSpec;
-use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
+use skysort_engine::{ErrorKind, Result, SortOptions};
 
 use crate::addition::Room;
 use crate::batch::{Batch, Batches};
 use crate::catalog::Version;
 use crate::feed::{Feed, Inheriting};
 use crate::layout::{is_blank, job_for};
-use crate::session::{Changed, Session};
+use crate::session::{Changed, Planned, Session};
 use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
 use crate::taken::{Taken, urls};
@@ -26,6 +26,8 @@ pub struct Appending {
     pub is_all_new: bool,
     /// What it does about the options that the table has stored.
     pub inheriting: Inheriting,
+    /// What the rows satisfy, in SQL, whose place the new ones take, if they are to take any's.
+    pub replaced: Option<String>,
     /// The options of its sorts.
     pub options: SortOptions,
 }
@@ -79,11 +81,7 @@ impl Lake<'_> {
     }
 
     /// Plans the sort that [`append`](Self::append) would do first, unless no file is new. It writes nothing.
-    pub async fn preview_append(
-        &self,
-        spec: &JobSpec,
-        how: Appending,
-    ) -> Result<Option<(Location, Preview)>> {
+    pub async fn preview_append(&self, spec: &JobSpec, how: Appending) -> Result<Planned> {
         let options = how.options;
         let find = async {
             let version = self.catalog.load().await?.ok_or_else(|| {
@@ -125,7 +123,7 @@ impl Lake<'_> {
                 ));
             }
         }
-        session.taken = taken;
+        (session.taken, session.replaced) = (taken, how.replaced);
         Ok((session, feed))
     }
 
@@ -202,7 +200,10 @@ async fn next_batch(
     }
     let new = session.taken.rest_of(&session.objects, listed).await?;
     match folders::narrow(session, asked, job, new).await? {
-        Some(fresh) => session.choose(fresh).await.map(Some),
+        Some(fresh) => session
+            .choose(session.replacing(fresh).await?)
+            .await
+            .map(Some),
         None => Ok(None),
     }
 }
@@ -244,6 +245,13 @@ async fn add_snapshot(
 ) -> Result<TableMetadataBuilder> {
     let (objects, table) = (&session.objects, &room.table);
     let mut draft = Draft::new(objects, table, id);
+    let operation = match &batch.unread {
+        Some(unread) => (session
+            .keep_unreplaced(&mut draft, (batch, unread), &room)
+            .await)
+            .map(|()| Operation::Overwrite)?,
+        None => Operation::Append,
+    };
     let mut next = runs::note_order(room.next, table, (batch, room.unclaimed_order), |_| true)?;
     if let Some(feed) = feed {
         next = feed.add_to(next, table)?;
@@ -253,8 +261,10 @@ async fn add_snapshot(
         snapshot::manifests(objects, table),
         session.taken.add_to(next, batch, objects, table)
     )?;
-    draft
-        .manifests
-        .extend(earlier.into_iter().filter(has_files));
-    draft.finish(Operation::Append, next, kept).await
+    draft.manifests.extend(
+        earlier
+            .into_iter()
+            .filter(|it| batch.unread.is_none() && has_files(it)),
+    );
+    draft.finish(operation, next, kept).await
 }

@@ -107,14 +107,18 @@ pub fn field(record: &Value, id: i32) -> Option<&Value> {
 
 /// The same, if it is an integer of any width.
 pub fn integer(record: &Value, id: i32) -> Option<i64> {
-    match *field(record, id)? {
+    as_integer(field(record, id)?)
+}
+
+pub fn as_integer(value: &Value) -> Option<i64> {
+    match *value {
         Value::Int(it) => Some(it.into()),
         Value::Long(it) => Some(it),
         _ => None,
     }
 }
 
-/// The same, if it is text.
+/// The field of `record` that has this `id`, if it is text.
 pub fn text(record: &Value, id: i32) -> Option<&str> {
     str::from_utf8(as_bytes(field(record, id)?)?).ok()
 }
@@ -124,6 +128,22 @@ pub fn items(record: &Value, id: i32) -> &[Value] {
     match field(record, id) {
         Some(Value::Array(items)) => items,
         _ => &[],
+    }
+}
+
+/// Empties the field of `record` that has this `id`, if it is an array.
+pub fn clear(record: &mut Value, id: i32) {
+    let (Value::Record(fields), name) = (record, member(id, ()).0) else {
+        return;
+    };
+    for (_, value) in fields.iter_mut().filter(|it| it.0 == name) {
+        let value = match value {
+            Value::Union(_, value) => value,
+            value => value,
+        };
+        if let Value::Array(items) = value {
+            items.clear();
+        }
     }
 }
 

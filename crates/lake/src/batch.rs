@@ -11,8 +11,9 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadata;
 use serde::{Deserialize, Serialize};
+use skysort_core::deletes::Deletes;
 use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::input::{CrcKind, Roster, StoredRoster};
+use skysort_core::input::{CrcKind, InputFile, Roster, StoredRoster};
 use skysort_engine::spec::{BadRowLimit, JobSpec};
 use skysort_engine::store::{END, Query, READS_AT_ONCE, Store, StoreError, Stores};
 use skysort_engine::taken::{fingerprint, stored_crc};
@@ -21,6 +22,7 @@ use uuid::Uuid;
 
 use crate::catalog::Version;
 use crate::objects::{Objects, create, holds, join};
+use crate::rewrite::Unread;
 use crate::settings;
 use crate::taken::{local_crc, urls};
 
@@ -58,6 +60,12 @@ pub struct Batch {
     /// Whether its job is only to show if any of its rows are kept. It is never committed.
     #[serde(default)]
     pub is_probe: bool,
+    /// The delete files that its job applies, if it is a rewrite.
+    #[serde(default)]
+    pub deletes: Deletes,
+    /// The table's files that go without being read, if a condition chooses the rows that go.
+    #[serde(default)]
+    pub unread: Option<Unread>,
     /// Whether an earlier run made it, and this one would have made another.
     #[serde(skip)]
     pub is_inherited: bool,
@@ -103,6 +111,8 @@ impl Batch {
             real_paths: BTreeMap::new(),
             stored_crcs: Vec::new(),
             is_probe: false,
+            deletes: Deletes::default(),
+            unread: None,
             is_inherited: false,
         }
     }
@@ -112,6 +122,15 @@ impl Batch {
         Self {
             id: fingerprint(Uuid::new_v4().as_bytes()),
             is_probe: true,
+            ..self
+        }
+    }
+
+    /// It as one whose commit also takes out the `unread` files.
+    pub fn removing(self, unread: Unread) -> Self {
+        Self {
+            id: fingerprint(&seal(&(&self.id, &unread))),
+            unread: Some(unread),
             ..self
         }
     }
@@ -127,10 +146,16 @@ impl Batch {
             |roster| HashSet::<_>::from_iter(urls(roster).map(|(url, file)| (url, &file.etag)));
         let (own, new) = (pins(&self.roster), pins(&fresh.roster));
         let (sink, order) = (&fresh.spec.sink, &fresh.spec.order);
-        // Which rows are duplicates depends on all the files.
-        let is_divisible = !order.ties.unique && order.unique_by.is_empty();
+        // Which rows are duplicates depends on all the files, and rows go in one commit or not at all.
+        let is_divisible = !order.ties.unique && !fresh.changes_rows();
+        let has_same_deletes = |(url, file): (String, &InputFile)| {
+            let path = url.strip_prefix(&fresh.roster.folder).unwrap_or_default();
+            self.deletes.of(&file.path).eq(fresh.deletes.of(path))
+        };
         // A table's own files are read by id, so only the commit need judge their columns.
         (self.is_rewrite() || self.spec.sink.target == sink.target)
+            && self.unread == fresh.unread
+            && urls(&self.roster).all(has_same_deletes)
             && !self.is_probe
             && !fresh.is_probe
             && (
@@ -148,6 +173,16 @@ impl Batch {
             .target
             .as_ref()
             .is_some_and(|it| it.is_source)
+    }
+
+    /// Whether its job gives a column another field id.
+    pub fn retypes(&self) -> bool {
+        (self.spec.sink.target.iter()).any(|it| !it.new_ids.is_empty())
+    }
+
+    /// Whether its commit may remove rows, or give them other values.
+    pub fn changes_rows(&self) -> bool {
+        self.unread.is_some() || self.retypes() || !self.spec.order.unique_by.is_empty()
     }
 
     /// Finds what will tell whether its files have changed, unless an earlier run has.
@@ -201,6 +236,16 @@ impl Batch {
     }
 }
 
+/// Whether `name` has the form of a batch's id.
+pub fn is_id(name: &str) -> bool {
+    name.len() == fingerprint(&[]).len() && name.bytes().all(|it| it.is_ascii_hexdigit())
+}
+
+/// The name by which a rewrite's folder says that it is of the `table`, once no snapshot does. A job takes it for a list.
+pub fn table_mark(table: Uuid) -> String {
+    format!("{}input-table-{table}.list", skysort_engine::job::RECORDS)
+}
+
 /// Only the release that began a job can resume it, and it may do so under another limit on bad rows.
 fn command(asked: &JobSpec) -> String {
     let mut asked = asked.clone();
@@ -233,11 +278,33 @@ impl Batches {
         Ok(batches)
     }
 
+    /// The ids of all that are open, in any table that shares the folder.
+    pub async fn open_ids(&self) -> Result<HashSet<String>> {
+        let records = self.table.objects(OPEN).await?;
+        Ok(records
+            .iter()
+            .map(|it| it.path[OPEN.len()..].trim_end_matches(".json").to_owned())
+            .collect())
+    }
+
     pub async fn store(&self, batch: &Batch) -> Result<()> {
         create(&self.table, &batch.record(), seal(batch), |it| {
             unseal::<Batch>(it).is_ok()
         })
         .await?;
+        let mark = batch
+            .table
+            .filter(|_| batch.is_rewrite())
+            .map(|it| (table_mark(it), seal(&it)));
+        for (name, bytes) in mark.into_iter().chain(batch.deletes.record()) {
+            create(
+                &self.data,
+                &format!("{}/{name}", batch.id),
+                bytes.clone(),
+                |it| it == bytes,
+            )
+            .await?;
+        }
         let (_, roster) = StoredRoster::encode(&batch.roster);
         create(&self.data, &batch.roster_name(), roster, |it| {
             StoredRoster::decode(it).is_ok()

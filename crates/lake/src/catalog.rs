@@ -4,6 +4,8 @@ mod folder;
 mod hadoop;
 mod rest;
 
+use std::time::Duration;
+
 use iceberg::spec::{
     FormatVersion, Operation, Snapshot, Summary, TableMetadata, TableMetadataBuildResult,
     TableMetadataBuilder,
@@ -12,11 +14,11 @@ use serde_json::Value;
 use skysort_engine::{Client, ErrorKind, Location, Result};
 
 use self::folder::Folder;
-pub use self::folder::is_table;
-use self::rest::Rest;
-pub use self::rest::{Authorization, RestAddress, without_user};
+pub use self::folder::{MOVED, is_table};
+pub use self::rest::{Authorization, Rest, RestAddress, without_user};
 use crate::objects::{Objects, damaged};
-use crate::readable;
+use crate::patience::Patience;
+use crate::{readable, unfit};
 
 /// Where a table is.
 #[derive(Clone)]
@@ -141,6 +143,27 @@ impl Catalog {
             .ok_or_else(|| ErrorKind::Output.error(moved))
     }
 
+    /// Offers the `change` that each version from `base` on needs, and gives the first that needs none. It does not matter
+    /// whose offer has won.
+    pub async fn amend(
+        &self,
+        mut base: Version,
+        patience: Duration,
+        change: impl AsyncFn(&Version) -> Result<Option<TableMetadataBuilder>>,
+    ) -> Result<Version> {
+        let (mut patience, mut failure) = (Patience::new(patience), None);
+        while let Some(next) = change(&base).await? {
+            if let Some(failure) = failure {
+                judge_offer(failure, &mut patience).await?;
+            }
+            let offered = self.offer(&base, next.build().map_err(unfit)?).await;
+            let version = self.reload(&base).await?;
+            failure = Some((offered, version.url != base.url));
+            base = version;
+        }
+        Ok(base)
+    }
+
     /// Makes `next` the current version, if `base` still is. Only a later load can tell whether it did,
     /// since a reply can be lost, and a request that is sent again then meets its own work.
     pub async fn offer(&self, base: &Version, next: TableMetadataBuildResult) -> Result<()> {
@@ -150,6 +173,24 @@ impl Catalog {
             Self::Rest(rest) => rest.offer(&base.metadata, next.changes).await,
         }
     }
+}
+
+/// Waits for the next try, after an offer that was answered so and has not won, and since which the table `has_moved` or
+/// not. Fails if there is to be none.
+pub async fn judge_offer(
+    (offered, has_moved): (Result<()>, bool),
+    patience: &mut Patience,
+) -> Result<()> {
+    // An offer that is still on its way can only win if no later one has.
+    let error = offered
+        .err()
+        .unwrap_or_else(|| ErrorKind::Outage.error("other writers kept changing the table"));
+    if has_moved {
+        patience.see_progress();
+    } else if error.kind() != ErrorKind::Outage {
+        return Err(error);
+    }
+    patience.after(error).await
 }
 
 /// A table at `location` that has no columns, and is stored nowhere.
@@ -164,7 +205,7 @@ fn blank(location: &str) -> Result<Version> {
         TableMetadataBuilder::new(schema, spec, order, location, FormatVersion::V2, [].into())?
             .build()
     };
-    let metadata = build().map_err(crate::unfit)?.metadata;
+    let metadata = build().map_err(unfit)?.metadata;
     Ok(Version {
         metadata,
         url: None,

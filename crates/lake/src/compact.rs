@@ -1,118 +1,212 @@
-//! `compact`: making one sorted run of each partition that is not yet one.
+//! `compact`: making one sorted run of each partition that is not yet one, and mending the table's history on the way.
 
-use std::collections::HashSet;
-
-use iceberg::spec::{Operation, TableMetadataBuilder};
+use iceberg::spec::{SortOrder, TableMetadata, TableMetadataBuilder};
 use skysort_core::dataset::Run;
-use skysort_engine::spec::{Compression, JobSpec, KeyRequest};
-use skysort_engine::{ErrorKind, Location, Preview, Result, SortOptions};
+use skysort_core::table::is_same_name;
+use skysort_engine::spec::{GivenType, JobSpec, KeyRequest};
+use skysort_engine::{ErrorKind, Result, SortOptions};
 
-use crate::Lake;
 use crate::addition::Room;
 use crate::batch::Batch;
-use crate::layout::{self, job_for};
-use crate::objects::METADATA;
-use crate::runs::{Deletes, Scan};
-use crate::session::{Changed, Session};
-use crate::snapshot::{self, Draft};
-use crate::taken::{REWRITE, urls};
-use crate::{runs, source};
+use crate::catalog::Version;
+use crate::retype::Retyping;
+use crate::rewrite::{Rewriting, changed};
+use crate::runs::Scan;
+use crate::session::{Changed, Planned, Session};
+use crate::{Lake, layout, snapshot, unfit};
 
 /// How a table is to be compacted.
 #[derive(Clone, Debug, Default)]
 pub struct Compaction {
-    /// The columns to sort by, if not the table's sort order.
-    pub by: Vec<KeyRequest>,
+    /// How the new files are written. Any keys become the table's sort order.
+    pub files: Rewriting,
     /// What the values of a partition must satisfy, in SQL, if not all are meant.
     pub condition: Option<String>,
-    /// The new files' compression, if it is not the usual one.
-    pub compression: Option<Compression>,
-    /// Their size, if the planner is not to choose.
-    pub file_bytes: Option<u64>,
+    /// The columns whose values tell that a row repeats another of its partition, if such rows are to go.
+    pub unique_by: Vec<String>,
+    /// Whether rows may go as duplicates of a null in those.
+    pub has_equal_nulls: bool,
+    /// The columns that are to have another type.
+    pub types: Vec<GivenType>,
+}
+
+/// What a command has yet to do, besides making runs.
+struct Due {
+    /// Files that are newer than this sequence number are left for later.
+    last_number: i64,
+    /// The sort, unless the table has no columns. It keeps to the order that the table had, whichever a rival gives it.
+    asked: Option<JobSpec>,
+    removes_duplicates: bool,
 }
 
 impl Lake<'_> {
-    /// Replaces the files of each partition that is not one sorted run. It deletes none of them.
+    /// Replaces the files of each partition that is not one sorted run with no deletes. It deletes none of them.
     pub async fn compact(&self, how: &Compaction, options: SortOptions) -> Result<Changed> {
-        let begin = async {
-            self.existing().await?;
-            Session::begin(self, self.catalog.load_to_write().await?, options).await
-        };
-        let mut session = self.client.interruptible(begin).await?;
-        let last_number = session.version.metadata.last_sequence_number();
+        let mut session = self
+            .client
+            .interruptible(self.begin_on_existing(options, false))
+            .await?;
+        let mut due = how.due(&session.version.metadata)?;
         while let Some((batch, asked)) = self
             .client
-            .interruptible(next_batch(&session, how, last_number))
+            .interruptible(next_batch(&session, how, &due))
             .await?
         {
-            self.client
-                .interruptible(session.batches.store(&batch))
+            session
+                .rewrite(&batch, (&asked, options), |room| how.check(room))
                 .await?;
-            let write =
-                async |session: &Session<'_>, room, id| replace(session, &batch, room, id).await;
-            let done = session.see_through(&batch, (&asked, options), write).await;
-            if let Err(error) = done {
-                if error.kind() == ErrorKind::Input {
-                    session.end().await;
-                }
-                return Err(error);
+            if session.has_ended(&batch) && batch.changes_rows() {
+                due.removes_duplicates &= asked.order.unique_by.is_empty();
+                // These files have the age that the table had, which is later if another writer came first.
+                due.last_number = due
+                    .last_number
+                    .max(session.version.metadata.last_sequence_number());
             }
         }
+        let seen = session.version.metadata.current_snapshot_id();
+        let retype =
+            async |version: &Version| match &Retyping::all(&version.metadata, &how.types)?[..] {
+                [] => Ok(None),
+                // No file is left to rewrite, unless one has come since.
+                all if all.iter().any(Retyping::rewrites)
+                    && version.metadata.current_snapshot_id() != seen =>
+                {
+                    Err(changed("has added rows in the old type".to_owned()))
+                }
+                all => Retyping::apply(version, all).map(Some),
+            };
+        session.amend(retype).await?;
+        session
+            .amend(async |version: &Version| how.reordered(version))
+            .await?;
         Ok(session.end().await)
     }
 
-    /// Plans the sort that [`compact`](Self::compact) would do first, unless there is none. It writes nothing.
-    pub async fn preview_compact(
-        &self,
-        how: &Compaction,
-        options: SortOptions,
-    ) -> Result<Option<(Location, Preview)>> {
+    /// Plans the sort that [`compact`](Self::compact) would do first. It writes nothing.
+    pub async fn preview_compact(&self, how: &Compaction, options: SortOptions) -> Result<Planned> {
         let find = async {
-            let session = Session::begin(self, self.existing().await?, options).await?;
-            Ok((next_batch(&session, how, i64::MAX).await?, session))
+            let session = self.begin_on_existing(options, true).await?;
+            let due = how.due(&session.version.metadata)?;
+            Ok((next_batch(&session, how, &due).await?, session))
         };
         let (found, session) = self.client.interruptible(find).await?;
         session.preview(found, options).await
     }
 }
 
-/// Whether the job of `spec`, which reads a table, is a compaction's.
-pub fn is_compaction(spec: &JobSpec) -> bool {
-    (spec.source.inputs.iter()).any(|it| it.split_inclusive('/').next_back() == Some(METADATA))
+impl Compaction {
+    fn due(&self, table: &TableMetadata) -> Result<Due> {
+        if self.condition.is_some() && !self.types.is_empty() {
+            return Err(
+                ErrorKind::Usage.error("--type changes the whole table, so it takes no --where")
+            );
+        }
+        // A table gets its columns and its order with its first rows.
+        let has_columns = !table.current_schema().as_struct().fields().is_empty();
+        Ok(Due {
+            asked: has_columns.then(|| self.files.asked(table)).transpose()?,
+            last_number: table.last_sequence_number(),
+            removes_duplicates: !self.unique_by.is_empty(),
+        })
+    }
+
+    /// Has `asked` keep the first of each group of duplicates. They must lie side by side, so unless their columns lead
+    /// the order they are put before it, and the next batch restores the order.
+    fn remove_duplicates(&self, table: &TableMetadata, asked: &mut JobSpec) -> Result<()> {
+        let mut others = std::mem::take(&mut asked.order.by);
+        let is_named =
+            |key: &KeyRequest| self.unique_by.iter().any(|it| is_same_name(it, &key.name));
+        asked
+            .order
+            .by
+            .extend(others.extract_if(.., |it| is_named(it)));
+        for name in &self.unique_by {
+            if layout::column(table.current_schema(), name).is_none() {
+                return Err(ErrorKind::Usage.error(format!(
+                    "--unique-by has `{name}`, and the table has no such column"
+                )));
+            }
+            if !asked.order.by.iter().any(|it| is_same_name(&it.name, name)) {
+                asked.order.by.push(KeyRequest {
+                    name: name.clone(),
+                    key_type: None,
+                    descending: false,
+                });
+            }
+        }
+        asked.order.unique_by = asked.order.by.iter().map(|it| it.name.clone()).collect();
+        asked.order.by.extend(others);
+        layout::order_id_of(table, &asked.order.by).map(drop)
+    }
+
+    /// Refuses to remove rows that only lack a key, such as the events from before a feed had ids.
+    fn check(&self, room: &Room) -> Result<()> {
+        match room.left_out.null_duplicates {
+            rows @ 1.. if !self.has_equal_nulls => Err(ErrorKind::Usage.error(format!(
+                "{rows} rows would go as duplicates of a null in --unique-by, so nothing was replaced. Name more \
+                 columns, or choose other partitions with --where. If they are duplicates, pass --equal-nulls"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// The next version of the table, with the keys that were asked for as its sort order, unless it has that.
+    fn reordered(&self, version: &Version) -> Result<Option<TableMetadataBuilder>> {
+        let table = &version.metadata;
+        if self.files.by.is_empty() || layout::is_blank(table) {
+            return Ok(None);
+        }
+        let fields = layout::sort_fields(table, &self.files.by)?;
+        let set = |fields| {
+            let next = version.change().add_sort_order(SortOrder {
+                order_id: 1,
+                fields,
+            })?;
+            next.set_default_sort_order(TableMetadataBuilder::LAST_ADDED.into())
+        };
+        (fields != table.default_sort_order().fields)
+            .then(|| set(fields).map_err(unfit))
+            .transpose()
+    }
 }
 
-/// The batch to work on, and what was asked for. Files that are newer than `last_number` are left for later.
+/// The batch to work on, and what was asked for.
 async fn next_batch(
     session: &Session<'_>,
     how: &Compaction,
-    last_number: i64,
+    due: &Due,
 ) -> Result<Option<(Batch, JobSpec)>> {
-    let (objects, table) = (&session.objects, &session.version.metadata);
-    // A table gets its columns and its order with its first rows.
-    if table.current_schema().as_struct().fields().is_empty() {
+    let (objects, version) = (&session.objects, &session.version);
+    let table = &version.metadata;
+    let Some(mut asked) = due.asked.clone() else {
         return Ok(None);
-    }
-    let mut asked = JobSpec::default();
-    asked.order.by = if how.by.is_empty() {
-        layout::keys_of(table)?
-    } else {
-        how.by.clone()
     };
-    (asked.sink.compression, asked.sink.file_bytes) = (how.compression, how.file_bytes);
-    layout::order_id_of(table, &asked.order.by)?;
-    let mut job = job_for(table, &asked)?;
-    source::read_by_id(&mut job, objects, table)?;
-    // A job may not write inside its INPUT.
-    job.source.inputs[0] += METADATA;
+    if due.removes_duplicates {
+        how.remove_duplicates(table, &mut asked)?;
+    }
+    let mut retypings = Retyping::all(table, &how.types)?;
+    retypings.retain(Retyping::rewrites);
+    asked.transform.types = retypings.iter().map(|it| it.given.clone()).collect();
+    asked.sink.to_parquet = !retypings.is_empty();
+    let retyped = match retypings.is_empty() {
+        true => None,
+        false => Some(
+            version
+                .rehearse(&Retyping::apply(version, &retypings)?)
+                .map_err(unfit)?,
+        ),
+    };
 
     let contents = snapshot::contents(objects, table).await?;
     let scan = Scan::new(objects, table, &contents)?;
-    let mut dataset = scan.dataset(Some(&asked.order.by), how.condition.as_deref(), last_number)?;
+    let reads_all = due.removes_duplicates || retyped.is_some();
+    let newest = if reads_all { i64::MAX } else { due.last_number };
+    let mut dataset = scan.dataset(Some(&asked.order.by), how.condition.as_deref(), newest)?;
     let is_done = |runs: &[Run]| match runs {
-        [run] => {
-            let spec_id = scan.entries[&dataset.url(&run.files[0])].spec_id;
-            run.is_sorted && spec_id == table.default_partition_spec_id()
-        }
+        [run] if run.is_sorted && !reads_all => run.files.iter().all(|file| {
+            let entry = scan.entries[&dataset.url(file)];
+            entry.spec_id == table.default_partition_spec_id() && !scan.has_deletes(entry)
+        }),
         _ => false,
     };
     dataset.runs = Vec::from_iter(
@@ -125,52 +219,23 @@ async fn next_batch(
     if dataset.runs.is_empty() {
         return Ok(None);
     }
-    let roster = scan.roster(dataset).await?;
-    let fresh = Batch::new(&asked, job, roster, &session.version, session.restart);
-    Ok(Some((session.choose(fresh).await?, asked)))
-}
-
-/// Adds the snapshot in which the files of `room` take the place of those of `batch`.
-async fn replace(
-    session: &Session<'_>,
-    batch: &Batch,
-    room: Room,
-    id: i64,
-) -> Result<TableMetadataBuilder> {
-    let contents = snapshot::contents(&session.objects, &room.table).await?;
-    let mut listed = session.by_url(&contents)?;
-    let take = |(url, _)| {
-        let gone = || {
-            format!(
-                "another writer has removed {url} from the table, so nothing was replaced; run the command again"
-            )
-        };
-        listed
-            .remove(&url)
-            .ok_or_else(|| ErrorKind::Input.error(gone()))
+    let give_ids = |job: &mut JobSpec| {
+        for target in job.sink.target.iter_mut() {
+            target.new_ids = retypings.iter().map(|it| it.ids).collect();
+            // Delete files know the columns of files without ids by the old ones.
+            for (.., id) in &mut target.mapped_ids {
+                *id = retypings
+                    .iter()
+                    .find(|it| it.ids.1 == *id)
+                    .map_or(*id, |it| it.ids.0);
+            }
+        }
     };
-    let old: Vec<_> = urls(&batch.roster).map(take).collect::<Result<_>>()?;
-    let deletes = Deletes::of(&contents);
-    source::refuse_deletes(old.iter().find_map(|it| deletes.for_file(it)))?;
-    let before: u64 = old.iter().map(|it| it.rows).sum();
-    let after: u64 = room.files.iter().map(|it| it.record_count()).sum();
-    if before != after {
-        return Err(ErrorKind::Damaged.error(format!(
-            "the table says that the files to replace have {before} rows, but they have {after}"
-        )));
-    }
-    let old = HashSet::<_>::from_iter(old.iter().map(|it| it.path.clone()));
-    let mut draft = Draft::new(&session.objects, &room.table, id);
-    // The rows keep their age, but no delete that spares the old files may reach the new, in another partition.
-    let deletes = snapshot::entries(&contents).filter(|it| it.is_by_equality);
-    let age = deletes
-        .map(|it| it.sequence_number)
-        .fold(batch.sequence_number, i64::max);
-    draft.add(room.spec_id, room.files, Some(age)).await?;
-    let folders = HashSet::<_>::from_iter(listed.values().flat_map(|it| it.path.split('/')));
-    let order = (batch, room.unclaimed_order);
-    let next = runs::note_order(room.next, &room.table, order, |id| folders.contains(id))?;
-    draft.keep_all_but(&contents, old).await?;
-    draft.note(REWRITE, &batch.id);
-    draft.finish(Operation::Replace, next, None).await
+    let fresh = session.rewrite_of(
+        (&scan, dataset),
+        retyped.as_ref().unwrap_or(table),
+        &asked,
+        give_ids,
+    );
+    Ok(Some((session.choose(fresh.await?).await?, asked)))
 }

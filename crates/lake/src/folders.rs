@@ -64,7 +64,12 @@ pub async fn narrow(
     };
     let sample = async |batch: Batch| {
         let planned = session.preview(Some((batch, asked.clone())), SortOptions::default());
-        Result::<_>::Ok(planned.await?.and_then(|(_, it)| it.form.table().cloned()))
+        Result::<_>::Ok(
+            planned
+                .await?
+                .sort
+                .and_then(|(_, it)| it.form.table().cloned()),
+        )
     };
     // Files that the condition rules out by their folders stay new. The batch is narrowed until its very own
     // job rules out none, so its files are those that the job reads and those that are taken.

@@ -13,7 +13,7 @@ use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result};
 
 use crate::objects::escape;
-use crate::{schema, unfit};
+use crate::{file_size, schema, unfit};
 
 const TRANSFORMS: [(Transform, Option<Period>); 5] = [
     (Transform::Identity, None),
@@ -32,6 +32,7 @@ pub fn is_blank(table: &TableMetadata) -> bool {
 pub fn job_for(table: &TableMetadata, asked: &JobSpec) -> Result<JobSpec> {
     let mut spec = asked.clone();
     spec.sink.target = Some(schema::target(table, false)?.into());
+    spec.sink.file_bytes = (asked.sink.file_bytes).or(file_size::wanted(table.properties()));
     if !is_blank(table) {
         let own = partitions_of(table)?;
         let is_same = |(a, b): (&PartitionRequest, &PartitionRequest)| {
@@ -151,6 +152,11 @@ pub fn keys_of(table: &TableMetadata) -> Result<Vec<KeyRequest>> {
 
 /// The id that `table` has for the order of `keys`, if any. Fails unless Iceberg can state that order.
 pub fn order_id_of(table: &TableMetadata, keys: &[KeyRequest]) -> Result<Option<i32>> {
+    Ok(order_id(table, &sort_fields(table, keys)?))
+}
+
+/// `keys` as a sort order of `table`.
+pub fn sort_fields(table: &TableMetadata, keys: &[KeyRequest]) -> Result<Vec<SortField>> {
     let fields = keys.iter().map(|key| {
         let field = column(table.current_schema(), &key.name);
         field
@@ -162,7 +168,7 @@ pub fn order_id_of(table: &TableMetadata, keys: &[KeyRequest]) -> Result<Option<
                 ))
             })
     });
-    Ok(order_id(table, &fields.collect::<Result<Vec<_>>>()?))
+    fields.collect()
 }
 
 fn order_id(table: &TableMetadata, fields: &[SortField]) -> Option<i32> {

@@ -7,11 +7,16 @@
 mod addition;
 mod append;
 mod avro;
+mod backfill;
 mod batch;
 mod catalog;
+mod checksums;
 mod compact;
 mod data_file;
+mod delete;
+mod expire;
 mod feed;
+mod file_size;
 mod folders;
 mod layout;
 mod manifest;
@@ -20,8 +25,12 @@ mod name_mapping;
 mod objects;
 mod patience;
 mod readable;
+mod register;
+mod retype;
+mod rewrite;
 mod runs;
 mod schema;
+mod selection;
 mod session;
 mod settings;
 mod snapshot;
@@ -31,14 +40,18 @@ mod taken;
 
 pub use append::Appending;
 pub use catalog::{Address, Authorization, RestAddress, without_user};
-pub use compact::{Compaction, is_compaction};
+pub use compact::Compaction;
+pub use expire::{Expired, Expiry, Kept};
 pub use feed::Inheriting;
-pub use session::Changed;
-use skysort_engine::{Client, Error, ErrorKind, Result};
+pub use register::Registered;
+pub use rewrite::{Rewriting, rewriting_command};
+pub use session::{Changed, Planned};
+use skysort_engine::{Client, Error, ErrorKind, Location, Result, SortOptions};
 pub use status::{Extent, PartitionStatus, TableColumn, TableStatus};
 
 use crate::catalog::{Catalog, Version};
 use crate::objects::Objects;
+use crate::session::Session;
 
 /// One table, and the client that sorts for it.
 pub struct Lake<'a> {
@@ -52,7 +65,35 @@ impl<'a> Lake<'a> {
         let catalog = client
             .interruptible(Catalog::connect(client, address))
             .await?;
-        Ok(Self { client, catalog })
+        let lake = Self { client, catalog };
+        if let Address::Rest(RestAddress {
+            location: Some(location),
+            ..
+        }) = address
+        {
+            client.interruptible(lake.check_vacant(location)).await?;
+        }
+        Ok(lake)
+    }
+
+    /// Fails if the catalog lacks the table, and `location` has another one's metadata.
+    async fn check_vacant(&self, location: &Location) -> Result<()> {
+        let is_new =
+            async || Result::<_>::Ok(self.catalog.load().await?.is_none_or(|it| it.url.is_none()));
+        if !is_new().await? {
+            return Ok(());
+        }
+        let store = self.client.stores(location).await?.open(location);
+        let found = store.objects(objects::METADATA).await?;
+        // A rival may have created the table meanwhile.
+        match found.iter().find(|it| it.bytes > 0) {
+            Some(file) if is_new().await? => Err(ErrorKind::Output.error(format!(
+                "--location has a table already, as {} shows, and a second one would lack its rows. To move a folder's \
+                 table into the catalog, run `skysort register`. Otherwise choose an empty or new folder",
+                store.url(&file.path)
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// The store that this `version` of the table is in.
@@ -68,6 +109,22 @@ impl<'a> Lake<'a> {
     async fn existing(&self) -> Result<Version> {
         let version = self.catalog.load().await?.filter(|it| it.url.is_some());
         version.ok_or_else(|| ErrorKind::Input.error("there is no such table"))
+    }
+
+    /// The version of an existing table on which to build, or if this `is_preview`, to look at.
+    async fn current(&self, is_preview: bool) -> Result<Version> {
+        match self.existing().await? {
+            version if is_preview => Ok(version),
+            _ => self.catalog.load_to_write().await,
+        }
+    }
+
+    async fn begin_on_existing(
+        &self,
+        options: SortOptions,
+        is_preview: bool,
+    ) -> Result<Session<'_>> {
+        Session::begin(self, self.current(is_preview).await?, options).await
     }
 }
 

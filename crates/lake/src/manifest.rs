@@ -2,8 +2,6 @@
 
 pub mod write;
 
-use std::collections::HashSet;
-
 use apache_avro::types::Value;
 use iceberg::spec::{
     Datum, Literal, ManifestFile, ManifestStatus, PartitionField, PrimitiveType, Struct,
@@ -25,6 +23,7 @@ mod id {
     pub const ROWS: i32 = 103;
     pub const BYTES: i32 = 104;
     pub const CONTENT: i32 = 134;
+    pub const EQUALITY_IDS: i32 = 135;
     pub const SORT_ORDER: i32 = 140;
     pub const REFERENCED_FILE: i32 = 143;
     /// Those of a list, and of its elements.
@@ -45,12 +44,14 @@ pub struct Entry {
     pub path: String,
     /// If not, it has deletes.
     pub is_data: bool,
-    /// Whether those name rows by their values, and not by their positions.
-    pub is_by_equality: bool,
+    /// The ids of the columns by whose values those name rows. With none, they name them by their positions.
+    pub equality_ids: Vec<i32>,
     pub format: String,
     pub spec_id: i32,
     /// Its partition's values. One whose type the table no longer tells is null.
     pub values: Struct,
+    /// Whether that has made a null of any value.
+    pub has_unknown_value: bool,
     pub rows: u64,
     pub bytes: u64,
     /// How old its rows count as.
@@ -60,32 +61,38 @@ pub struct Entry {
     pub columns: Vec<i64>,
     /// The bounds of the paths of the files whose rows it deletes, if they are known.
     pub deletes_within: Option<[Vec<u8>; 2]>,
-    /// The bounds of the first column of the table's sort order, as far as they are known.
-    pub key_bounds: [Option<Vec<u8>>; 2],
-    /// Whether that column may have nulls.
-    pub may_have_null_key: bool,
+    /// The bounds of the columns that its manifest was read for.
+    bounds: Vec<ColumnBounds>,
+}
+
+/// What a manifest says of the values of one column in one file.
+#[derive(Clone)]
+pub struct ColumnBounds {
+    pub id: i32,
+    /// The lower and the upper bound, as Iceberg stores single values.
+    pub ends: [Option<Vec<u8>>; 2],
+    pub nulls: Option<u64>,
 }
 
 impl Entry {
-    /// Those of the `manifest` of `table` that has these `bytes`.
+    /// Those of the `manifest` of `table` that has these `bytes`, with the bounds of the first column of the table's sort
+    /// order and of the columns with these `ids`.
     pub fn all_in(
         bytes: &[u8],
         manifest: &ManifestFile,
         table: &TableMetadata,
+        ids: &[i32],
     ) -> Result<Vec<Self>> {
         let spec = table.partition_spec_by_id(manifest.partition_spec_id);
         let fields = spec.ok_or("the table lacks its partition spec")?.fields();
         let kinds = Vec::from_iter(fields.iter().map(|it| (it, kind_of(it, table))));
-        let key_id = table
-            .default_sort_order()
-            .fields
-            .first()
-            .map(|it| it.source_id.into());
+        let key = table.default_sort_order().fields.first();
+        let ids = [key.map(|it| it.source_id).as_slice(), ids].concat();
         let mut entries = Vec::new();
         for record in Header::read(bytes)?.1 {
             let record = record?;
             if is_alive(&record) {
-                let entry = Self::of(&record, manifest, &kinds, key_id);
+                let entry = Self::of(&record, manifest, &kinds, &ids);
                 entries.push(entry.ok_or("an entry lacks a field, or has one of another type")?);
             }
         }
@@ -102,7 +109,7 @@ impl Entry {
         record: &Value,
         manifest: &ManifestFile,
         kinds: &[(&PartitionField, Option<PrimitiveType>)],
-        key_id: Option<i64>,
+        ids: &[i32],
     ) -> Option<Self> {
         let file = field(record, id::FILE)?;
         let values = kinds.iter().map(|(own, kind)| {
@@ -121,34 +128,54 @@ impl Entry {
                     .to_vec(),
             )
         };
-        let of_key = |[map, key, value]: [i32; 3]| {
-            let pair = items(file, map)
-                .iter()
-                .find(|it| integer(it, key) == key_id)?;
-            Some((pair, value))
+        let bounds_of = |&column: &i32| {
+            let pair = |[map, key, _]: [i32; 3]| {
+                items(file, map)
+                    .iter()
+                    .find(|it| integer(it, key) == Some(column.into()))
+            };
+            ColumnBounds {
+                id: column,
+                ends: [id::LOWER, id::UPPER]
+                    .map(|it| Some(avro::as_bytes(field(pair(it)?, it[2])?)?.to_vec())),
+                nulls: pair(id::NULLS).and_then(|it| integer(it, id::NULLS[2])?.try_into().ok()),
+            }
         };
-        let key_bound = |ids| {
-            of_key(ids)
-                .and_then(|(pair, value)| Some(avro::as_bytes(field(pair, value)?)?.to_vec()))
-        };
+        let is_by_equality = integer(file, id::CONTENT) == Some(2);
+        let listed = items(file, id::EQUALITY_IDS)
+            .iter()
+            .filter(|_| is_by_equality);
+        let equality_ids: Vec<_> = listed
+            .map(|it| avro::as_integer(it)?.try_into().ok())
+            .collect::<Option<_>>()?;
+        (is_by_equality != equality_ids.is_empty()).then_some(())?;
         let sizes = items(file, id::SIZES[0]).iter();
         Some(Self {
             path: text(file, id::PATH)?.to_owned(),
             is_data: integer(file, id::CONTENT).unwrap_or(0) == 0,
-            is_by_equality: integer(file, id::CONTENT) == Some(2),
+            equality_ids,
             format: text(file, id::FORMAT)?.to_lowercase(),
             spec_id: manifest.partition_spec_id,
             values: values.collect::<Option<_>>()?,
+            has_unknown_value: kinds.iter().any(|it| it.1.is_none()),
             rows: integer(file, id::ROWS)?.try_into().ok()?,
             bytes: integer(file, id::BYTES)?.try_into().ok()?,
             sequence_number: inherited(record, id::SEQUENCE_NUMBER, manifest)?,
             sort_order_id: integer(file, id::SORT_ORDER).map(|it| it as i32),
             columns: sizes.filter_map(|it| integer(it, id::SIZES[1])).collect(),
-            deletes_within: bound(id::LOWER).zip(bound(id::UPPER)).map(Into::into),
-            key_bounds: [id::LOWER, id::UPPER].map(key_bound),
-            may_have_null_key: of_key(id::NULLS).and_then(|(pair, value)| integer(pair, value))
-                != Some(0),
+            deletes_within: (bound(id::LOWER).zip(bound(id::UPPER)))
+                .filter(|_| !is_by_equality)
+                .map(Into::into),
+            bounds: ids.iter().map(bounds_of).collect(),
         })
+    }
+
+    pub fn is_by_equality(&self) -> bool {
+        !self.equality_ids.is_empty()
+    }
+
+    pub fn bounds_of(&self, id: i32) -> Option<&ColumnBounds> {
+        self.bounds.iter().find(|it| it.id == id)
     }
 
     pub fn partition(&self) -> (i32, &Struct) {
@@ -156,19 +183,17 @@ impl Entry {
     }
 }
 
-/// The paths of the files that the manifest with these `bytes` lists.
-pub fn paths_in(bytes: &[u8]) -> Result<HashSet<String>> {
-    let alive = Header::read(bytes)?
-        .1
-        .filter(|it| it.as_ref().map_or(true, is_alive));
-    alive
-        .map(|record| {
-            let path = field(&record?, id::FILE)
-                .and_then(|it| text(it, id::PATH))
-                .map(str::to_owned);
-            Ok(path.ok_or("an entry has no path")?)
-        })
-        .collect()
+/// The path of each file in the manifest with these `bytes`, and whether the file is in the table or has been removed.
+pub fn paths_in(bytes: &[u8]) -> Result<Vec<(String, bool)>> {
+    let path = |record: Result<Value>| {
+        let record = record?;
+        let path = field(&record, id::FILE).and_then(|it| text(it, id::PATH));
+        Ok((
+            path.ok_or("an entry has no path")?.to_owned(),
+            is_alive(&record),
+        ))
+    };
+    Header::read(bytes)?.1.map(path).collect()
 }
 
 /// Whether this `manifest` of `table` has a partition of bytes whose length is fixed.

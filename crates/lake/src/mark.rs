@@ -6,7 +6,7 @@ use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result, SortOptions};
 
 use crate::Lake;
-use crate::session::{Changed, Session};
+use crate::session::Changed;
 use crate::taken::{Taken, urls};
 
 impl Lake<'_> {
@@ -29,11 +29,7 @@ impl Lake<'_> {
             spec.order.by.extend("key".parse());
         }
         let find = async {
-            let mut version = self.existing().await?;
-            if !is_preview {
-                version = self.catalog.load_to_write().await?;
-            }
-            let mut session = Session::begin(self, version, options).await?;
+            let mut session = self.begin_on_existing(options, is_preview).await?;
             let (objects, version) = (&session.objects, &session.version);
             session.taken = match Taken::in_place_of_lost(objects, version).await? {
                 Some(blank) => {

@@ -1,6 +1,8 @@
 //! Objects by the URLs that a table's metadata gives them.
 
+use std::collections::HashMap;
 use std::fmt::Display;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use skysort_core::formats::Damage;
@@ -25,6 +27,8 @@ pub const MOST_WRITES: u32 = 10;
 pub struct Objects {
     pub stores: Stores,
     pub is_s3: bool,
+    /// The objects that have been [read once](Self::read_once), by their URLs.
+    known: Arc<Mutex<HashMap<String, Arc<[u8]>>>>,
 }
 
 impl Objects {
@@ -33,6 +37,7 @@ impl Objects {
         Ok(Self {
             stores: client.stores(location).await?,
             is_s3: location.is_s3(),
+            known: Arc::default(),
         })
     }
 
@@ -74,6 +79,22 @@ impl Objects {
             }
         };
         Ok(store.fetch(&name, 0..END, check).await?)
+    }
+
+    /// The same for an object that never changes. A command needs the manifests to choose its files, and again to commit.
+    pub async fn read_once(&self, url: &str) -> Result<Arc<[u8]>> {
+        let known = || self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(bytes) = known().get(url) {
+            return Ok(bytes.clone());
+        }
+        let bytes = Arc::<[u8]>::from(self.read(url).await?);
+        known().insert(url.to_owned(), bytes.clone());
+        Ok(bytes)
+    }
+
+    pub async fn has(&self, url: &str) -> Result<bool> {
+        let (store, name) = self.file(url)?;
+        Ok(store.head(&name).await?.is_some())
     }
 
     /// The `url` of an INPUT with single slashes, if it names the same file so, as it does on MinIO.

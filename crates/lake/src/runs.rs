@@ -5,16 +5,13 @@
 //! and only their names still say so once other engines have expired the snapshots and rewritten the manifests.
 
 mod deletes;
-mod partitions;
+pub mod partitions;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
 
 use iceberg::arrow::type_to_arrow_type;
-use iceberg::spec::{
-    Datum, NestedField, PrimitiveLiteral, PrimitiveType, Struct, TableMetadata,
-    TableMetadataBuilder,
-};
+use iceberg::spec::{NestedField, PrimitiveType, Struct, TableMetadata, TableMetadataBuilder};
 use percent_encoding::percent_decode_str;
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::form::Form;
@@ -24,13 +21,14 @@ use skysort_core::table::{
     Column, ColumnType, Evidence, Format, Key, KeyRequest, NULL_FOLDER, Table, key,
 };
 use skysort_engine::Result;
+use skysort_tables::Bound;
 
-pub use self::deletes::Deletes;
+pub use self::deletes::DeleteIndex;
 use crate::batch::Batch;
 use crate::manifest::Entry;
 use crate::objects::Objects;
 use crate::snapshot::{self, Listed};
-use crate::{layout, schema, unfit};
+use crate::{layout, schema, selection, unfit};
 
 /// No sample is read, and only the memory of a scan goes by this.
 const ROWS: RowEstimate = RowEstimate {
@@ -39,7 +37,6 @@ const ROWS: RowEstimate = RowEstimate {
     expansion_percent: 500,
     whole_files: false,
 };
-const DAY_NANOS: i128 = 86_400_000_000_000;
 
 /// The current snapshot of a table, whose manifests have been read.
 pub struct Scan<'a> {
@@ -49,7 +46,7 @@ pub struct Scan<'a> {
     pub entries: HashMap<String, &'a Entry>,
     /// The same, the oldest first.
     files: Vec<(String, &'a Entry)>,
-    deletes: Deletes<'a>,
+    pub deletes: DeleteIndex<'a>,
 }
 
 impl<'a> Scan<'a> {
@@ -69,8 +66,13 @@ impl<'a> Scan<'a> {
             table,
             entries: files.iter().cloned().collect(),
             files,
-            deletes: Deletes::of(contents),
+            deletes: DeleteIndex::of(table, contents),
         })
+    }
+
+    /// Whether any delete file applies to `file`.
+    pub fn has_deletes(&self, file: &'a Entry) -> bool {
+        self.deletes.for_file(file).next().is_some()
     }
 
     /// Its files up to the sequence number `newest`, in the partitions that satisfy any `condition`. The order is `by`
@@ -134,7 +136,6 @@ impl<'a> Scan<'a> {
                         records: Some(entry.rows),
                         first_key,
                         last_key,
-                        delete_file: self.deletes.for_file(entry).map(str::to_owned),
                         ..InputFile::new(&url[dataset.folder.len()..], entry.bytes, "").into()
                     }
                 };
@@ -210,6 +211,7 @@ impl<'a> Scan<'a> {
             profile: None,
             ties: Ties::default(),
             runs: Vec::new(),
+            deletes: Default::default(),
         })
     }
 }
@@ -235,40 +237,32 @@ fn levels(folder: &str) -> Vec<(String, Option<String>)> {
     )
 }
 
-/// The first and the last key of `file` as far as the bounds of its first key's `column` tell. Floats have none, since
-/// their bounds leave out NaN, and nor have UUIDs, which engines order differently.
+/// The first and the last key of `file` as far as the bounds of its first key's `column` tell.
 fn keys(file: &Entry, (column, descending): (&NestedField, bool)) -> [Vec<u8>; 2] {
-    let encode = |bound: &Option<Vec<u8>>| {
-        let (bytes, mut out) = (bound.as_ref()?, Vec::new());
-        let kind = column.field_type.as_primitive_type()?;
-        if matches!(kind, PrimitiveType::String | PrimitiveType::Binary) {
-            key::text(bytes, descending, &mut out);
-            return Some(out);
-        }
-        let value = match *Datum::try_from_bytes(bytes, kind.clone()).ok()?.literal() {
-            PrimitiveLiteral::Int(value) => i128::from(value),
-            PrimitiveLiteral::Long(value) => value.into(),
-            _ => return None,
-        };
-        match kind {
-            PrimitiveType::Int | PrimitiveType::Long => key::integer(value, descending, &mut out),
-            PrimitiveType::Date => key::instant(value * DAY_NANOS, descending, &mut out),
-            PrimitiveType::Timestamp | PrimitiveType::Timestamptz => {
-                key::instant(value * 1000, descending, &mut out)
-            }
-            _ => return None,
-        }
-        Some(out)
+    let Some((known, kind)) = file
+        .bounds_of(column.id)
+        .zip(column.field_type.as_primitive_type())
+    else {
+        return Default::default();
     };
-    let mut ends = file
-        .key_bounds
-        .each_ref()
-        .map(|it| encode(it).unwrap_or_default());
+    let encode = |end: &Option<Vec<u8>>| match end
+        .as_ref()
+        .and_then(|it| selection::bound(kind, it, descending))
+    {
+        Some(Bound::Text(text)) => {
+            let mut out = Vec::new();
+            key::text(&text, descending, &mut out);
+            out
+        }
+        Some(Bound::Number(key) | Bound::Instant(key)) => key,
+        None => Vec::new(),
+    };
+    let mut ends = known.ends.each_ref().map(encode);
     if descending {
         ends.reverse();
     }
     // Nulls come last in either direction.
-    if file.may_have_null_key {
+    if known.nulls != Some(0) {
         ends[1].clear();
     }
     ends

@@ -309,7 +309,7 @@ impl Growth {
 }
 
 /// Whether Iceberg reads a file's `narrow` values as the same ones of a `wide` column.
-fn is_promotion(narrow: &PrimitiveType, wide: &PrimitiveType) -> bool {
+pub fn is_promotion(narrow: &PrimitiveType, wide: &PrimitiveType) -> bool {
     use PrimitiveType::{Decimal, Double, Float, Int, Long};
     match (narrow, wide) {
         (Int, Long) | (Float, Double) => true,

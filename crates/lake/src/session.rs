@@ -3,7 +3,7 @@
 mod budget;
 mod clearing;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::Roster;
@@ -13,15 +13,13 @@ use skysort_engine::spec::JobSpec;
 use skysort_engine::{Client, ErrorKind, Location, Preview, Remedy, Result, SortOptions};
 use uuid::Uuid;
 
-use crate::addition::{Addition, Room};
+use crate::addition::{Addition, LeftOut, Room};
 use crate::batch::{Batch, Batches};
-use crate::catalog::{Catalog, Version};
-use crate::manifest::Entry;
+use crate::catalog::{Catalog, Version, judge_offer};
 use crate::objects::Objects;
 use crate::patience::Patience;
-use crate::snapshot::{self, Listed};
 use crate::taken::Taken;
-use crate::{Lake, layout, readable, schema, unfit};
+use crate::{Lake, layout, readable, schema, snapshot, unfit};
 
 /// How often a catalog is offered a new sort order by itself, before that goes with the commit.
 const ORDER_OFFERS: usize = 3;
@@ -40,14 +38,36 @@ pub struct Changed {
     pub sorts: Vec<(Location, Overview)>,
     /// How many files those have read.
     pub input_files: u64,
+    /// How many rows it has removed from the table.
+    pub removed: u64,
+    /// How many files it has taken out whole, without reading them.
+    pub removed_files: u64,
     /// The columns and the fields inside them that it has added, each with its type.
     pub new_columns: Vec<(String, String)>,
     /// The cost of all its sorts, across resumes, and of its own requests.
     pub bill: Bill,
 }
 
+/// What a command would do first.
+#[derive(Default)]
+pub struct Planned {
+    /// Its sort, with that job's OUTPUT.
+    pub sort: Option<(Location, Preview)>,
+    /// How many files it would take out whole, without reading them.
+    pub removed_files: u64,
+    /// Their rows.
+    pub removed: u64,
+}
+
+/// The result of a batch's job.
+pub struct Sorted {
+    manifest: Overview,
+    /// Nothing if it has no rows.
+    addition: Option<Addition>,
+}
+
 pub struct Session<'a> {
-    client: &'a Client,
+    pub client: &'a Client,
     pub objects: Objects,
     catalog: &'a Catalog,
     pub batches: Batches,
@@ -58,23 +78,38 @@ pub struct Session<'a> {
     pub restart: Option<Uuid>,
     /// Whether a row passes the condition in the files that only a folder of INPUT's own path rules out, once that is known.
     pub probe_found_rows: Option<bool>,
+    /// Whether any commit has taken a file of a batch that it has worked on.
+    pub has_seen_taken: bool,
+    /// The condition of `append --replace`.
+    pub replaced: Option<String>,
     changed: Changed,
     /// The ids of the batches that it has worked on, and whether as inherited ones.
     tried: HashSet<(String, bool)>,
+    /// The ids of the deletes whose jobs have found no row to remove.
+    futile: HashSet<String>,
     /// Whether it has given one up for its age. It does so only once, since a sort may simply take that long.
     has_seen_age: bool,
 }
 
 impl<'a> Session<'a> {
+    /// A session that may sort for this `version` of the table.
     pub async fn begin(lake: &'a Lake<'a>, version: Version, options: SortOptions) -> Result<Self> {
+        let mut session = Self::open(lake, version).await?;
+        let version = &session.version;
+        // What would refuse any commit is to refuse the sort.
+        layout::partitions_of(&version.metadata)?;
+        version.rehearse(&version.change()).map_err(unfit)?;
+        readable::check_partitions(&session.objects, &version.metadata).await?;
+        session.restart = options.restart.then(Uuid::new_v4);
+        Ok(session)
+    }
+
+    /// A session that writes no rows.
+    pub async fn open(lake: &'a Lake<'a>, version: Version) -> Result<Self> {
         let (Lake { client, catalog }, objects) = (lake, lake.objects(&version).await?);
         let mut taken = Taken::default();
         taken.follow(&objects, &version).await?;
         let batches = Batches::of(&objects, &version.metadata)?;
-        // What would refuse any commit is to refuse the sort.
-        layout::partitions_of(&version.metadata)?;
-        version.rehearse(&version.change()).map_err(unfit)?;
-        readable::check_partitions(&objects, &version.metadata).await?;
         Ok(Self {
             client,
             objects,
@@ -82,15 +117,37 @@ impl<'a> Session<'a> {
             batches,
             version,
             taken,
-            restart: options.restart.then(Uuid::new_v4),
+            restart: None,
             probe_found_rows: None,
+            has_seen_taken: false,
+            replaced: None,
             changed: Changed::default(),
             tried: HashSet::new(),
+            futile: HashSet::new(),
             has_seen_age: false,
         })
     }
 
-    async fn refresh(&mut self) -> Result<()> {
+    /// Commits the `change` that a version needs, which adds no snapshot, until the table needs none.
+    pub async fn amend(
+        &mut self,
+        change: impl AsyncFn(&Version) -> Result<Option<TableMetadataBuilder>>,
+    ) -> Result<()> {
+        let amend = self.catalog.amend(
+            self.version.clone(),
+            self.client.settings().patience,
+            change,
+        );
+        self.version = self.client.interruptible(amend).await?;
+        self.taken.follow(&self.objects, &self.version).await
+    }
+
+    /// Whether the table has `batch`, by any command's commit, or needs nothing of it.
+    pub fn has_ended(&self, batch: &Batch) -> bool {
+        self.taken.has_batch(&batch.id) || self.futile.contains(&batch.id)
+    }
+
+    pub async fn refresh(&mut self) -> Result<()> {
         let refresh = async {
             let version = self.catalog.reload(&self.version).await?;
             self.taken.follow(&self.objects, &version).await?;
@@ -150,15 +207,22 @@ impl<'a> Session<'a> {
         &self,
         found: Option<(Batch, JobSpec)>,
         options: SortOptions,
-    ) -> Result<Option<(Location, Preview)>> {
+    ) -> Result<Planned> {
         let Some((batch, asked)) = found else {
-            return Ok(None);
+            return Ok(Planned::default());
         };
-        let preview = self
-            .client
-            .preview(&self.batches.job(&batch, &asked), options)
-            .await?;
-        Ok(Some((self.batches.output(&batch.id)?, preview)))
+        let mut planned = Planned::default();
+        if let Some(unread) = &batch.unread {
+            (planned.removed_files, planned.removed) = (unread.files.len() as u64, unread.rows);
+        }
+        if !batch.roster.files.is_empty() {
+            let preview = self
+                .client
+                .preview(&self.batches.job(&batch, &asked), options)
+                .await?;
+            planned.sort = Some((self.batches.output(&batch.id)?, preview));
+        }
+        Ok(planned)
     }
 
     /// Sorts `batch` and commits it, unless another writer's commit leaves no need or no room for that.
@@ -181,26 +245,44 @@ impl<'a> Session<'a> {
         // Whoever has taken its files may have ended its job, too.
         self.refresh().await?;
         if self.taken.overlaps(batch) {
+            self.has_seen_taken = true;
+            return Ok(());
+        }
+        // So may a rival that has found it futile.
+        if sorted.is_err() && batch.unread.is_some() && self.batches.is_lost(batch).await? {
             return Ok(());
         }
         let commit = async {
-            let (manifest, addition) = sorted.map_err(|error| {
+            let sorted = sorted.map_err(|error| {
                 match error.kind() == ErrorKind::Damaged && error.remedies().is_empty() {
                     true => error.with_remedy(Remedy::Restart),
                     false => error,
                 }
             })?;
-            if self.commit(batch, addition.as_ref(), write).await? {
-                self.changed.sorts.push((output, manifest));
+            let is_futile = batch.is_rewrite()
+                && LeftOut::of(&sorted.manifest).all() == 0
+                && batch.unread.as_ref().is_some_and(|it| it.files.is_empty());
+            if is_futile {
+                // Every command that sorts it finds the same, so none offers it.
+                self.futile.insert(batch.id.clone());
+                self.batches
+                    .mark_lost(batch, self.version.metadata.uuid())
+                    .await?;
+                return self.batches.close(batch).await;
+            }
+            if self.commit(batch, Some(&sorted), write).await? {
+                self.changed.sorts.push((output, sorted.manifest));
                 self.changed.input_files += batch.roster.files.len() as u64;
             }
             Ok(())
         };
-        match client.interruptible(commit).await {
+        let done = match client.interruptible(commit).await {
             // Its files may fit together with those that have come since.
             Err(error) if batch.is_inherited && !error.is_resumable() => self.refresh().await,
             done => done,
-        }
+        };
+        self.has_seen_taken |= self.taken.overlaps(batch);
+        done
     }
 
     /// Sorts a `probe` to see if it keeps any row, and leaves what that wrote to be cleared away.
@@ -250,8 +332,8 @@ impl<'a> Session<'a> {
         batch: &Batch,
         asked: &JobSpec,
         options: SortOptions,
-    ) -> Result<(Overview, Option<Addition>)> {
-        let overview = self.run_job(batch, asked, options).await?;
+    ) -> Result<Sorted> {
+        let manifest = self.run_job(batch, asked, options).await?;
         let describe = async {
             let (client, output) = (self.client, self.batches.output(&batch.id)?);
             let manifest = client.job(&output).result().await?;
@@ -261,16 +343,21 @@ impl<'a> Session<'a> {
             let folder = self.batches.folder(batch);
             Addition::new(batch, &folder, &manifest, statistics)
         };
-        Ok((overview, self.client.interruptible(describe).await?))
+        let addition = self.client.interruptible(describe).await?;
+        Ok(Sorted { manifest, addition })
     }
 
     /// Says whether the commit of `batch` is this command's.
     pub async fn commit(
         &mut self,
         batch: &Batch,
-        addition: Option<&Addition>,
+        sorted: Option<&Sorted>,
         write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
     ) -> Result<bool> {
+        let addition = sorted.and_then(|it| it.addition.as_ref());
+        let left_out = sorted
+            .map(|it| LeftOut::of(&it.manifest))
+            .unwrap_or_default();
         // A catalog numbers a new order itself, and no requirement can hold it to the number that the files claim.
         for _ in 0..ORDER_OFFERS {
             let is_numbered = matches!(self.catalog, Catalog::Rest(_));
@@ -300,7 +387,7 @@ impl<'a> Session<'a> {
             };
             let files = Vec::from_iter(room.files.iter().map(|it| it.file_path().to_owned()));
             let new_columns = schema::columns_after(&room.table, base.metadata.last_column_id());
-            let next = write(self, room, id).await?;
+            let next = write(self, Room { left_out, ..room }, id).await?;
             // A rollback can make room for it again, but any command may be deleting its files.
             if self.batches.is_lost(batch).await? {
                 return Ok(false);
@@ -323,36 +410,37 @@ impl<'a> Session<'a> {
             if self.taken.overlaps(batch) {
                 let is_own = (offered_ids.iter())
                     .any(|&id| self.version.metadata.snapshot_by_id(id).is_some());
-                self.changed
-                    .new_columns
-                    .extend(new_columns.into_iter().filter(|_| is_own));
+                self.changed.new_columns.extend(
+                    new_columns
+                        .into_iter()
+                        .filter(|_| is_own && !batch.is_rewrite()),
+                );
+                if is_own {
+                    let (files, rows) = batch
+                        .unread
+                        .as_ref()
+                        .map_or((0, 0), |it| (it.files.len() as u64, it.rows));
+                    self.changed.removed_files += files;
+                    self.changed.removed += rows
+                        + u64::from(batch.is_rewrite()) * (left_out.filtered + left_out.duplicates);
+                }
                 return Ok(is_own);
             }
-            // An offer that is still on its way can only win if no later one has.
-            let error = offered.err().unwrap_or_else(|| {
-                ErrorKind::Outage.error("other writers kept changing the table")
-            });
-            if self.version.url != base.url {
-                patience.see_progress();
-            } else if error.kind() != ErrorKind::Outage {
-                return Err(error);
-            }
-            patience.after(error).await?;
+            judge_offer((offered, self.version.url != base.url), &mut patience).await?;
         }
     }
 
-    /// The files among the `contents` of the table, by the URLs that a roster gives them.
-    pub fn by_url<'b>(&self, contents: &'b [Listed]) -> Result<HashMap<String, &'b Entry>> {
-        let with_url = |it: &'b Entry| Ok((self.objects.locate(&it.path)?.to_string(), it));
-        snapshot::entries(contents).map(with_url).collect()
-    }
-
-    pub async fn end(mut self) -> Changed {
+    /// Clears away what can no longer be committed, as far as the store allows.
+    pub async fn tidy(&mut self) {
         if let Err(error) = self.client.interruptible(self.clear_away()).await {
             self.client.notice(format!(
                 "temporary files are left for the next run: {error}"
             ));
         }
+    }
+
+    pub async fn end(mut self) -> Changed {
+        self.tidy().await;
         self.summary()
     }
 

@@ -27,6 +27,11 @@ pub fn metadata_folder(table: &TableMetadata) -> String {
     folder(table, "write.metadata.path", METADATA)
 }
 
+/// The URLs of both folders in a table that has no properties for them.
+pub fn usual_folders(table: &TableMetadata) -> [String; 2] {
+    [DATA, METADATA].map(|it| join(table.location(), it))
+}
+
 fn folder(table: &TableMetadata, property: &str, usual: &str) -> String {
     (table.properties().get(property).cloned()).unwrap_or_else(|| join(table.location(), usual))
 }

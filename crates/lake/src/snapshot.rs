@@ -1,6 +1,6 @@
 //! Reading the manifests of a table's current snapshot, and writing those of its next.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -19,6 +19,7 @@ use uuid::Uuid;
 use crate::manifest::write::{self, Encoded};
 use crate::manifest::{self, Entry};
 use crate::objects::{Objects, damaged, join};
+use crate::runs::DeleteIndex;
 use crate::taken::tag;
 use crate::{avro, settings, unfit};
 
@@ -57,38 +58,95 @@ pub fn entries(contents: &[Listed]) -> impl Iterator<Item = &Entry> {
 
 /// The manifests of the current snapshot of `table`.
 pub async fn manifests(objects: &Objects, table: &TableMetadata) -> Result<Vec<ManifestFile>> {
-    match table.current_snapshot() {
-        Some(snapshot) => manifests_of(objects, snapshot).await,
+    match table.current_snapshot().map(|it| it.manifest_list()) {
+        Some(url) => parse_list(url, &objects.read(url).await?),
         None => Ok(Vec::new()),
     }
 }
 
-/// The paths of the files in all the snapshots that `table` keeps.
-pub async fn all_paths(objects: &Objects, table: &TableMetadata) -> Result<HashSet<String>> {
-    let lists = Vec::from_iter(table.snapshots().map(async |it| {
-        let manifests = manifests_of(objects, it).await?.into_iter();
-        Result::Ok(HashSet::<_>::from_iter(
-            manifests.map(|it| it.manifest_path),
-        ))
-    }));
-    let urls: Result<_> = stream::iter(lists)
-        .buffered(MANIFESTS_AT_ONCE)
-        .try_concat()
-        .await;
-    let read = async |url: String| {
-        manifest::paths_in(&objects.read(&url).await?).map_err(|it| damaged(&url, it))
-    };
-    stream::iter(urls?)
-        .map(read)
-        .buffered(MANIFESTS_AT_ONCE)
-        .try_concat()
-        .await
+/// The branches and tags of `table`, which the library shows only in JSON.
+pub fn references(table: &TableMetadata) -> Result<BTreeMap<String, SnapshotReference>> {
+    let mut json = serde_json::to_value(table).map_err(unfit)?;
+    let references: Option<_> = serde_json::from_value(json["refs"].take()).map_err(unfit)?;
+    Ok(references.unwrap_or_default())
 }
 
-async fn manifests_of(objects: &Objects, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {
-    let url = snapshot.manifest_list();
-    let bytes = objects.read(url).await?;
-    let list = ManifestList::parse_with_version(&bytes, FormatVersion::V2);
+/// The URLs that some snapshots lead to, as the table spells them.
+#[derive(Default)]
+pub struct Reach {
+    /// Their lists of manifests, and their statistics.
+    pub lists: HashSet<String>,
+    pub manifests: HashSet<String>,
+    /// Their data files and delete files.
+    pub files: HashSet<String>,
+    /// The files that their manifests record as removed.
+    pub removed: HashSet<String>,
+}
+
+impl Reach {
+    /// That of all the snapshots that `table` keeps, without their statistics.
+    pub async fn of_table(objects: &Objects, table: &TableMetadata) -> Result<Self> {
+        let lists = Vec::from_iter(
+            table
+                .snapshots()
+                .map(|it| vec![it.manifest_list().to_owned()]),
+        );
+        Self::of(objects, lists.iter(), false).await
+    }
+
+    /// That of these `snapshots`, each given by its list of manifests and then its statistics. If they `have_expired`,
+    /// what is missing has been deleted already.
+    pub async fn of(
+        objects: &Objects,
+        snapshots: impl Iterator<Item = &Vec<String>>,
+        have_expired: bool,
+    ) -> Result<Self> {
+        let read = async |url: &String| match objects.read(url).await {
+            Err(_) if have_expired && !objects.has(url).await? => Ok(None),
+            bytes => bytes.map(Some),
+        };
+        let read_list = async |urls: &Vec<String>| {
+            let manifests = read(&urls[0]).await?.map(|it| parse_list(&urls[0], &it));
+            Result::<_>::Ok(manifests.transpose()?.map(|it| (urls.clone(), it)))
+        };
+        let mut reach = Self::default();
+        let mut lists =
+            stream::iter(Vec::from_iter(snapshots.map(read_list))).buffered(MANIFESTS_AT_ONCE);
+        while let Some(found) = lists.try_next().await? {
+            let (urls, manifests) = found.unwrap_or_default();
+            reach.lists.extend(urls);
+            reach
+                .manifests
+                .extend(manifests.into_iter().map(|it| it.manifest_path));
+        }
+        let read_manifest = async |url: String| {
+            let Some(bytes) = read(&url).await? else {
+                return Ok(Vec::new());
+            };
+            let paths = spawn_blocking(move || manifest::paths_in(&bytes))
+                .await
+                .map_err(unfit)?;
+            paths.map_err(|it| damaged(&url, it))
+        };
+        let mut manifests = stream::iter(reach.manifests.clone())
+            .map(read_manifest)
+            .buffered(MANIFESTS_AT_ONCE);
+        while let Some(paths) = manifests.try_next().await? {
+            for (path, is_alive) in paths {
+                if is_alive {
+                    &mut reach.files
+                } else {
+                    &mut reach.removed
+                }
+                .insert(path);
+            }
+        }
+        Ok(reach)
+    }
+}
+
+fn parse_list(url: &str, bytes: &[u8]) -> Result<Vec<ManifestFile>> {
+    let list = ManifestList::parse_with_version(bytes, FormatVersion::V2);
     Ok(Vec::from_iter(
         list.map_err(|it| damaged(url, it))?.consume_entries(),
     ))
@@ -96,29 +154,58 @@ async fn manifests_of(objects: &Objects, snapshot: &Snapshot) -> Result<Vec<Mani
 
 /// The manifests of the current snapshot of `table`, with what they list.
 pub async fn contents(objects: &Objects, table: &TableMetadata) -> Result<Vec<Listed>> {
+    contents_with(objects, table, &[]).await
+}
+
+/// The same, with the bounds of the columns that have these `ids`.
+pub async fn contents_with(
+    objects: &Objects,
+    table: &TableMetadata,
+    ids: &[i32],
+) -> Result<Vec<Listed>> {
+    let shared = Arc::new((table.clone(), ids.to_vec()));
     let read = async |manifest: ManifestFile| {
-        let url = &manifest.manifest_path;
-        let bytes = Arc::from(objects.read(url).await?);
-        let entries = Entry::all_in(&bytes, &manifest, table).map_err(|cause| {
-            match manifest::has_fixed_partition(&manifest, table) {
-                true => ErrorKind::Input.error(format!(
-                    "{url} has a partition of fixed bytes that is not as Avro prescribes. Spark \
-                 writes those so, and they are not supported"
-                )),
-                false => damaged(url, cause),
-            }
-        })?;
-        Ok(Listed {
-            manifest,
-            entries,
-            bytes,
-        })
+        let (bytes, shared) = (
+            objects.read_once(&manifest.manifest_path).await?,
+            shared.clone(),
+        );
+        let parse = move || {
+            let ((table, ids), url) = (&*shared, &manifest.manifest_path);
+            let entries = Entry::all_in(&bytes, &manifest, table, ids).map_err(|cause| {
+                match manifest::has_fixed_partition(&manifest, table) {
+                    true => ErrorKind::Input.error(format!(
+                        "{url} has a partition of fixed bytes that is not as Avro prescribes. Spark \
+                         writes those so, and they are not supported"
+                    )),
+                    false => damaged(url, cause),
+                }
+            })?;
+            Ok(Listed {
+                manifest,
+                entries,
+                bytes,
+            })
+        };
+        spawn_blocking(parse).await.map_err(unfit)?
     };
     let reads = Vec::from_iter(manifests(objects, table).await?.into_iter().map(read));
     stream::iter(reads)
         .buffered(MANIFESTS_AT_ONCE)
         .try_collect()
         .await
+}
+
+/// Whether `name` is that of a manifest or a list which a [`Draft`] stored for `table`, and no commit can add any more.
+/// A table takes no snapshot with a sequence number that it has given out.
+pub fn is_past_draft(table: &TableMetadata, name: &str) -> bool {
+    let number = || {
+        let (_, rest) = name
+            .strip_suffix(".avro")?
+            .split_once(&format!("{}-", table.uuid()))?;
+        let (number, unique) = rest.split_once('-')?;
+        Uuid::try_parse(unique).ok().and(number.parse::<i64>().ok())
+    };
+    number().is_some_and(|it| it <= table.last_sequence_number())
 }
 
 /// The next snapshot of a table, while its manifests are being written.
@@ -171,20 +258,41 @@ impl<'a> Draft<'a> {
         .await
     }
 
-    /// Keeps all the `contents` of its parent but the files at these `paths`.
-    pub async fn keep_all_but(
+    /// Keeps all the `contents` of its parent but the `outgoing` data files, and the delete files that apply to no other.
+    /// Gives the data files that it keeps.
+    pub async fn keep_all_but<'b>(
         &mut self,
-        contents: &[Listed],
-        paths: HashSet<String>,
-    ) -> Result<()> {
+        contents: &'b [Listed],
+        outgoing: &[&Entry],
+    ) -> Result<Vec<&'b Entry>> {
+        let mut paths = HashSet::<_>::from_iter(outgoing.iter().map(|it| it.path.clone()));
+        let kept =
+            Vec::from_iter(entries(contents).filter(|it| it.is_data && !paths.contains(&it.path)));
+        let index = DeleteIndex::of(self.table, contents);
+        let needed = HashSet::<_>::from_iter(
+            kept.iter()
+                .flat_map(|it| index.for_file(it))
+                .map(|it| &it.path),
+        );
+        let spent = entries(contents).filter(|it| !it.is_data && !needed.contains(&it.path));
+        paths.extend(spent.map(|it| it.path.clone()));
         for file in entries(contents).filter(|it| paths.contains(&it.path)) {
-            self.count("deleted-data-files", 1);
-            self.count("deleted-records", file.rows);
+            let [files, rows] = match (file.is_data, file.is_by_equality()) {
+                (true, _) => ["deleted-data-files", "deleted-records"],
+                (false, true) => ["removed-delete-files", "removed-equality-deletes"],
+                (false, false) => ["removed-delete-files", "removed-position-deletes"],
+            };
+            self.count(files, 1);
+            self.count(rows, file.rows);
             self.count("removed-files-size", file.bytes);
         }
+        // The entries of files that an earlier snapshot removed have their bounds, which may be of rows that are being erased.
         let (changed, same): (Vec<_>, Vec<_>) = (contents.iter())
             .filter(|it| !it.entries.is_empty())
-            .partition(|it| it.entries.iter().any(|it| paths.contains(&it.path)));
+            .partition(|it| {
+                it.manifest.has_deleted_files()
+                    || it.entries.iter().any(|it| paths.contains(&it.path))
+            });
         let (id, paths) = (self.id, Arc::new(paths));
         self.manifests
             .extend(same.iter().map(|it| it.manifest.clone()));
@@ -192,7 +300,8 @@ impl<'a> Draft<'a> {
             let (manifest, bytes, paths) = (it.manifest.clone(), it.bytes.clone(), paths.clone());
             move || write::without(&manifest, &bytes, id, &paths)
         }))
-        .await
+        .await?;
+        Ok(kept)
     }
 
     fn count(&mut self, what: &'static str, more: u64) {
@@ -248,6 +357,10 @@ impl<'a> Draft<'a> {
                 })
                 .build()
         };
+        let retention = references(table)?
+            .remove(MAIN_BRANCH)
+            .map(|it| it.retention);
+        let retention = retention.unwrap_or(SnapshotRetention::branch(None, None, None));
         let add = |mut next: TableMetadataBuilder| {
             if let Some((kept, list)) = kept.zip(kept_list) {
                 // Without an age of its own, a tag expires by the table's `history.expire.max-ref-age-ms`.
@@ -262,10 +375,7 @@ impl<'a> Draft<'a> {
                     .remove_snapshots(earlier.as_slice());
             }
             next.add_snapshot(snapshot(self.id, list, 0, operation, self.counts()))?
-                .set_ref(
-                    MAIN_BRANCH,
-                    SnapshotReference::new(self.id, retention(table)),
-                )
+                .set_ref(MAIN_BRANCH, SnapshotReference::new(self.id, retention))
         };
         add(next).map_err(unfit)
     }
@@ -287,7 +397,11 @@ impl<'a> Draft<'a> {
 
     async fn store(&self, prefix: &str, bytes: Vec<u8>) -> Result<String> {
         let folder = settings::metadata_folder(self.table);
-        let url = join(&folder, &format!("{prefix}{}.avro", Uuid::new_v4()));
+        let (table, number) = (self.table.uuid(), self.table.next_sequence_number());
+        let url = join(
+            &folder,
+            &format!("{prefix}{table}-{number}-{}.avro", Uuid::new_v4()),
+        );
         self.objects.create(&url, bytes).await?;
         Ok(url)
     }
@@ -313,13 +427,4 @@ impl<'a> Draft<'a> {
         counts.extend(self.notes.clone());
         counts
     }
-}
-
-/// How long the main branch of `table` keeps its snapshots. The library shows that only in JSON.
-fn retention(table: &TableMetadata) -> SnapshotRetention {
-    let json = serde_json::to_value(table).unwrap_or_default();
-    let main = serde_json::from_value::<SnapshotReference>(json["refs"][MAIN_BRANCH].clone());
-    main.map_or(SnapshotRetention::branch(None, None, None), |it| {
-        it.retention
-    })
 }

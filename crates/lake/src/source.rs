@@ -6,14 +6,15 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{TableMetadata, Transform};
 use skysort_core::dataset::Dataset;
-use skysort_core::input::{Proof, Refusal, Roster, StoredRoster, is_part};
+use skysort_core::deletes::{Affected, DeleteFile, Deletes};
+use skysort_core::input::{InputFile, Proof, Refusal, Roster, StoredRoster, is_part};
 use skysort_engine::job::RECORDS;
-use skysort_engine::result::{MANIFEST, Manifest};
 use skysort_engine::spec::{Filter, Format, JobSpec, SourceFormat};
-use skysort_engine::store::{END, READS_AT_ONCE, StoreError};
+use skysort_engine::store::READS_AT_ONCE;
 use skysort_engine::{Client, Error, ErrorKind, KeyBounds, Location, Result, Verification};
 
 use crate::catalog::is_table;
+use crate::checksums::Checksums;
 use crate::manifest::Entry;
 use crate::objects::{Objects, join};
 use crate::runs::Scan;
@@ -44,7 +45,6 @@ impl Lake<'_> {
             let mut dataset = scan.dataset(None, condition, i64::MAX)?;
             let bounds = choose(&dataset)?;
             bounds.narrow(&mut dataset);
-            check_no_deletes(&dataset)?;
             scan.pin(&mut dataset).await?;
             Ok((bounds, dataset))
         };
@@ -80,12 +80,12 @@ impl Lake<'_> {
             let (objects, table) = (self.objects(&version).await?, version.metadata);
             let contents = snapshot::contents(&objects, &table).await?;
             let scan = Scan::new(&objects, &table, &contents)?;
-            let roster = scan.roster(scan.dataset(None, None, i64::MAX)?).await?;
+            let (roster, deletes) = scan.roster(scan.dataset(None, None, i64::MAX)?).await?;
             if roster.files.is_empty() {
                 return Err(ErrorKind::Input
                     .error(format!("the table at {} has no rows", table.location())));
             }
-            read_by_id(spec, &objects, &table)?;
+            read_by_id(spec, &objects, &table, &deletes)?;
             let (name, bytes) = StoredRoster::encode(&roster);
             let output = self.client.check(spec).await?.sink.output;
             let url = join(&output, &format!("{RECORDS}{name}"));
@@ -95,6 +95,9 @@ impl Lake<'_> {
                     .check_folder()
                     .await?;
                 objects.create(&url, bytes).await?;
+                if let Some((name, bytes)) = deletes.record() {
+                    objects.create(&join(&output, &name), bytes).await?;
+                }
             }
             spec.source.filter.roster = Some(Box::new(StoredRoster {
                 url,
@@ -106,33 +109,40 @@ impl Lake<'_> {
     }
 }
 
-/// Says in `spec` that its input is files of `table`.
-pub fn read_by_id(spec: &mut JobSpec, objects: &Objects, table: &TableMetadata) -> Result<()> {
+/// Says in `spec` that its input is files of `table`, which have these `deletes`.
+pub fn read_by_id(
+    spec: &mut JobSpec,
+    objects: &Objects,
+    table: &TableMetadata,
+    deletes: &Deletes,
+) -> Result<()> {
     spec.source.inputs = vec![objects.folder(table.location())?.url("")];
     spec.source.format = Some(SourceFormat::Table(Format::Parquet));
     spec.transform.no_folder_columns = true;
-    spec.sink.target = Some(schema::target(table, true)?.into());
+    let mut target = schema::target(table, true)?;
+    target.deletes = deletes.record().map(|(name, _)| name);
+    spec.sink.target = Some(target.into());
     Ok(())
 }
 
 impl Scan<'_> {
-    /// The files of `dataset` as the input of a sort, the oldest first.
-    pub async fn roster(&self, mut dataset: Dataset) -> Result<Roster> {
-        check_no_deletes(&dataset)?;
+    /// The files of `dataset` as the input of a sort, the oldest first, and their delete files.
+    pub async fn roster(&self, mut dataset: Dataset) -> Result<(Roster, Deletes)> {
         self.pin(&mut dataset).await?;
         let mut files = Vec::from_iter(dataset.files());
         files.sort_by_cached_key(|it| {
             (self.entries[&dataset.url(it)].sequence_number, &it.pin.path)
         });
         let files = Vec::from_iter(files.into_iter().map(|it| it.pin.clone()));
-        Ok(Roster {
+        let roster = Roster {
             folder: dataset.folder,
             files,
             ..Roster::default()
-        })
+        };
+        Ok((roster, Arc::unwrap_or_clone(dataset.deletes)))
     }
 
-    /// Finds each file of `dataset` in the store. Fails if one is not as the table lists it, or cannot be read.
+    /// Finds each file of `dataset` in the store, and its delete files. Fails if one is not as the table lists it, or cannot be read.
     async fn pin(&self, dataset: &mut Dataset) -> Result<()> {
         let (mut folders, mut seen) = (BTreeSet::new(), HashSet::new());
         for url in dataset.files().map(|it| dataset.url(it)) {
@@ -142,6 +152,8 @@ impl Scan<'_> {
             check_readable(self.objects, self.table, self.entries[&url]).await?;
             folders.insert(url.trim_end_matches(|it| it != '/').to_owned());
         }
+        let mut deletes = self.deletes_of(dataset)?;
+        folders.extend(deletes.files.iter().map(|it| it.folder.clone()));
         let list = async |folder: String| {
             let found = self.objects.folder(&folder)?.list("").await?.into_iter();
             Ok::<_, Error>(Vec::from_iter(
@@ -152,15 +164,67 @@ impl Scan<'_> {
             .map(list)
             .buffer_unordered(READS_AT_ONCE);
         let mut found = HashMap::<_, _>::from_iter(listings.try_concat().await?);
-        for file in dataset.runs.iter_mut().flat_map(|it| &mut it.files) {
-            let url = format!("{}{}", dataset.folder, file.pin.path);
+        let data = dataset
+            .runs
+            .iter_mut()
+            .flat_map(|it| &mut it.files)
+            .map(|it| (&dataset.folder, &mut it.pin));
+        for (folder, pin) in
+            data.chain(deletes.files.iter_mut().map(|it| (&it.folder, &mut it.pin)))
+        {
+            let url = format!("{folder}{}", pin.path);
             let missing = || format!("the table lists {url}, which is missing or has another size");
-            let stored = found.remove(&url).filter(|it| it.bytes == file.pin.bytes);
+            let stored = found.remove(&url).filter(|it| it.bytes == pin.bytes);
             let mut stored = stored.ok_or_else(|| ErrorKind::Input.error(missing()))?;
-            stored.path = std::mem::take(&mut file.pin.path);
-            file.pin = stored;
+            stored.path = std::mem::take(&mut pin.path);
+            *pin = stored;
         }
+        dataset.deletes = deletes.into();
         self.add_crcs(dataset).await
+    }
+
+    /// The delete files that apply to the files of `dataset`, with only their names and sizes for pins.
+    fn deletes_of(&self, dataset: &Dataset) -> Result<Deletes> {
+        let (mut all, mut numbers, mut lists) =
+            (Deletes::default(), HashMap::new(), HashMap::new());
+        for file in dataset.files() {
+            let (entry, mut list) = (self.entries[&dataset.url(file)], Vec::new());
+            for delete in self.deletes.for_file(entry) {
+                let number = *numbers.entry(&delete.path).or_insert(all.files.len());
+                if number == all.files.len() {
+                    all.files.push(self.describe_delete(delete)?);
+                }
+                list.push(number);
+            }
+            if list.is_empty() {
+                continue;
+            }
+            let list = *lists.entry(list).or_insert_with_key(|list| {
+                all.lists.push(list.clone());
+                all.lists.len() - 1
+            });
+            let listed_as = entry.path.clone();
+            all.data
+                .insert(file.pin.path.clone(), Affected { listed_as, list });
+        }
+        Ok(all)
+    }
+
+    fn describe_delete(&self, delete: &Entry) -> Result<DeleteFile> {
+        check_format(delete)?;
+        if delete.is_by_equality() && delete.has_unknown_value {
+            return Err(ErrorKind::Input.error(format!(
+                "the delete file {} is of a partition whose type the table no longer tells. Have another engine apply it",
+                delete.path
+            )));
+        }
+        let url = self.objects.locate(&delete.path)?.to_string();
+        let folder = url.trim_end_matches(|it| it != '/');
+        Ok(DeleteFile {
+            pin: InputFile::new(&url[folder.len()..], delete.bytes, ""),
+            folder: folder.to_owned(),
+            equality_ids: delete.equality_ids.clone(),
+        })
     }
 
     /// Gives each file of `dataset` the CRC-32 that its sort's own manifest lists. Iceberg keeps none, so the files of
@@ -175,13 +239,10 @@ impl Scan<'_> {
         let outputs =
             BTreeSet::from_iter(dataset.files().filter_map(|it| output_of(dataset.url(it))));
         let read = async |output: String| {
-            let store = self.objects.folder(&output)?;
-            let files = match store.fetch(MANIFEST, 0..END, Manifest::decode).await {
-                Err(StoreError::Missing(_) | StoreError::Damaged(..)) => Vec::new(),
-                manifest => manifest?.files,
-            };
-            let crcs = (files.into_iter())
-                .filter_map(|it| Some((format!("{output}{}", it.path), it.crc32?)));
+            let listed = Checksums::read(&self.objects.folder(&output)?).await?.crc32;
+            let crcs = listed
+                .into_iter()
+                .map(|(path, crc)| (format!("{output}{path}"), crc));
             Ok::<_, Error>(Vec::from_iter(crcs))
         };
         let reads = stream::iter(outputs)
@@ -198,28 +259,19 @@ impl Scan<'_> {
     }
 }
 
-/// Fails if a delete file may apply to any file of `dataset`.
-fn check_no_deletes(dataset: &Dataset) -> Result<()> {
-    refuse_deletes(dataset.files().find_map(|it| it.delete_file.as_deref()))
-}
-
-/// Fails if there is such a `delete_file`.
-pub fn refuse_deletes(delete_file: Option<&str>) -> Result<()> {
-    delete_file.map_or(Ok(()), |url| {
-        Err(ErrorKind::Input.error(format!(
-            "the table has the delete file {url}, and delete files are not supported. Have another engine \
-             apply and remove them, as Spark does by rewrite_data_files and then \
-             rewrite_position_delete_files, each with the option rewrite-all"
-        )))
-    })
+fn check_format(Entry { path, format, .. }: &Entry) -> Result<()> {
+    match &**format {
+        "parquet" => Ok(()),
+        _ => Err(ErrorKind::Input.error(format!(
+            "the table's file {path} is {format}, and only Parquet is supported"
+        ))),
+    }
 }
 
 async fn check_readable(objects: &Objects, table: &TableMetadata, file: &Entry) -> Result<()> {
     let url = &file.path;
     let refuse = |what| Err(ErrorKind::Input.error(format!("the table's file {url} {what}")));
-    if file.format != "parquet" {
-        return refuse(format!("is {}, and only Parquet is supported", file.format));
-    }
+    check_format(file)?;
     let fields = table
         .partition_spec_by_id(file.spec_id)
         .into_iter()

@@ -6,10 +6,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use skysort_core::dataset::Run;
 use skysort_engine::Result;
-use skysort_engine::result::{Key, MANIFEST, Manifest, REJECTED};
-use skysort_engine::store::{END, READS_AT_ONCE, StoreError};
+use skysort_engine::result::{Key, REJECTED};
+use skysort_engine::store::READS_AT_ONCE;
 
 use crate::batch::Batches;
+use crate::checksums::Checksums;
 use crate::runs::Scan;
 use crate::{Lake, snapshot};
 
@@ -132,12 +133,9 @@ impl Lake<'_> {
                 dead_bytes += object.bytes;
             }
         }
-        let count = async |folder| match (batches.data)
-            .fetch(&format!("{folder}/{MANIFEST}"), 0..END, Manifest::decode)
-            .await
-        {
-            Err(StoreError::Missing(_)) => Ok(0),
-            manifest => manifest.map(|it| it.rejected.unwrap_or_default().records),
+        let count = async |folder| {
+            let output = objects.stores.open(&batches.output(folder)?);
+            Result::<_>::Ok(Checksums::read(&output).await?.rejected)
         };
         let counts = stream::iter(with_bad_rows)
             .map(count)

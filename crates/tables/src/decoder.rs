@@ -74,6 +74,11 @@ impl Decoder {
         self
     }
 
+    /// Has it leave out these rows of the next Parquet file, and count them as deleted.
+    pub fn leave_out(&mut self, rows: parquet::DeletedRows) {
+        self.account.deleted = rows;
+    }
+
     /// Gives `rows` the rows in `range` of `file`, whose ends are [aligned](align). `body` has
     /// exactly the bytes of `range`, and is read to its end.
     pub fn decode(

@@ -42,11 +42,13 @@ pub use parquet::{
     Share, Sought, Source, column_type, columns, decimal_storage, key_columns, merge_files,
     merge_profiles, named_as_partition, profile_of_result, target,
 };
+pub use parquet::{DeleteReader, DeletedRows};
 pub use partitions::expected_partitions;
 pub use print::keyed::{KeyedLine, TableFile};
 pub use print::{Printer, Reader, printers};
 pub use text::Duplicates;
 pub use transform::Pruner;
+pub use transform::extent::{Bound, Extent, Matching, Predicate};
 
 use folders::Folders;
 

@@ -14,6 +14,8 @@ pub const REJECTED: &str = "_rejected/";
 pub struct Sifted {
     /// How many did not satisfy the condition.
     pub filtered: u64,
+    /// How many a table's delete files took away.
+    pub deleted: u64,
     /// Those that were set aside.
     pub rejected: Rejected,
     /// A bit for each [unseen](crate::table::Schema::unseen) column that one of them has.
@@ -43,7 +45,7 @@ impl Sifted {
 
     /// How many rows were left out.
     pub fn records(&self) -> u64 {
-        self.filtered.saturating_add(self.rejected.records)
+        (self.filtered.saturating_add(self.deleted)).saturating_add(self.rejected.records)
     }
 }
 
@@ -80,6 +82,7 @@ impl Sum for Sifted {
             let (a, b) = (all.rejected, more.rejected);
             Self {
                 filtered: all.filtered.saturating_add(more.filtered),
+                deleted: all.deleted.saturating_add(more.deleted),
                 rejected: Rejected {
                     records: a.records.saturating_add(b.records),
                     cut_files: a.cut_files.saturating_add(b.cut_files),

@@ -72,6 +72,9 @@ pub struct Manifest {
     /// How many rows did not satisfy the condition, if there was one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filtered: Option<u64>,
+    /// How many rows a table's delete files took away, if any did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted: Option<u64>,
     /// The rows that were set aside, if that was allowed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejected: Option<Rejected>,

@@ -240,6 +240,12 @@ pub struct Target {
     pub last_id: i32,
     /// Whether the input is its own files, whose columns are then found by id and not by name.
     pub is_source: bool,
+    /// The record under OUTPUT that has the [`Deletes`](crate::deletes::Deletes) of those files, if any apply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deletes: Option<String>,
+    /// The columns that it is to have in another type, each as its id in those files and its new id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_ids: Vec<(i32, i32)>,
     /// The columns that it has been fed without before. Their names are not misspelt, so the input may lack them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped: Vec<String>,

@@ -214,6 +214,7 @@ impl Client {
             .unzip();
         if !kept.is_empty() {
             let written = Dataset {
+                deletes: Default::default(),
                 folder: output.url(),
                 form: form.of_result(),
                 columns: Vec::new(),

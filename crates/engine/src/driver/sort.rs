@@ -90,7 +90,7 @@ impl Sorted {
         let Self { manifest, .. } = &self;
         let bad = manifest.rejected.map_or(0, |it| it.records);
         let left_out = manifest.dropped.map_or(0, |it| it.records) + manifest.filtered.unwrap_or(0);
-        let all = manifest.records + left_out + bad;
+        let all = manifest.records + left_out + manifest.deleted.unwrap_or(0) + bad;
         let limit = (spec.transform.max_bad_rows).unwrap_or(BadRowLimit::Count(0));
         if limit.allows(bad, all) {
             return Ok(self);

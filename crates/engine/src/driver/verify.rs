@@ -495,6 +495,11 @@ fn compare_sifted(manifest: &Manifest, sifted: Sifted) -> Result<()> {
             manifest.filtered.unwrap_or(0),
             sifted.filtered,
         ),
+        (
+            "deleted rows",
+            manifest.deleted.unwrap_or(0),
+            sifted.deleted,
+        ),
         ("bad rows", rejected.records, sifted.rejected.records),
         (
             "files that are cut short",

@@ -8,6 +8,7 @@ use serde_json::json;
 use skysort_core::input::{InputFile, LOG_FOLDERS, TableLogs};
 use skysort_engine::store::{Condition, Store, StoreError, Written};
 use skysort_engine::{Error, ErrorKind, Location, Result};
+use uuid::Uuid;
 
 use super::{Version, blank, hadoop};
 use crate::batch::RECORDS;
@@ -22,8 +23,14 @@ pub const SUFFIX: &str = ".metadata.json";
 const HINT: &str = "metadata/version-hint.text";
 /// The property that has a commit delete the versions which it drops from the table's log.
 const DELETES_VERSIONS: &str = "write.metadata.delete-after-commit.enabled";
+/// The property that tells apart the versions that add no snapshot.
+const COMMIT: &str = "skysort.commit";
+/// The property that names the catalog which the table has moved to. A version that has it is the folder's last.
+pub const MOVED: &str = "skysort.moved-to";
 
 pub struct Folder {
+    /// Whether it loads such a version.
+    pub opens_moved: bool,
     pub objects: Objects,
     store: Store,
     patience: Duration,
@@ -32,6 +39,7 @@ pub struct Folder {
 impl Folder {
     pub fn new(objects: &Objects, location: &Location, patience: Duration) -> Result<Self> {
         let folder = Self {
+            opens_moved: false,
             objects: objects.clone(),
             store: objects.stores.open(location),
             patience,
@@ -45,6 +53,10 @@ impl Folder {
             }
             _ => Ok(folder),
         }
+    }
+
+    pub fn url(&self) -> String {
+        self.store.url("")
     }
 
     pub async fn load(&self) -> Result<Version> {
@@ -68,7 +80,12 @@ impl Folder {
                 "is a copy of the table at {location}, and its metadata still names the files there"
             )));
         }
-        Ok(version)
+        match version.metadata.properties().get(MOVED).filter(|_| !self.opens_moved) {
+            Some(home) => Err(self.refusal(&format!(
+                "has moved to {home}; name it with --catalog. If the catalog lacks it, run `skysort register` again"
+            ))),
+            None => Ok(version),
+        }
     }
 
     /// Loads a version that can no longer be written over, and sees to it that the hint does not lag behind.
@@ -135,20 +152,25 @@ impl Folder {
             json["metadata-log"] =
                 json!([&built.expired_metadata_logs, next.metadata_log()].concat());
         }
+        // What no rival's version can have is the id of a new snapshot, or else a property that is made for that.
+        let mut token = next.current_snapshot_id().unwrap_or_default().to_string();
+        if next.current_snapshot_id() == base.metadata.current_snapshot_id() {
+            token = Uuid::new_v4().to_string();
+            json["properties"][COMMIT] = token.clone().into();
+        }
         let json = json.to_string().into_bytes();
         let (name, payload) = (name_of(number_of(base) + 1), json.clone().into());
         if !self.store.is_local() {
             hadoop::fence(&self.store, number_of(base) + 1).await?;
         }
-        let snapshot = next.current_snapshot_id().unwrap_or_default().to_string();
         let mut condition = Condition::Absent;
         for _ in 0..MOST_WRITES {
             let written = write(&self.store, &name, &payload, &condition).await?;
             let is_own = AtomicBool::new(false);
             let may_stay = |found: &[u8]| {
-                let has_snapshot = String::from_utf8_lossy(found).contains(&snapshot);
-                is_own.store(has_snapshot, Ordering::Relaxed);
-                found == json || !has_snapshot
+                let has_token = String::from_utf8_lossy(found).contains(&token);
+                is_own.store(has_token, Ordering::Relaxed);
+                found == json || !has_token
             };
             if holds(&self.store, &name, may_stay).await? {
                 return Ok(());

@@ -14,11 +14,14 @@ use skysort_engine::{Error, ErrorKind, Location, Result, Settings};
 use super::{Version, blank};
 use crate::objects::escape;
 use crate::patience::Patience;
+use crate::snapshot;
 
 /// What stands between the levels of a namespace in a URL.
 const LEVEL_SEPARATOR: &str = "\x1f";
 /// A request may take as long as the patience, or at least so long.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(5);
+const CONTENT_TYPE: &str = "content-type";
+const JSON: &[(&str, &str)] = &[(CONTENT_TYPE, "application/json")];
 
 /// A table's name in a REST catalog.
 #[derive(Clone)]
@@ -158,7 +161,7 @@ impl Rest {
 
     pub async fn offer(&self, base: &TableMetadata, updates: Vec<TableUpdate>) -> Result<()> {
         use TableRequirement as Is;
-        let requirements = [
+        let mut requirements = vec![
             Is::UuidMatch { uuid: base.uuid() },
             Is::RefSnapshotIdMatch {
                 r#ref: MAIN_BRANCH.to_owned(),
@@ -177,14 +180,73 @@ impl Rest {
                 default_sort_order_id: base.default_sort_order_id(),
             },
         ];
+        // A catalog would drop a branch or a tag that has moved to a snapshot which this removes.
+        if !(updates.iter()).any(|it| matches!(it, TableUpdate::AddSnapshot { .. })) {
+            let others = snapshot::references(base)?
+                .into_iter()
+                .filter(|it| it.0 != MAIN_BRANCH);
+            requirements.extend(others.map(|(name, it)| Is::RefSnapshotIdMatch {
+                r#ref: name,
+                snapshot_id: Some(it.snapshot_id),
+            }));
+        }
         let body = json!({"requirements": requirements, "updates": updates});
         match self
-            .send(Method::POST, &self.table_url(), Some(&body))
+            .send(Method::POST, &self.table_url(), JSON, Some(&body))
             .await?
         {
             reply if reply.status == StatusCode::CONFLICT => Ok(()),
             reply => self.accept(reply).map(drop),
         }
+    }
+
+    /// Asks the catalog to take the table that has this `version`.
+    pub async fn register(&self, version: &Version) -> Result<()> {
+        let RestAddress {
+            url,
+            name,
+            warehouse,
+            authorization,
+            ..
+        } = &self.address;
+        let is_glue =
+            matches!(authorization, Some(Authorization::SigV4(service)) if service == "glue");
+        let reply = match url
+            .trim_end_matches('/')
+            .strip_suffix("/iceberg")
+            .filter(|_| is_glue)
+        {
+            // Glue's REST catalog cannot register a table, but shows one that its own API has been given.
+            Some(endpoint) => {
+                let mut body = json!({
+                    "DatabaseName": name.rsplit_once('.').unwrap_or_default().0,
+                    "TableInput": {
+                        "Name": self.table,
+                        "TableType": "EXTERNAL_TABLE",
+                        "Parameters": {"table_type": "ICEBERG", "metadata_location": version.url},
+                        "StorageDescriptor": {"Location": version.metadata.location().trim_end_matches('/')},
+                    },
+                });
+                if let Some(catalog) = warehouse {
+                    body["CatalogId"] = catalog.clone().into();
+                }
+                let headers = [
+                    (CONTENT_TYPE, "application/x-amz-json-1.1"),
+                    ("x-amz-target", "AWSGlue.CreateTable"),
+                ];
+                self.insist_with(Method::POST, &format!("{endpoint}/"), &headers, Some(&body))
+                    .await?
+            }
+            None => {
+                let body = json!({"name": self.table, "metadata-location": version.url});
+                let url = format!(
+                    "{}register",
+                    self.tables.strip_suffix("tables").unwrap_or_default()
+                );
+                self.insist(Method::POST, &url, Some(&body)).await?
+            }
+        };
+        self.accept(reply).map(drop)
     }
 
     fn table_url(&self) -> String {
@@ -210,20 +272,36 @@ impl Rest {
 
     /// Sends a request that may be repeated, until the catalog serves it or the patience ends.
     async fn insist(&self, method: Method, url: &str, body: Option<&Value>) -> Result<Reply> {
+        self.insist_with(method, url, JSON, body).await
+    }
+
+    async fn insist_with(
+        &self,
+        method: Method,
+        url: &str,
+        headers: &[(&str, &str)],
+        body: Option<&Value>,
+    ) -> Result<Reply> {
         let mut patience = Patience::new(self.patience);
         loop {
-            match self.send(method.clone(), url, body).await {
+            match self.send(method.clone(), url, headers, body).await {
                 Err(error) if error.kind() == ErrorKind::Outage => patience.after(error).await?,
                 reply => return reply,
             }
         }
     }
 
-    async fn send(&self, method: Method, url: &str, body: Option<&Value>) -> Result<Reply> {
-        let mut request = Request::builder()
-            .method(method)
-            .uri(url)
-            .header(header::CONTENT_TYPE, "application/json");
+    async fn send(
+        &self,
+        method: Method,
+        url: &str,
+        headers: &[(&str, &str)],
+        body: Option<&Value>,
+    ) -> Result<Reply> {
+        let mut request = Request::builder().method(method).uri(url);
+        for &(name, value) in headers {
+            request = request.header(name, value);
+        }
         if let Some(Authorization::Token(token)) = &self.address.authorization {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
@@ -259,7 +337,12 @@ impl Rest {
 
 impl Reply {
     fn complaint(&self) -> String {
-        let message = (self.json["error"]["message"].as_str()).or(self.json["message"].as_str());
+        let message = [
+            &self.json["error"]["message"],
+            &self.json["message"],
+            &self.json["Message"],
+        ];
+        let message = message.into_iter().find_map(Value::as_str);
         message.map_or_else(
             || self.status.to_string(),
             |it| format!("{}: {it}", self.status),

@@ -58,7 +58,12 @@ pub fn of_new(
             file: describe(file, &kinds)?,
         })
     });
-    encode(header, (snapshot_id, spec_id), summaries, records)
+    encode(
+        header,
+        (snapshot_id, spec_id),
+        (ManifestContentType::Data, summaries),
+        records,
+    )
 }
 
 /// The `earlier` manifest with these `bytes`, as the snapshot `snapshot_id` has it, which takes out the files at `paths`.
@@ -93,6 +98,13 @@ pub fn without(
             Some(path) if paths.contains(path) => (ManifestStatus::Deleted, snapshot_id),
             _ => (ManifestStatus::Existing, added_by),
         };
+        // Bounds are values of rows, and must not outlast those.
+        for [bounds, ..] in [id::LOWER, id::UPPER]
+            .into_iter()
+            .filter(|_| status == ManifestStatus::Deleted)
+        {
+            avro::clear(&mut file, bounds);
+        }
         Ok(Record {
             status,
             snapshot_id,
@@ -102,19 +114,24 @@ pub fn without(
         })
     });
     let ids = (snapshot_id, earlier.partition_spec_id);
-    encode(header, ids, earlier.partitions.clone(), records)
+    encode(
+        header,
+        ids,
+        (earlier.content, earlier.partitions.clone()),
+        records,
+    )
 }
 
 /// The `header` has the schema of the files in the `records`.
 fn encode(
     mut header: Header,
     (snapshot_id, spec_id): (i64, i32),
-    partitions: Option<Vec<FieldSummary>>,
+    (content, partitions): (ManifestContentType, Option<Vec<FieldSummary>>),
     records: impl Iterator<Item = Result<Record>>,
 ) -> Result<Encoded> {
     header.note("partition-spec-id", spec_id);
     header.note("format-version", 2);
-    header.note("content", "data");
+    header.note("content", content);
     header.schema = json!({"type": "record", "name": "manifest_entry", "fields": [
         required(id::STATUS, "status", "int"),
         optional(id::SNAPSHOT, "snapshot_id", "long"),
@@ -144,7 +161,7 @@ fn encode(
         manifest_path: String::new(),
         manifest_length: bytes.len() as i64,
         partition_spec_id: spec_id,
-        content: ManifestContentType::Data,
+        content,
         sequence_number: UNASSIGNED_SEQUENCE_NUMBER,
         min_sequence_number: (alive_numbers.into_iter().min())
             .unwrap_or(UNASSIGNED_SEQUENCE_NUMBER),

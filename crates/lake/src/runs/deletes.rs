@@ -1,53 +1,56 @@
-//! Which delete files may apply to a data file.
+//! Which delete files apply to a data file, by the rules of Iceberg's scan planning.
 
 use std::collections::HashMap;
 
-use iceberg::spec::Struct;
+use iceberg::spec::{Struct, TableMetadata};
 
 use crate::manifest::Entry;
 use crate::snapshot::{self, Listed};
 
-/// The delete files of a snapshot. Of several with the same reach, it keeps the newest.
+/// The delete files of a snapshot.
 #[derive(Default)]
-pub struct Deletes<'a> {
-    /// Those that name one data file. Some readers go by that path alone.
-    by_path: HashMap<&'a [u8], &'a Entry>,
+pub struct DeleteIndex<'a> {
+    /// The deletes by position that name one data file. Some readers go by that path alone.
+    by_path: HashMap<&'a [u8], Vec<&'a Entry>>,
     /// The others by their partitions, or by none if they reach into all.
-    by_partition: HashMap<Option<(i32, &'a Struct)>, &'a Entry>,
+    by_partition: HashMap<Option<(i32, &'a Struct)>, Vec<&'a Entry>>,
 }
 
-impl<'a> Deletes<'a> {
-    pub fn of(contents: &'a [Listed]) -> Self {
+impl<'a> DeleteIndex<'a> {
+    pub fn of(table: &TableMetadata, contents: &'a [Listed]) -> Self {
         let mut all = Self::default();
         for delete in snapshot::entries(contents).filter(|it| !it.is_data) {
-            let kept = match &delete.deletes_within {
+            let group = match &delete.deletes_within {
                 Some([least, greatest]) if least == greatest => {
-                    all.by_path.entry(least).or_insert(delete)
+                    all.by_path.entry(least).or_default()
                 }
                 _ => {
-                    let is_local = delete.values.iter().any(|it| it.is_some());
-                    let partition = is_local.then(|| delete.partition());
-                    all.by_partition.entry(partition).or_insert(delete)
+                    let spec = table.partition_spec_by_id(delete.spec_id);
+                    let is_global =
+                        delete.is_by_equality() && spec.is_some_and(|it| it.is_unpartitioned());
+                    all.by_partition
+                        .entry((!is_global).then(|| delete.partition()))
+                        .or_default()
                 }
             };
-            if newest_reached(delete) > newest_reached(kept) {
-                *kept = delete;
-            }
+            group.push(delete);
         }
         all
     }
 
-    /// The URL of one that may apply to `file`.
-    pub fn for_file(&self, file: &'a Entry) -> Option<&'a str> {
+    /// Those that apply to `file`. Deletes by equality spare the rows of their own snapshot.
+    pub fn for_file(&self, file: &'a Entry) -> impl Iterator<Item = &'a Entry> {
+        let path = file.path.as_bytes();
         let around = [None, Some(file.partition())].map(|it| self.by_partition.get(&it));
-        let mut later =
-            (around.into_iter().flatten()).filter(|it| file.sequence_number <= newest_reached(it));
-        let found = self.by_path.get(file.path.as_bytes()).or(later.next());
-        found.map(|it| &*it.path)
+        let near = (around.into_iter().chain([self.by_path.get(path)]))
+            .flatten()
+            .flatten();
+        near.copied().filter(move |delete| {
+            let is_within = |[least, greatest]: &[Vec<u8>; 2]| {
+                **least <= *path && (*path <= **greatest || path.starts_with(greatest))
+            };
+            file.sequence_number + i64::from(delete.is_by_equality()) <= delete.sequence_number
+                && delete.deletes_within.as_ref().is_none_or(is_within)
+        })
     }
-}
-
-/// The sequence number of the newest rows that `delete` can take away. Deletes by equality spare their own snapshot's.
-fn newest_reached(delete: &Entry) -> i64 {
-    delete.sequence_number - i64::from(delete.is_by_equality)
 }

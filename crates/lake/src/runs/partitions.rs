@@ -9,10 +9,10 @@ use crate::layout;
 const DATE: &[u8] = b"0000-00-00";
 
 /// Tells whether the partition of a spec of `table` that has some values satisfies `condition`.
-pub fn satisfying(
-    table: &TableMetadata,
+pub fn satisfying<'a>(
+    table: &'a TableMetadata,
     condition: &str,
-) -> Result<impl FnMut(i32, &Struct) -> bool> {
+) -> Result<impl FnMut(i32, &Struct) -> bool + use<'a>> {
     let fields = table.partition_specs_iter().flat_map(|it| it.fields());
     let pruner = Pruner::of_partitions(condition, fields.map(|it| it.name.clone()).collect());
     let mut pruner = pruner.map_err(|why| ErrorKind::Usage.error(why))?;

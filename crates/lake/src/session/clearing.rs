@@ -9,12 +9,11 @@ use skysort_engine::Result;
 use super::Session;
 use crate::batch::{Batch, RECORDS};
 use crate::objects::{METADATA, delete_temporaries};
-use crate::snapshot;
-use crate::taken::urls;
+use crate::snapshot::{self, Reach};
 
 impl Session<'_> {
     /// Closes the batches that have been committed or never can be, and deletes what the latter wrote.
-    pub(super) async fn clear_away(&mut self) -> Result<()> {
+    pub async fn clear_away(&mut self) -> Result<()> {
         for folder in [RECORDS, METADATA] {
             delete_temporaries(&self.batches.table, folder).await?;
         }
@@ -33,7 +32,9 @@ impl Session<'_> {
             return Ok(());
         }
         self.refresh().await?;
-        let kept = snapshot::all_paths(&self.objects, &self.version.metadata).await?;
+        let kept = Reach::of_table(&self.objects, &self.version.metadata)
+            .await?
+            .files;
         for id in lost {
             // An offer may have been on its way, and someone may have had the table forget what it took.
             if self.taken.has_batch(&id) || kept.iter().any(|it| it.contains(&id)) {
@@ -46,21 +47,24 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Whether another commit has taken or removed a file of `batch`, or it is a probe that is over.
+    /// Whether another commit has taken, removed or deleted from a file of `batch`, or it is a probe that is over.
     async fn has_lost(&self, batch: &Batch) -> Result<bool> {
         if batch.is_probe {
             return self.batches.is_spent(batch).await;
         }
         let table = &self.version.metadata;
-        if batch.sequence_number >= table.last_sequence_number() || self.taken.has_batch(&batch.id)
-        {
+        // A rollback raises no sequence number, and takes no file of the input.
+        let is_newer =
+            batch.sequence_number + i64::from(!batch.is_rewrite()) > table.last_sequence_number();
+        if is_newer || self.taken.has_batch(&batch.id) {
             return Ok(false);
         }
         if !batch.is_rewrite() {
             return self.taken.overlaps_any(&self.objects, batch).await;
         }
         let contents = snapshot::contents(&self.objects, table).await?;
-        let listed = self.by_url(&contents)?;
-        Ok(!urls(&batch.roster).all(|(url, _)| listed.contains_key(&url)))
+        let data_files = snapshot::entries(&contents).filter(|it| it.is_data).count();
+        Ok(self.outgoing(batch, table, &contents).is_err()
+            || batch.retypes() && data_files > batch.roster.files.len())
     }
 }

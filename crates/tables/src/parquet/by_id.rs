@@ -26,6 +26,9 @@ pub(super) fn renamed(schema: Schema, target: Option<&Target>) -> Result<Schema>
     };
     let (columns, mut names) = (columns_of(target)?, HashMap::new());
     add_names(&columns, &mut names);
+    for (old, new) in &target.new_ids {
+        names.extend(names.get(new).map(|&name| (*old, name)));
+    }
     Schema::new(
         rename(schema.descriptor.root_schema(), (None, 0), target, &names)?,
         Vec::new(),

@@ -7,6 +7,7 @@ mod by_id;
 mod cast;
 mod convert;
 mod datum;
+mod deletes;
 mod drift;
 mod fault;
 mod field_ids;
@@ -40,6 +41,7 @@ mod widen;
 mod write;
 
 pub(crate) use convert::{AMONG_TEXT, Converter};
+pub use deletes::{DeleteReader, DeletedRows};
 pub use file_statistics::{FileStatistics, LeafStatistics, Plain};
 pub use from_text::Profiler;
 pub(crate) use from_text::pin_new_columns;

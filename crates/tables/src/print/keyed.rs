@@ -10,7 +10,7 @@ use skysort_core::table::{Compression, FileProfile, Table};
 use super::json::Json;
 use super::{CHUNK_BYTES, DECODER_BYTES, Reader};
 use crate::parquet::{Lookup, Share};
-use crate::{Converter, Decoder, Encoder, Error, File, Rows, Source, merge_files};
+use crate::{Converter, Decoder, DeletedRows, Encoder, Error, File, Rows, Source, merge_files};
 
 /// A row's key, and its line of JSON with the end of that line.
 pub type KeyedLine = (Bytes, Bytes);
@@ -20,20 +20,23 @@ pub struct TableFile {
     table: Arc<Table>,
     bounds: KeyBounds,
     lookup: Lookup,
+    deleted: DeletedRows,
 }
 
 impl TableFile {
-    /// Reads the footer of `file`.
+    /// Reads the footer of `file`, whose `deleted` rows are left out.
     pub fn open(
         table: Arc<Table>,
         file: Arc<dyn Source>,
         bounds: KeyBounds,
+        deleted: DeletedRows,
     ) -> Result<Self, Error> {
         let lookup = Lookup::new(&table, file, &bounds)?;
         Ok(Self {
             table,
             bounds,
             lookup,
+            deleted,
         })
     }
 
@@ -44,10 +47,17 @@ impl TableFile {
 
     /// The wanted rows of `share`.
     pub fn lines(&self, share: Share) -> Result<Vec<KeyedLine>, Error> {
-        match self.lookup.stretch(share)? {
-            Some(rows) => keyed_lines(&self.table, &self.lookup.excerpt(&rows)?, &self.bounds),
-            None => Ok(Vec::new()),
-        }
+        let before = self.lookup.rows_before(&share);
+        let Some(stretch) = self.lookup.stretch(share)? else {
+            return Ok(Vec::new());
+        };
+        let deleted = self.deleted.after(before + stretch.rows.start as u64);
+        keyed_lines(
+            &self.table,
+            &self.lookup.excerpt(&stretch)?,
+            &self.bounds,
+            deleted,
+        )
     }
 }
 
@@ -57,6 +67,7 @@ fn keyed_lines(
     table: &Table,
     file: &Arc<dyn File>,
     bounds: &KeyBounds,
+    deleted: DeletedRows,
 ) -> Result<Vec<KeyedLine>, Error> {
     let mut kept = Vec::new();
     let mut deliver = |chunk: &mut Vec<u8>| {
@@ -67,6 +78,7 @@ fn keyed_lines(
     };
     let mut rows = Rows::new(CHUNK_BYTES, &mut deliver);
     let mut decoder = Decoder::new(table, DECODER_BYTES);
+    decoder.leave_out(deleted);
     decoder.decode(file, 0..file.bytes(), &mut Reader::at(file, 0), &mut rows)?;
     rows.flush()?;
     let Some(profile) = decoder.take_profile().filter(|_| !kept.is_empty()) else {

@@ -5,7 +5,7 @@ use serde::Serialize;
 use skysort_core::facts::Sifted;
 use skysort_core::table::Table;
 
-use crate::Error;
+use crate::{DeletedRows, Error};
 
 /// The way on from a bad row.
 pub const SET_ASIDE: &str = "To set such rows aside in OUTPUT/_rejected/, pass --max-bad-rows N";
@@ -39,6 +39,8 @@ struct Line<'a> {
 #[derive(Default)]
 pub struct Account {
     pub sifted: Sifted,
+    /// The rows of the file in hand that are to be left out as deleted.
+    pub deleted: DeletedRows,
     /// A line of JSON for each bad row.
     lines: Vec<u8>,
     /// That of the decoder. Without any, rows are only counted.

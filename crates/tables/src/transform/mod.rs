@@ -7,6 +7,7 @@
 mod account;
 mod cell;
 mod condition;
+pub mod extent;
 mod filter;
 pub mod names;
 mod projection;

@@ -108,6 +108,8 @@ impl Values {
                 };
                 self.comparison(left, right, is_meant)?
             }
+            Expr::IsTrue(inner) => Test::IsTrue(Box::new(self.test(inner)?)),
+            Expr::IsNotTrue(inner) => unless(&true, Test::IsTrue(Box::new(self.test(inner)?))),
             Expr::IsNull(expr) => Test::IsNull(self.cell(expr)?),
             Expr::IsNotNull(expr) => unless(&true, Test::IsNull(self.cell(expr)?)),
             Expr::In {

@@ -212,6 +212,7 @@ impl Sorted {
             dropped: None,
             dropped_nulls: None,
             filtered: None,
+            deleted: None,
             rejected: None,
             skipped: Vec::new(),
             job: None,

@@ -239,6 +239,7 @@ impl Expected {
             filtered: (self.form.table())
                 .and_then(|it| it.edits.condition.as_ref())
                 .map(|_| self.sifted.filtered),
+            deleted: Some(self.sifted.deleted).filter(|&it| it > 0),
             rejected: (self.form.table())
                 .filter(|it| it.edits.may_reject())
                 .map(|_| self.sifted.rejected),

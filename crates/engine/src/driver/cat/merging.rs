@@ -2,14 +2,15 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use futures::executor::block_on;
 use futures::{StreamExt, stream};
 use skysort_core::dataset::{DataFile, Dataset, Run};
+use skysort_core::deletes::Deletes;
 use skysort_core::table::Table;
-use skysort_tables::{KeyedLine, Share, TableFile};
+use skysort_tables::{DeleteReader, KeyedLine, Share, TableFile};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -23,6 +24,8 @@ use crate::store::{Location, Store};
 const RUNS_AT_ONCE: usize = 8;
 /// The same for one key, of which a run holds few rows.
 const RUNS_AT_ONCE_FOR_A_KEY: usize = 64;
+/// The most that the deletes of one run are held to. Little of it is used.
+const DELETES_BYTES: u64 = 16 << 30;
 
 impl Client {
     /// Writes the rows of a table's `dataset` that are within `bounds` to `out`, as JSON Lines. The sorted runs of each
@@ -58,7 +61,7 @@ impl Client {
                     let each = merged.iter().enumerate();
                     cursors.extend(each.map(|(at, run)| {
                         (
-                            Cursor::new(&store, run, &table, &bounds),
+                            Cursor::new(&store, run, &table, &bounds, &dataset.deletes),
                             at + 1 == merged.len(),
                         )
                     }));
@@ -119,11 +122,23 @@ fn merge(mut runs: Vec<Cursor>, out: &mut impl Write) -> Result<()> {
     Ok(out.flush()?)
 }
 
+/// A reader of `deletes` through the client of `store`, for a thread that may block.
+fn delete_reader(store: &Store, table: &Table, deletes: &Arc<Deletes>) -> DeleteReader {
+    let store = store.clone();
+    DeleteReader::new((table, deletes.clone()), DELETES_BYTES, move |file| {
+        let folder = store.other(&file.folder.parse().map_err(io::Error::other)?);
+        let file = DataFile::from(file.pin.clone());
+        let opened = tokio::spawn(async move { Remote::open(&folder, &file).await });
+        Ok(Arc::new(block_on(opened)?.map_err(io::Error::other)?))
+    })
+}
+
 /// The wanted rows of one run that have yet to be written.
 struct Cursor {
     store: Store,
     table: Arc<Table>,
     bounds: KeyBounds,
+    deletes: DeleteReader,
     lines: std::vec::IntoIter<KeyedLine>,
     /// The shares that are being read, and the others of the same file.
     begun: VecDeque<JoinHandle<Result<Vec<KeyedLine>, skysort_tables::Error>>>,
@@ -132,8 +147,15 @@ struct Cursor {
 }
 
 impl Cursor {
-    fn new(store: &Store, run: &Run, table: &Arc<Table>, bounds: &KeyBounds) -> Self {
+    fn new(
+        store: &Store,
+        run: &Run,
+        table: &Arc<Table>,
+        bounds: &KeyBounds,
+        deletes: &Arc<Deletes>,
+    ) -> Self {
         Self {
+            deletes: delete_reader(store, table, deletes),
             store: store.clone(),
             table: table.clone(),
             bounds: bounds.clone(),
@@ -168,7 +190,7 @@ impl Cursor {
     }
 
     fn open(&mut self, file: DataFile) -> Result<()> {
-        let store = self.store.clone();
+        let (store, path) = (self.store.clone(), file.pin.path.clone());
         let opened = tokio::spawn(async move {
             let remote = Remote::open(&store, &file).await?;
             if !remote.is_checked() {
@@ -177,7 +199,14 @@ impl Cursor {
             Result::<_>::Ok(remote)
         });
         let remote = joined(block_on(opened))?;
-        let file = TableFile::open(self.table.clone(), Arc::new(remote), self.bounds.clone());
+        let deleted = self.deletes.rows_of(&path, &remote, 0..u64::MAX);
+        let deleted = deleted.map_err(|it| of_printing(it, ErrorKind::Input))?;
+        let file = TableFile::open(
+            self.table.clone(),
+            Arc::new(remote),
+            self.bounds.clone(),
+            deleted,
+        );
         let file = Arc::new(file.map_err(|it| of_printing(it, ErrorKind::Input))?);
         self.shares = (file.shares().into_iter().map(|it| (file.clone(), it))).collect();
         Ok(())

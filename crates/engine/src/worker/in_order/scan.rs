@@ -138,7 +138,10 @@ fn summarize_rows(
         ..Encoded::default()
     }));
     let Sifted {
-        filtered, rejected, ..
+        filtered,
+        deleted,
+        rejected,
+        ..
     } = reading.sifted.0;
     let rejected = Rejected {
         records: rejected.records,
@@ -149,6 +152,7 @@ fn summarize_rows(
         summary,
         Sifted {
             filtered,
+            deleted,
             rejected,
             ..Sifted::default()
         },

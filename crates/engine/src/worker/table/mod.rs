@@ -2,6 +2,7 @@
 
 mod align;
 mod body;
+mod deletes;
 mod excerpts;
 mod file;
 pub(super) mod read;

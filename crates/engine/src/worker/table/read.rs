@@ -15,7 +15,7 @@ use skysort_core::plan::MAX_COUNTED_BYTES;
 use skysort_core::report::MAX_NOTICES;
 use skysort_core::table::{FileProfile, Format, Profile, Table};
 use skysort_core::task::{Stop, Work};
-use skysort_tables::{Decoder, Error, File, Rows};
+use skysort_tables::{Decoder, DeleteReader, DeletedRows, Error, File, Rows};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -34,6 +34,7 @@ use crate::worker::stop::{store_stop, table_stop};
 pub(in crate::worker) struct TableReader {
     table: Table,
     decoder: Decoder,
+    deletes: DeleteReader,
     decoder_bytes: u64,
     chunk_bytes: usize,
     /// Whether it reads for `verify`, and not for a job that can be resumed.
@@ -87,6 +88,7 @@ impl TableReader {
             false => (invocation.task.context.counted_bytes).unwrap_or(MAX_COUNTED_BYTES),
         };
         let reader = Self {
+            deletes: super::deletes::reader(invocation, outbox, &table).await?,
             decoder: Decoder::new(&table, decoder_bytes).counting_lines_to(counted_bytes),
             table,
             decoder_bytes,
@@ -124,6 +126,9 @@ impl TableReader {
         } in stretches
         {
             let range = piece.range.clone();
+            let deleted = self.deletes.rows_of(&piece.path, &*file, range.clone());
+            let deleted = deleted.map_err(table_stop)?;
+            self.decoder.leave_out(deleted.clone());
             let is_undivided = range == (0..file.bytes()) || self.table.format == Format::Parquet;
             (self.download.outbox).decode_undivided(is_undivided.then(|| file.name()));
             let shared =
@@ -144,7 +149,9 @@ impl TableReader {
                 Err(error @ Error::Memory { .. }) if self.table.edits.sets_aside => {
                     return Err(table_stop(error));
                 }
-                Err(Error::Input(_) | Error::Memory { .. }) => return Err(self.blame(&file, range)),
+                Err(Error::Input(_) | Error::Memory { .. }) => {
+                    return Err(self.blame(&file, range, deleted));
+                }
                 other => other.map_err(table_stop)?,
             }
             unconfirmed.extend(shared.map(|piece| (piece, self.end_crc())));
@@ -192,8 +199,9 @@ impl TableReader {
 
     /// Tells bad input from a misread, after `range` of `file` could not be decoded. Its bytes had
     /// not been checked yet, so it is decoded again from reads that can be trusted.
-    fn blame(&mut self, file: &Arc<dyn File>, range: Range<u64>) -> Stop {
+    fn blame(&mut self, file: &Arc<dyn File>, range: Range<u64>, deleted: DeletedRows) -> Stop {
         self.decoder = Decoder::new(&self.table, self.decoder_bytes).counting_lines_to(0);
+        self.decoder.leave_out(deleted);
         let mut body = BufReader::new(Reread::new(file.as_ref(), range.clone()));
         let mut discard = |chunk: &mut Vec<u8>| {
             chunk.clear();

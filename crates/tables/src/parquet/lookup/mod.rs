@@ -98,6 +98,12 @@ impl Lookup {
         shares.collect()
     }
 
+    /// How many rows of the file come before the row group of `share`.
+    pub fn rows_before(&self, share: &Share) -> u64 {
+        let groups = &self.footer.row_groups()[..share.group];
+        groups.iter().map(|it| it.num_rows() as u64).sum()
+    }
+
     /// The rows of `share` from its first wanted one to its last, if it has any. If the file is sorted, all of them are
     /// wanted.
     pub fn stretch(&self, share: Share) -> std::result::Result<Option<Stretch<'_>>, Error> {

@@ -262,6 +262,10 @@ impl GroupReader<'_> {
         let mut kept = Vec::with_capacity(count);
         keys.clear(usize::MAX);
         for index in 0..count {
+            if account.deleted.has(first_row - 1 + index as u64) {
+                account.sifted.deleted += 1;
+                continue;
+            }
             let start = keys.bytes.len();
             match admit(index, &mut keys.bytes) {
                 Ok(true) => {

@@ -1,0 +1,66 @@
+//! The delete files of an Iceberg table, and the data files that each applies to.
+//!
+//! One delete file can apply to every file of a table, so data files share their lists. A job stores the whole index once,
+//! among its records, and its [`Target`](crate::table::Target) names that.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::formats::sealed::seal;
+use crate::input::InputFile;
+use crate::names::RECORDS;
+
+/// A Parquet file that takes rows away from data files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeleteFile {
+    /// The URL of its folder, with the last slash.
+    pub folder: String,
+    /// Its name in that folder, and the version that it must keep.
+    pub pin: InputFile,
+    /// The field ids of the columns by whose values it names rows. With none, it names them by file and position.
+    pub equality_ids: Vec<i32>,
+}
+
+/// The delete files that apply to some data files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletes {
+    /// Each delete file, once.
+    pub files: Vec<DeleteFile>,
+    /// Each distinct list of them, as indexes into `files`.
+    pub lists: Vec<Vec<usize>>,
+    /// The data files that any applies to, by their paths in the input.
+    pub data: BTreeMap<String, Affected>,
+}
+
+/// A data file that delete files apply to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Affected {
+    /// Its URL as the table spells it, which is how deletes by position name it.
+    pub listed_as: String,
+    /// The index of its delete files among [`Deletes::lists`].
+    pub list: usize,
+}
+
+impl DeleteFile {
+    /// Where it is.
+    pub fn url(&self) -> String {
+        format!("{}{}", self.folder, self.pin.path)
+    }
+}
+
+impl Deletes {
+    /// The delete files that apply to the data file at `path`.
+    pub fn of(&self, path: &str) -> impl Iterator<Item = &DeleteFile> {
+        let list = self.data.get(path).map(|it| &self.lists[it.list]);
+        list.into_iter().flatten().map(|&it| &self.files[it])
+    }
+
+    /// The name and the bytes of the index as a record under a job's OUTPUT, unless it is empty. No other index has that
+    /// name, so a sort of other deletes is another job.
+    pub fn record(&self) -> Option<(String, Vec<u8>)> {
+        let bytes = (!self.data.is_empty()).then(|| seal(self))?;
+        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes);
+        Some((format!("{RECORDS}input-deletes-{crc:016x}.list"), bytes))
+    }
+}

@@ -1,0 +1,314 @@
+//! `expire`: removing a table's old snapshots, and then deleting the files that only they listed.
+//!
+//! Once a snapshot has left the table, nothing leads to its files. So its list of manifests is named in a record before
+//! that commit, and the record is deleted last. A record condemns nothing: each file is judged against a version that was
+//! loaded after the record was read, and a snapshot that is still there keeps all its files.
+
+mod garbage;
+mod retention;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::TableMetadata;
+use serde::{Deserialize, Serialize};
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_engine::cost::Bill;
+use skysort_engine::store::{END, Object, Store, StoreError};
+use skysort_engine::taken::fingerprint;
+use skysort_engine::{ErrorKind, Result};
+use uuid::Uuid;
+
+use self::garbage::{Evidence, Garbage, Kind};
+use self::retention::Retention;
+use crate::batch::RECORDS;
+use crate::catalog::Version;
+use crate::checksums::Checksums;
+use crate::objects::create;
+use crate::session::Session;
+use crate::snapshot::Reach;
+use crate::taken::Taken;
+use crate::{Lake, settings};
+
+const EXPIRING: &str = "_skysort/expiring-";
+/// A table that shares its files with another has this property as `false`.
+const MAY_COLLECT: &str = "gc.enabled";
+const SORTS_AT_ONCE: usize = 8;
+
+/// What is to expire.
+#[derive(Clone, Copy, Debug)]
+pub struct Expiry {
+    /// The snapshots and the sorts' records from up to this time.
+    pub cutoff: SystemTime,
+    /// Whether the bad rows of those sorts go too.
+    pub takes_rejected: bool,
+    /// Whether nothing is to be changed.
+    pub is_preview: bool,
+}
+
+/// What has expired, or in a preview would.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Expired {
+    /// Where the table lies.
+    pub location: String,
+    /// The file that has its current metadata.
+    pub metadata: Option<String>,
+    /// How many snapshots.
+    pub snapshots: usize,
+    /// How many data files and delete files.
+    pub files: usize,
+    /// How many files of bad rows.
+    pub rejected_files: usize,
+    /// How many manifests and records.
+    pub other_files: usize,
+    /// The size of all those.
+    pub bytes: u64,
+    /// What may still hold rows that the current snapshot lacks.
+    pub kept: Kept,
+    /// The cost of its requests.
+    #[serde(skip)]
+    pub bill: Bill,
+}
+
+/// What an expiry has left.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Kept {
+    /// The branches and tags that hold a snapshot which is old enough.
+    pub references: Vec<String>,
+    /// How many files of bad rows.
+    pub rejected_files: u64,
+    /// How many files outside the table's folders that only expired snapshots listed.
+    pub outside_files: u64,
+    /// The OUTPUT of each sort that may yet be committed.
+    pub open_jobs: Vec<String>,
+    /// Whether the bucket has refused to delete old versions of objects.
+    pub old_versions: bool,
+}
+
+/// The snapshots that a command is about to remove from a table.
+#[derive(Serialize, Deserialize)]
+struct Expiring {
+    table: Uuid,
+    /// The URL of each one's list of manifests, and then those of its statistics, by its id.
+    snapshots: BTreeMap<i64, Vec<String>>,
+}
+
+impl Expiring {
+    fn of(table: &TableMetadata, ids: impl IntoIterator<Item = i64>) -> Self {
+        let files = |id| {
+            let statistics = table
+                .statistics_for_snapshot(id)
+                .map(|it| it.statistics_path.clone());
+            let of_partitions = table
+                .partition_statistics_for_snapshot(id)
+                .map(|it| it.statistics_path.clone());
+            let list = table.snapshot_by_id(id)?.manifest_list().to_owned();
+            Some((
+                id,
+                Vec::from_iter(
+                    [Some(list), statistics, of_partitions]
+                        .into_iter()
+                        .flatten(),
+                ),
+            ))
+        };
+        Self {
+            table: table.uuid(),
+            snapshots: ids.into_iter().filter_map(files).collect(),
+        }
+    }
+}
+
+impl Lake<'_> {
+    /// Removes the old snapshots that no branch or tag holds, and deletes what only they and the old sorts need.
+    pub async fn expire(&self, how: Expiry) -> Result<Expired> {
+        self.client
+            .interruptible(Box::pin(self.expire_now(how)))
+            .await
+    }
+
+    async fn expire_now(&self, how: Expiry) -> Result<Expired> {
+        let mut session = Session::open(self, self.current(how.is_preview).await?).await?;
+        let (objects, version) = (&session.objects, &session.version);
+        if (version.metadata.properties().get(MAY_COLLECT))
+            .is_some_and(|it| !it.trim().eq_ignore_ascii_case("true"))
+        {
+            return Err(ErrorKind::Output.error(format!(
+                "the table has {MAY_COLLECT}=false, so other tables may share its files, and none may be deleted"
+            )));
+        }
+        if Taken::in_place_of_lost(objects, version).await?.is_none() {
+            session.taken = Taken::of(objects, version).await?;
+        }
+        let now = SystemTime::now();
+        let [cutoff_ms, now_ms] = [how.cutoff, now].map(|it| {
+            it.duration_since(UNIX_EPOCH)
+                .map_or(0, |it| it.as_millis() as i64)
+        });
+        let retention = |table: &TableMetadata| Retention::of(table, cutoff_ms, now_ms);
+        let store = session.batches.table.clone();
+        if !how.is_preview {
+            let remove = async |version: &Version| {
+                let ids = Vec::from_iter(retention(&version.metadata)?.expired);
+                if ids.is_empty() {
+                    return Ok(None);
+                }
+                let record = seal(&Expiring::of(&version.metadata, ids.iter().copied()));
+                let name = format!("{EXPIRING}{}.json", fingerprint(&record));
+                create(&store, &name, record.clone(), |it| it == record).await?;
+                let next = (ids.iter()).fold(version.change(), |next, &id| {
+                    next.remove_statistics(id).remove_partition_statistics(id)
+                });
+                Ok(Some(next.remove_snapshots(&ids)))
+            };
+            session.amend(remove).await?;
+            session.clear_away().await?;
+        }
+
+        let listings = list_folders(&session).await?;
+        let (records, open) = (
+            read_records(&store).await?,
+            session.batches.open_ids().await?,
+        );
+        if !how.is_preview {
+            session.refresh().await?;
+        }
+        let table = &session.version.metadata;
+        let Retention {
+            expired: due,
+            held_by,
+        } = retention(table)?;
+        let due = if how.is_preview { due } else { BTreeSet::new() };
+        let staying = table
+            .snapshots()
+            .map(|it| it.snapshot_id())
+            .filter(|it| !due.contains(it));
+        let staying = Expiring::of(table, staying).snapshots;
+        let (mut gone, mut finished) = (
+            Expiring::of(table, due.iter().copied()).snapshots,
+            Vec::new(),
+        );
+        for (name, record) in records.into_iter().filter(|it| it.1.table == table.uuid()) {
+            finished.extend(
+                record
+                    .snapshots
+                    .keys()
+                    .all(|it| !staying.contains_key(it))
+                    .then_some(name),
+            );
+            gone.extend(
+                record
+                    .snapshots
+                    .into_iter()
+                    .filter(|it| !staying.contains_key(&it.0)),
+            );
+        }
+        let (kept, expired) = tokio::try_join!(
+            Reach::of(&session.objects, staying.values(), false),
+            Reach::of(&session.objects, gone.values(), true)
+        )?;
+        let snapshots = gone
+            .values()
+            .filter(|it| expired.lists.contains(&it[0]))
+            .count();
+        let open_jobs = BTreeSet::from_iter(
+            open.iter()
+                .map(|id| session.batches.data.url(&format!("{id}/"))),
+        );
+        let evidence = Evidence {
+            listings: &listings,
+            open,
+            appended: session.taken.list.batches.iter().map(|it| &**it).collect(),
+            table,
+            records: store.url(RECORDS),
+            kept,
+            expired,
+        };
+        let garbage = evidence.garbage(
+            now.duration_since(how.cutoff).unwrap_or(Duration::ZERO),
+            how.takes_rejected,
+        );
+        if !how.is_preview {
+            collect(&session, &listings, &garbage).await?;
+            store.delete(&finished).await?;
+        }
+        let of_kind = |is_meant: fn(Kind) -> bool| {
+            garbage
+                .objects
+                .iter()
+                .filter(move |it| is_meant(it.0.0))
+                .flat_map(|it| it.1)
+        };
+        let summary = session.summary();
+        Ok(Expired {
+            location: summary.location,
+            metadata: summary.metadata,
+            snapshots,
+            files: of_kind(|it| it == Kind::Rows).count(),
+            rejected_files: of_kind(|it| it == Kind::BadRows).count(),
+            other_files: of_kind(|it| it > Kind::BadRows).count(),
+            bytes: of_kind(|_| true).map(|it| it.1).sum(),
+            kept: Kept {
+                references: held_by,
+                rejected_files: garbage.rejected_files,
+                outside_files: garbage.outside_files,
+                open_jobs: open_jobs.into_iter().collect(),
+                old_versions: listings.iter().any(|it| it.0.leaves_versions()),
+            },
+            bill: summary.bill,
+        })
+    }
+}
+
+/// All that lies in the folders where the table keeps data and manifests, and first in the one for new data.
+async fn list_folders(session: &Session<'_>) -> Result<Vec<(Store, Vec<Object>)>> {
+    let table = &session.version.metadata;
+    let (mut listings, mut seen) = (Vec::new(), BTreeSet::new());
+    for url in [
+        settings::data_folder(table),
+        settings::metadata_folder(table),
+    ]
+    .into_iter()
+    .chain(settings::usual_folders(table))
+    {
+        let store = session.objects.folder(&url)?;
+        if seen.insert(store.url("")) {
+            let objects = store.objects("").await?;
+            listings.push((store, objects));
+        }
+    }
+    Ok(listings)
+}
+
+/// The records of the expiries that have not deleted all their files, each with its name.
+async fn read_records(store: &Store) -> Result<Vec<(String, Expiring)>> {
+    let mut records = Vec::new();
+    for object in store.objects(EXPIRING).await? {
+        match store.fetch(&object.path, 0..END, unseal).await {
+            Err(StoreError::Missing(_) | StoreError::Damaged(..)) => {}
+            record => records.push((object.path, record?)),
+        }
+    }
+    Ok(records)
+}
+
+async fn collect(
+    session: &Session<'_>,
+    listings: &[(Store, Vec<Object>)],
+    garbage: &Garbage,
+) -> Result<()> {
+    let preserve = async |id: &String| {
+        Checksums::preserve(&session.objects.stores.open(&session.batches.output(id)?)).await
+    };
+    let preserved = stream::iter(&garbage.to_preserve).map(preserve);
+    preserved
+        .buffer_unordered(SORTS_AT_ONCE)
+        .try_collect::<()>()
+        .await?;
+    for ((_, listing), objects) in &garbage.objects {
+        let names = Vec::from_iter(objects.iter().map(|it| it.0.clone()));
+        listings[*listing].0.delete(&names).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! The one way in which files leave a table: a batch reads some and has others go unread, and one snapshot swaps them all
+//! for its job's files.
+//!
+//! The commit holds only if the table still lists each of those files, and the delete files of those that were read are
+//! just the ones that the job applied. So no row comes back that another writer has deleted, and none goes that a rollback
+//! has restored.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use iceberg::spec::{Operation, TableMetadata, TableMetadataBuilder};
+use serde::{Deserialize, Serialize};
+use skysort_core::dataset::Dataset;
+use skysort_core::table::Compression;
+use skysort_engine::spec::{JobSpec, KeyRequest};
+use skysort_engine::{ErrorKind, Result, SortOptions};
+
+use crate::addition::Room;
+use crate::batch::Batch;
+use crate::layout::{self, job_for};
+use crate::manifest::Entry;
+use crate::objects::METADATA;
+use crate::runs::{self, DeleteIndex, Scan};
+use crate::session::Session;
+use crate::snapshot::{self, Draft, Listed};
+use crate::source;
+use crate::taken::{REWRITE, urls};
+
+/// How the files are written that take the place of a table's own.
+#[derive(Clone, Debug, Default)]
+pub struct Rewriting {
+    /// The columns to sort by, if not the table's sort order.
+    pub by: Vec<KeyRequest>,
+    /// The files' compression, if it is not the usual one.
+    pub compression: Option<Compression>,
+    /// Their size, if neither the table nor the planner is to choose.
+    pub file_bytes: Option<u64>,
+}
+
+/// The files that a batch takes out of the table without reading them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unread {
+    /// The condition that all their rows satisfy.
+    pub condition: String,
+    /// Their URLs, as a roster spells them.
+    pub files: BTreeSet<String>,
+    /// Their rows, with any that delete files have taken away.
+    pub rows: u64,
+}
+
+impl Rewriting {
+    /// The sort that it asks for of the files of `table`.
+    pub(crate) fn asked(&self, table: &TableMetadata) -> Result<JobSpec> {
+        let mut asked = JobSpec::default();
+        asked.order.by = match self.by.is_empty() {
+            true => layout::keys_of(table)?,
+            false => self.by.clone(),
+        };
+        (asked.sink.compression, asked.sink.file_bytes) = (self.compression, self.file_bytes);
+        layout::order_id_of(table, &asked.order.by)?;
+        Ok(asked)
+    }
+}
+
+/// The command whose job has this `spec`, if that reads a table in order to replace its files.
+pub fn rewriting_command(spec: &JobSpec) -> Option<&'static str> {
+    let mut inputs = spec.source.inputs.iter();
+    let is_rewrite = inputs.any(|it| it.split_inclusive('/').next_back() == Some(METADATA));
+    is_rewrite.then_some(match spec.transform.condition {
+        Some(_) => "delete",
+        None => "compact",
+    })
+}
+
+impl Session<'_> {
+    /// The batch that sorts the `files` of `scan` as `asked`, into files with the columns of `table`.
+    pub async fn rewrite_of(
+        &self,
+        (scan, files): (&Scan<'_>, Dataset),
+        table: &TableMetadata,
+        asked: &JobSpec,
+        complete: impl FnOnce(&mut JobSpec),
+    ) -> Result<Batch> {
+        let (roster, deletes) = scan.roster(files).await?;
+        let mut job = job_for(table, asked)?;
+        source::read_by_id(&mut job, &self.objects, table, &deletes)?;
+        // A job may not write inside its INPUT.
+        job.source.inputs[0] += METADATA;
+        complete(&mut job);
+        let mut batch = Batch::new(asked, job, roster, &self.version, self.restart);
+        batch.deletes = deletes;
+        Ok(batch)
+    }
+
+    /// Sorts what `batch` reads, and commits the replacement unless another writer leaves no need or no room for that.
+    /// `check` may refuse the sort's result.
+    pub async fn rewrite(
+        &mut self,
+        batch: &Batch,
+        (asked, options): (&JobSpec, SortOptions),
+        check: impl Fn(&Room) -> Result<()>,
+    ) -> Result<()> {
+        let write = async |session: &Session<'_>, room, id| {
+            check(&room)?;
+            session.replace(batch, room, id).await
+        };
+        let client = self.client;
+        let done = if batch.roster.files.is_empty() {
+            client
+                .interruptible(self.commit(batch, None, write))
+                .await
+                .map(drop)
+        } else {
+            client.interruptible(self.batches.store(batch)).await?;
+            self.see_through(batch, (asked, options), write).await
+        };
+        if done.as_ref().is_err_and(|it| it.kind() == ErrorKind::Input) {
+            self.tidy().await;
+        }
+        done
+    }
+
+    /// Adds the snapshot in which the files of `room` take the place of those of `batch`.
+    async fn replace(&self, batch: &Batch, room: Room, id: i64) -> Result<TableMetadataBuilder> {
+        let (table, contents) = (
+            &room.table,
+            snapshot::contents(&self.objects, &room.table).await?,
+        );
+        let outgoing = self.outgoing(batch, table, &contents)?;
+        let before: u64 = outgoing[..batch.roster.files.len()]
+            .iter()
+            .map(|it| it.rows)
+            .sum();
+        let written: u64 = room.files.iter().map(|it| it.record_count()).sum();
+        let after = written + room.left_out.all();
+        if before != after {
+            return Err(ErrorKind::Damaged.error(format!(
+                "the table says that the files to replace have {before} rows, but they have {after}"
+            )));
+        }
+        let operation = match (batch.changes_rows(), room.files.is_empty()) {
+            (false, _) => Operation::Replace,
+            (true, false) => Operation::Overwrite,
+            (true, true) => Operation::Delete,
+        };
+        let mut draft = Draft::new(&self.objects, table, id);
+        // The rows keep their age, but no delete that spares the old files may reach the new, in another partition.
+        let deletes = snapshot::entries(&contents).filter(|it| it.is_by_equality());
+        let age = deletes
+            .map(|it| it.sequence_number)
+            .fold(batch.sequence_number, i64::max);
+        draft.add(room.spec_id, room.files, Some(age)).await?;
+        let kept = draft.keep_all_but(&contents, &outgoing).await?;
+        if batch.retypes()
+            && let Some(late) = kept.first()
+        {
+            return Err(changed(format!("has added {} in the old type", late.path)));
+        }
+        let folders = HashSet::<_>::from_iter(kept.iter().flat_map(|it| it.path.split('/')));
+        let order = (batch, room.unclaimed_order);
+        let next = runs::note_order(room.next, table, order, |id| folders.contains(id))?;
+        draft.note(REWRITE, &batch.id);
+        draft.finish(operation, next, None).await
+    }
+
+    /// The files among the `contents` of `table` that `batch` takes out, and first those that it has read. Fails if
+    /// another writer has changed any.
+    pub fn outgoing<'a>(
+        &self,
+        batch: &Batch,
+        table: &TableMetadata,
+        contents: &'a [Listed],
+    ) -> Result<Vec<&'a Entry>> {
+        let url_of = |it: &Entry| Result::<_>::Ok(self.objects.locate(&it.path)?.to_string());
+        let listed = snapshot::entries(contents).map(|it| Ok((url_of(it)?, it)));
+        let listed: HashMap<_, _> = listed.collect::<Result<_>>()?;
+        let find = |url: &String| {
+            (listed.get(url).copied())
+                .ok_or_else(|| changed(format!("has removed {url} from the table")))
+        };
+        let (index, mut outgoing) = (DeleteIndex::of(table, contents), Vec::new());
+        for (url, file) in urls(&batch.roster).filter(|_| batch.is_rewrite()) {
+            let entry = find(&url)?;
+            let deletes: BTreeSet<_> = index.for_file(entry).map(url_of).collect::<Result<_>>()?;
+            if deletes != batch.deletes.of(&file.path).map(|it| it.url()).collect() {
+                return Err(changed(format!("has changed the delete files of {url}")));
+            }
+            outgoing.push(entry);
+        }
+        for url in batch.unread.iter().flat_map(|it| &it.files) {
+            outgoing.push(find(url)?);
+        }
+        Ok(outgoing)
+    }
+}
+
+/// The error of a replacement that has lost to what another writer has `done`.
+pub fn changed(done: String) -> skysort_engine::Error {
+    ErrorKind::Input.error(format!(
+        "another writer {done}, so nothing was replaced; run the command again"
+    ))
+}

@@ -1,0 +1,127 @@
+"""`register`, against a catalog that pyiceberg's own types serve, and against moto's Glue."""
+
+import contextlib
+import json
+import uuid
+
+import pytest
+from lakes import NAME, Lake, clicks, outcome
+from pyiceberg.io import load_file_io
+from pyiceberg.serializers import FromInputFile, ToOutputFile
+from pyiceberg.table import CommitTableRequest
+from pyiceberg.table.update import update_table_metadata
+from support import client, serving
+
+
+class Catalog:
+    """Loads, registers and updates tables. `fault` may answer a registration in its place."""
+
+    def __init__(self, lake):
+        self.io, self.tables, self.fault = load_file_io(lake.properties, lake.location), {}, None
+
+    def read(self, name):
+        return FromInputFile.table_metadata(self.io.new_input(self.tables[name]))
+
+    def answer(self, exchange):
+        name = exchange.path.rsplit("/", 1)[1]
+        if name == "config":
+            return exchange.reply(200, {"defaults": {}, "overrides": {}})
+        if name == "register":
+            body = json.loads(exchange.body)
+            if self.fault and self.fault(exchange):
+                return None
+            if (name := body["name"]) in self.tables:
+                return exchange.reply(409, {"error": {"message": "it exists"}})
+            self.tables[name] = body["metadata-location"]
+        elif name not in self.tables:
+            return exchange.reply(404, {"error": {"message": "no such table"}})
+        elif exchange.command == "POST":
+            identifier = {"identifier": {"namespace": ["web"], "name": name}}
+            commit, base = CommitTableRequest.model_validate(json.loads(exchange.body) | identifier), self.read(name)
+            self.tables[name] = f"{base.location.rstrip('/')}/metadata/00001-{uuid.uuid4()}.metadata.json"
+            ToOutputFile.table_metadata(
+                update_table_metadata(base, commit.updates), self.io.new_output(self.tables[name])
+            )
+        metadata = json.loads(self.read(name).model_dump_json())
+        return exchange.reply(200, {"metadata-location": self.tables[name], "metadata": metadata})
+
+
+@contextlib.contextmanager
+def folder_and_catalog(env, tmp_path):
+    lake = Lake(env, tmp_path)
+    lake.put("1.jsonl", clicks(0, 3))
+    lake.append()
+    catalog = Catalog(lake)
+    with serving(catalog.answer) as catalog.url:
+        yield lake, catalog
+
+
+def register(lake, url, *options, name=NAME, fails=False):
+    return outcome(lake.start("register", lake.location, name, "--catalog", url, *options), fails)
+
+
+def test_a_table_goes_on_in_the_catalog_and_its_folder_cannot_fork(isolated, tmp_path):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        assert not register(lake, catalog.url)["already"]
+        lake.put("2.jsonl", clicks(3, 2))
+        assert f"has moved to {NAME}" in lake.refusal()
+        assert "has moved" in register(lake, catalog.url, name="web.second", fails=True)
+        lake.table = [NAME, "--catalog", catalog.url]
+        assert lake.append()["records"] == 2
+        assert [row["id"] for row in lake.cat()] == list(range(5))
+        assert register(lake, catalog.url)["already"]
+
+
+def test_a_refusal_leaves_the_folder_in_use_and_a_kill_is_mended_by_the_same_command(isolated, tmp_path):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        catalog.fault = lambda exchange: exchange.reply(403, {"error": {"message": "not yours"}}) or True
+        assert "not yours" in register(lake, catalog.url, fails=True)
+        lake.put("2.jsonl", clicks(3, 2))
+        assert lake.append()["records"] == 2
+        started = []
+        catalog.fault = lambda _: started[0].kill() or True
+        started.append(lake.start("register", lake.location, NAME, "--catalog", catalog.url))
+        started[0].communicate()
+        assert "register` again" in lake.refusal()
+        catalog.fault = None
+        register(lake, catalog.url)
+        assert catalog.read("clicks").current_snapshot().summary["total-records"] == "5"
+
+
+def test_a_name_that_is_taken_is_refused(isolated, tmp_path):
+    with (
+        folder_and_catalog(isolated, tmp_path) as (first, catalog),
+        folder_and_catalog(isolated, tmp_path / "b") as (second, _),
+    ):
+        register(first, catalog.url)
+        assert "choose another name" in register(second, catalog.url, fails=True)
+        assert second.append()["records"] == 0
+
+
+def test_glue_is_given_the_table_by_its_own_api(stand_in, moto, tmp_path):
+    glue = client("glue", moto)
+    glue.create_database(DatabaseInput={"Name": "web"})
+    with folder_and_catalog(stand_in, tmp_path) as (lake, catalog):
+
+        def answer(exchange):
+            if exchange.path == "/":
+                return exchange.forward(moto["AWS_ENDPOINT_URL"])
+            assert not exchange.path.endswith("/register")
+            for table in glue.get_tables(DatabaseName="web")["TableList"]:
+                assert table["Parameters"]["table_type"] == "ICEBERG"
+                catalog.tables[table["Name"]] = table["Parameters"]["metadata_location"]
+            return catalog.answer(exchange)
+
+        with serving(answer) as url:
+            registered = register(lake, f"{url}/iceberg", "--sigv4=glue")
+    assert registered["metadata"] == f"{lake.location}/metadata/v2.metadata.json"
+
+
+@pytest.mark.parametrize("options", [[], ["--dry-run"]])
+def test_no_second_table_is_made_in_a_tables_folder(stand_in, tmp_path, options):
+    lake = Lake(stand_in, tmp_path)
+    lake.put("1.jsonl", clicks(0, 3))
+    lake.append()
+    stored, cataloged = lake.stored(), Lake(stand_in, tmp_path, has_catalog=True)
+    assert "skysort register" in cataloged.refusal("--location", lake.location, *options)
+    assert lake.stored() == stored and not cataloged.catalog().table_exists(NAME)
