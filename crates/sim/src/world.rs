@@ -50,6 +50,8 @@ pub struct Faults {
     pub defect: Option<Defect>,
     /// Whether Lambda answers each Invoke of a worker with 500, and starts none.
     pub fails_invokes: bool,
+    /// Whether deletions take only the usual latency, whatever holds up other requests.
+    pub spares_deletions: bool,
 }
 
 /// A way in which a store can break its contract. No promise survives one, so they show that a
@@ -70,6 +72,7 @@ impl From<&Conditions> for Faults {
             garble: 0.0,
             defect: None,
             fails_invokes: false,
+            spares_deletions: false,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use skysort_core::attempts::Sequel;
-use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT};
+use skysort_core::relay::{BEAT, SILENT, STANDBY_BEAT, Terms};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -16,6 +16,9 @@ use crate::driver::recall::widen_reads;
 use crate::driver::sessions::Sessions;
 use crate::driver::stages::Stages;
 use crate::error::Result;
+
+/// A cost limit keeps nothing back for reading ahead, so under one of fewer dollars the standby does without.
+const LEAST_LIMIT: f64 = 1.0;
 
 /// A duty that may soon be free.
 #[derive(Clone, Copy)]
@@ -36,7 +39,17 @@ impl Member<'_> {
 
     /// What to read ahead, if the `last` bulletin has stood for so long a `silence` that its driver may be dead, or if
     /// that is about to hand over.
-    pub(super) fn prospect(&self, last: &Bulletin, silence: Duration) -> Option<Prospect> {
+    pub(super) fn prospect(
+        &self,
+        last: &Bulletin,
+        silence: Duration,
+        terms: &Terms,
+    ) -> Option<Prospect> {
+        // A standby that can store nothing cannot take the duty either.
+        let is_cut_off = self.meter.untold_time() > last.slowness.stretch(2 * STANDBY_BEAT);
+        if is_cut_off || terms.bounds.dollars.is_some_and(|it| it < LEAST_LIMIT) {
+            return None;
+        }
         let handover =
             Some(self.time_to_handover(last)).filter(|&it| it < self.timetable.preparation());
         let is_silent = silence > last.slowness.stretch(STANDBY_BEAT);

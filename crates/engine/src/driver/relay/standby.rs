@@ -175,7 +175,7 @@ impl Member<'_> {
                 } else if last.spares_standby && !meter.tenure.is_on_laptop() {
                     return Ok(None);
                 }
-                to_prepare.send_replace(self.prospect(last, silence.length()));
+                to_prepare.send_replace(self.prospect(last, silence.length(), terms));
                 // Workers wait while the duty is vacant.
                 let is_imminent = self.time_to_handover(last) < BEAT && silence.length() < 2 * BEAT;
                 let pause = if is_imminent { BEAT / 4 } else { BEAT };

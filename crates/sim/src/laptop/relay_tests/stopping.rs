@@ -548,6 +548,11 @@ fn remains_of_refusals(stall: &str) -> Vec<String> {
                 sleep(tenths * SECOND / 10).await;
                 let faults = format!("--stall 100% --stall-time {stall} --fault-keys .standby");
                 set_faults(&job, &format!("{latency} {faults}"));
+                // A deletion that was as late as the write would hide it.
+                job.world.set_faults(Faults {
+                    spares_deletions: true,
+                    ..Faults::clone(&job.world.faults())
+                });
             };
             let (end, ()) = futures::join!(sort.sort(false), strike);
             assert_eq!(kind(end), Some(ErrorKind::CostLimit));
