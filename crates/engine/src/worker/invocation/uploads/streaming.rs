@@ -19,13 +19,13 @@ use skysort_core::task::{Pieces, Stop, Work};
 use skysort_core::tuning::UPLOADS_AT_ONCE;
 use skysort_tables::Tail;
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::Invocation;
 use super::checks::{Check, Checks, Unchecked};
 use crate::commit::stream_into;
-use crate::store::{Chunk, Payload, Pending, SentPiece, StoreError, Written};
+use crate::store::{Chunk, Payload, Pending, SentPiece, StoreError, Stores, Written};
 use crate::worker::cell::checksums;
 use crate::worker::join::{self, Stored};
 use crate::worker::store_stop;
@@ -34,12 +34,17 @@ use crate::worker::store_stop;
 const TURN_SHARE: f64 = 0.9;
 /// S3 takes no piece over 5 GiB, and cells vary.
 const MOST_SEND_BYTES: u64 = 2 << 30;
+/// A worker that has had so many writes refused fills its sends. If thousands did not, their cells would ask more writes of
+/// OUTPUT than it serves, and nine in ten would be refused, the driver's too.
+const REFUSALS_TO_FILL: u64 = 3;
+/// It waits for no longer than so many cells take, since the next may need the memory of those that it holds.
+const MOST_AWAITED_CELLS: u32 = 4;
 
 /// A worker's cells of one file, as they are made.
 pub(super) type Made = mpsc::UnboundedReceiver<(u32, Payload)>;
 
 /// Decides when the next *send* starts, which is one write of all the cells that are ready by then. A worker that
-/// merges faster than it uploads so makes ever fewer writes, and never waits to fill one.
+/// merges faster than it uploads so makes ever fewer writes. It waits to fill one only if the store refuses them.
 pub(super) struct Uplink {
     places: Semaphore,
     turn: Mutex<()>,
@@ -48,6 +53,7 @@ pub(super) struct Uplink {
     most_cells: usize,
     /// The memory that a send may hold. That is half the pool, and leaves the other half for the next.
     room_bytes: u64,
+    stores: Stores,
 }
 
 /// A merger's cells of one file, and what it knows of those that it has taken for sends.
@@ -100,7 +106,14 @@ impl Uplink {
             cell_time: invocation.cell_time().mul_f64(TURN_SHARE),
             most_cells: most_cells.max(1) as usize,
             room_bytes: room,
+            stores: invocation.stores.clone(),
         }
+    }
+
+    /// Until when a send that starts now waits for more cells, if the store is short of writes.
+    fn filling_deadline(&self) -> Option<Instant> {
+        let is_refused = self.stores.traffic().refused_writes >= REFUSALS_TO_FILL;
+        is_refused.then(|| Instant::now() + self.cell_time * MOST_AWAITED_CELLS)
     }
 
     /// Waits until one more upload may run.
@@ -120,12 +133,12 @@ impl Cells {
         let (turn, place) = (uplink.turn.lock().await, uplink.place().await);
         // The copies of others' cells start at once, so the number of sends before those must be known.
         let most_cells = if self.are_last { uplink.most_cells } else { 1 };
-        let mut send = None;
+        let (mut send, deadline) = (None, uplink.filling_deadline());
         let (mut held_bytes, mut last_bytes) = (first.1.held_bytes(), first.1.held_bytes());
         self.add(first, &mut send);
         while self.labels.len() < before + most_cells
             && held_bytes + last_bytes <= uplink.room_bytes
-            && let Ok(cell) = self.made.try_recv()
+            && let Some(cell) = self.ready(deadline).await
         {
             last_bytes = cell.1.held_bytes();
             held_bytes += last_bytes;
@@ -144,6 +157,14 @@ impl Cells {
             place,
             turn,
         }))
+    }
+
+    /// The next cell, if it has been made, or is by the `deadline`.
+    async fn ready(&mut self, deadline: Option<Instant>) -> Option<(u32, Payload)> {
+        match deadline {
+            Some(deadline) => timeout_at(deadline, self.made.recv()).await.ok()?,
+            None => self.made.try_recv().ok(),
+        }
     }
 
     /// Takes in the `piece` of `cell`, and adds what that gives the file to `send`.
