@@ -197,6 +197,13 @@ impl<'a> Committer<'a> {
         let mut phase = match self.stored.outcome.clone() {
             Some(outcome) => Phase::after(outcome),
             None if self.is_new => Phase::Work(Start::Empty),
+            // A driver of its relay has set workers going, and so has done what follows.
+            None if self.client.is_successor()
+                && self.ledger.table.passes() > 0
+                && self.job.relay == self.client.relay_id() =>
+            {
+                Phase::Work(Start::Stored(Lost::new()))
+            }
             None => {
                 // Its first driver may have died before it did.
                 let revoke = fate::revoke_others(&self.output.store, self.job.id).err_into();
