@@ -148,6 +148,7 @@ impl Command {
     }
 
     /// What `status` shows, and how long it takes.
+    #[cfg(test)]
     pub async fn brief_status(&self) -> (Status, Duration) {
         let began = tokio::time::Instant::now();
         let status = self.client.job(&self.output()).brief_status().await;
