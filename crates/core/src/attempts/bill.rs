@@ -6,7 +6,7 @@
 //! Under a cost limit each worker is given an allowance, which it keeps to by itself. The closed
 //! rows and the allowances of the open ones never add up to more than the limit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::attempt::{Attempt, State, Ticket};
@@ -473,28 +473,32 @@ impl AttemptTable {
         (renewals + STOPPING_PUTS + puts * seconds / course.seconds).ceil() as u64
     }
 
-    /// The rows of finished workers whose replies nobody timed, each with the mean time for which the
-    /// others were frozen after their last reports. Those that move records are a class of their own.
+    /// The rows of ended workers whose replies nobody timed, each with the mean time for which workers like it
+    /// were frozen after their last reports. Those that end early far more often are, and far more often go
+    /// untimed, since a driver that dies or stops them hears no reply.
     pub(super) fn with_unseen_freezes(&self) -> Vec<(Ticket, AttemptEntry)> {
-        let mut rows = Vec::new();
-        for is_bulk in [false, true] {
-            let alike = (self.closed.iter()).filter(|(_, it)| it.kind.is_bulk() == is_bulk);
-            let seen = Vec::from_iter(alike.clone().filter_map(|(_, it)| it.frozen_s));
-            let mean_s = seen.iter().sum::<f32>() / seen.len().max(1) as f32;
-            for (&ticket, entry) in alike.filter(|_| mean_s > 0.0) {
-                if entry.frozen_s.is_none() && !entry.estimated && entry.fate != Fate::Lost {
-                    let mut entry = entry.clone();
-                    (entry.billed_s, entry.frozen_s) = (entry.billed_s + mean_s, Some(mean_s));
-                    rows.push((ticket, entry));
-                }
-            }
+        let class = |it: &AttemptEntry| (it.kind.is_bulk(), it.fate == Fate::Finished);
+        let mut seen = BTreeMap::<_, Vec<f32>>::new();
+        for entry in self.closed.values() {
+            seen.entry(class(entry)).or_default().extend(entry.frozen_s);
         }
-        rows
+        let mean = |all: Vec<f32>| all.iter().sum::<f32>() / all.len().max(1) as f32;
+        let means_s = BTreeMap::from_iter(seen.into_iter().map(|(key, all)| (key, mean(all))));
+        let is_untimed =
+            |it: &AttemptEntry| it.frozen_s.is_none() && !it.estimated && it.fate != Fate::Lost;
+        let frozen = |(&ticket, entry): (&Ticket, &AttemptEntry)| {
+            let mean_s =
+                Some(means_s[&class(entry)]).filter(|&it| it > 0.0 && is_untimed(entry))?;
+            let mut entry = entry.clone();
+            (entry.billed_s, entry.frozen_s) = (entry.billed_s + mean_s, Some(mean_s));
+            Some((ticket, entry))
+        };
+        self.closed.iter().filter_map(frozen).collect()
     }
 
-    /// The rows that owed their replies when the job ended, each with the mean of the freezes that
-    /// other workers have told of. Few freezes come after a last record, so if there are half as many
-    /// such rows as those, their replies were lost instead.
+    /// The rows of workers that ended early and owed their replies when the job ended, each with the mean of the
+    /// freezes that others have told of. Few freezes come after a last record, so if half as many rows owed their
+    /// replies as told of one, those were lost instead.
     pub(super) fn with_last_freezes(&self) -> Vec<(Ticket, AttemptEntry)> {
         let told = Vec::from_iter(self.closed.values().filter_map(|it| it.silent_s));
         let owing = self.closed.iter().filter(|(_, it)| it.owes_reply);
@@ -508,7 +512,8 @@ impl AttemptTable {
             owes_reply: false,
             ..entry.clone()
         };
-        Vec::from_iter(owing.map(|(&ticket, entry)| (ticket, frozen(entry))))
+        let early = owing.filter(|(_, it)| it.fate != Fate::Finished);
+        Vec::from_iter(early.map(|(&ticket, entry)| (ticket, frozen(entry))))
     }
 
     /// The silences of all the job's sessions, since a new driver has seen none end.

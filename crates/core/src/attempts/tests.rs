@@ -391,6 +391,26 @@ fn a_worker_whose_reply_is_lost_is_billed_for_the_mean_freeze_of_the_others() {
     }
 }
 
+#[test]
+fn only_workers_that_ended_alike_tell_of_an_untimed_ones_freeze() {
+    let mut table = at_work(4);
+    let finished = report(Phase::Ended, 4, 4, 9);
+    let yielded = Report {
+        stop: Some(crate::task::Stop::Yield),
+        ..report(Phase::Ended, 4, 1, 9)
+    };
+    let reply = |last: &Report| Reply::Reported(last.clone().into());
+    table.apply(0.into(), Event::Replied(&reply(&finished)));
+    for (number, last) in [(1, &finished), (2, &yielded)] {
+        table.apply(number.into(), Event::Heard(last));
+        table.apply(number.into(), Event::Gone);
+    }
+    stay_awake_until(&mut table, 34);
+    table.apply(3.into(), Event::Replied(&reply(&yielded)));
+    table.end_job();
+    assert_eq!(gb_seconds(&table), 4.0 + 4.0 + 34.0 + 34.0);
+}
+
 /// A new driver's table, once it has read what `old` saved `age` ago, and these `records`.
 fn replayed(
     old: &mut AttemptTable,
