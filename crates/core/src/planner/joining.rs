@@ -21,6 +21,19 @@ const SPAN_WRITES: f64 = 4.0;
 const CELLS_PER_FILE: [u32; 6] = [1, 4, 6, 8, 12, MOST_STREAMED_PIECES];
 const PIECE_FACTORS: [f64; 6] = [0.35, 0.5, 0.7, 1.0, 1.45, 2.1];
 
+/// A file has one name, so a slow store holds up all its pieces, its completion and its check, for a time that goes
+/// with the file's time on a link. That is kept to this (`journal/late-checks.md`).
+const LONGEST_FILE_S: f64 = 16.0;
+/// Files are longer where opening and completing them would otherwise take over this share of OUTPUT's writes.
+const MOST_FILE_WRITE_USE: f64 = 0.1;
+
+/// The most records, in bytes, that the planner puts into a file of several pieces by itself.
+pub(super) fn most_unasked_bytes(problem: &Problem, platform: &Platform, workers: u32) -> u64 {
+    let files_per_s = MOST_FILE_WRITE_USE * platform.writes_per_s / (PART_WRITES - 1.0);
+    let seconds = LONGEST_FILE_S.max(f64::from(workers) / files_per_s);
+    (seconds * platform.link_bytes_per_s * problem.result.ratio) as u64
+}
+
 /// The other ways than that of `choice` to make the files of plain records, if their size is left to the planner. Files
 /// of several cells take fewer writes, so the cells can be smaller, and with them the workers.
 pub(super) fn file_choices(problem: &Problem, platform: &Platform, choice: Choice) -> Vec<Choice> {
@@ -181,5 +194,30 @@ impl Joining {
             usage,
             speed,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::input::{Input, InputFile};
+    use crate::records::Layout;
+
+    #[test]
+    fn a_file_of_pieces_takes_seconds_on_a_link_however_slow_that_is() {
+        for (link_bytes_per_s, file_bytes) in [(2.6e6, 100_000_000), (78e6, 1_000_000_000)] {
+            let file = |number| InputFile::new(format!("{number}"), file_bytes, "e");
+            let files = Vec::from_iter((0..10_000).map(file));
+            let problem = Problem::new(Layout::new(100, 0, 10).unwrap(), &Input::new(&files));
+            let platform = Platform {
+                link_bytes_per_s,
+                ..Platform::lambda(2000, 2 << 30, 900.0)
+            };
+            let plan = crate::planner::plan(&problem, &platform).unwrap();
+            let last = plan.merges.last().unwrap();
+            let seconds = last.file_bytes.unwrap_or(0) as f64 / link_bytes_per_s;
+            assert!(seconds <= 16.0, "{seconds} s: {last:?}");
+            assert!(link_bytes_per_s < 10e6 || seconds > 0.0, "{last:?}");
+        }
     }
 }
