@@ -114,16 +114,20 @@ class Lake:
 
     def rows(self, condition="true", table=None):
         """The rows that satisfy `condition`, by id. pyiceberg and DuckDB must agree on them."""
-        table, place = table or self.load(), self.location
+        table = table or self.load()
+        rows = by_id(table.scan(row_filter=condition).to_arrow().to_pylist())
+        assert rows == by_id(self.rows_of_duckdb(condition, table))
+        return rows
+
+    def rows_of_duckdb(self, condition="true", table=None):
+        place = self.location
         if self.has_catalog:
             place = self.folder / "copy.metadata.json"
-            place.write_text(table.metadata.model_dump_json())
+            place.write_text((table or self.load()).metadata.model_dump_json())
         command = [sys.executable, Path(__file__).with_name("duckdb_iceberg.py"), place, condition]
         env = self.env | {"PYTHONPATH": os.environ.get("DUCKDB_WITH_ICEBERG", "")}
         stream = subprocess.run(command, env=env, stdout=subprocess.PIPE, check=True).stdout
-        of_pyiceberg, of_duckdb = table.scan(row_filter=condition).to_arrow(), pa.ipc.open_stream(stream).read_all()
-        assert by_id(of_pyiceberg.to_pylist()) == by_id(of_duckdb.to_pylist())
-        return by_id(of_pyiceberg.to_pylist())
+        return pa.ipc.open_stream(stream).read_all().to_pylist()
 
     def files(self):
         return [task.file for task in self.load().scan().plan_files()]

@@ -66,6 +66,9 @@ pub struct Batch {
     /// The table's files that go without being read, if a condition chooses the rows that go.
     #[serde(default)]
     pub unread: Option<Unread>,
+    /// The [fingerprint](crate::splicing::neighbours) of the files that stay around its job's, if that splices.
+    #[serde(default)]
+    pub neighbours: Option<String>,
     /// Whether an earlier run made it, and this one would have made another.
     #[serde(skip)]
     pub is_inherited: bool,
@@ -113,6 +116,7 @@ impl Batch {
             is_probe: false,
             deletes: Deletes::default(),
             unread: None,
+            neighbours: None,
             is_inherited: false,
         }
     }

@@ -1,5 +1,7 @@
 //! `compact`: making one sorted run of each partition that is not yet one, and mending the table's history on the way.
 
+use std::collections::HashSet;
+
 use iceberg::spec::{SortOrder, TableMetadata, TableMetadataBuilder};
 use skysort_core::dataset::Run;
 use skysort_core::table::is_same_name;
@@ -13,7 +15,7 @@ use crate::retype::Retyping;
 use crate::rewrite::{Rewriting, changed};
 use crate::runs::Scan;
 use crate::session::{Changed, Planned, Session};
-use crate::{Lake, layout, snapshot, unfit};
+use crate::{Lake, layout, snapshot, splicing, unfit};
 
 /// How a table is to be compacted.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,8 @@ struct Due {
     /// The sort, unless the table has no columns. It keeps to the order that the table had, whichever a rival gives it.
     asked: Option<JobSpec>,
     removes_duplicates: bool,
+    /// The partitions that it has spliced, by their values.
+    spliced: HashSet<splicing::Values>,
 }
 
 impl Lake<'_> {
@@ -55,6 +59,10 @@ impl Lake<'_> {
             session
                 .rewrite(&batch, (&asked, options), |room| how.check(room))
                 .await?;
+            if session.has_ended(&batch) && !batch.is_inherited {
+                let splices = batch.spec.sink.target.iter().flat_map(|it| &it.splices);
+                due.spliced.extend(splices.map(|it| it.partition.clone()));
+            }
             if session.has_ended(&batch) && batch.changes_rows() {
                 due.removes_duplicates &= asked.order.unique_by.is_empty();
                 // These files have the age that the table had, which is later if another writer came first.
@@ -106,6 +114,7 @@ impl Compaction {
         Ok(Due {
             asked: has_columns.then(|| self.files.asked(table)).transpose()?,
             last_number: table.last_sequence_number(),
+            spliced: HashSet::new(),
             removes_duplicates: !self.unique_by.is_empty(),
         })
     }
@@ -219,7 +228,14 @@ async fn next_batch(
     if dataset.runs.is_empty() {
         return Ok(None);
     }
-    let give_ids = |job: &mut JobSpec| {
+    let splices = match reads_all {
+        true => Vec::new(),
+        false => splicing::spare(&scan, &mut dataset, &due.spliced).await?,
+    };
+    let outgoing = Vec::from_iter(dataset.files().map(|it| scan.entries[&dataset.url(it)]));
+    let neighbours = (!splices.is_empty()).then(|| splicing::neighbours(&contents, &outgoing));
+    let complete = |job: &mut JobSpec| {
+        splicing::write_into(job, splices);
         for target in job.sink.target.iter_mut() {
             target.new_ids = retypings.iter().map(|it| it.ids).collect();
             // Delete files know the columns of files without ids by the old ones.
@@ -235,7 +251,9 @@ async fn next_batch(
         (&scan, dataset),
         retyped.as_ref().unwrap_or(table),
         &asked,
-        give_ids,
+        complete,
     );
-    Ok(Some((session.choose(fresh.await?).await?, asked)))
+    let mut fresh = fresh.await?;
+    fresh.neighbours = neighbours;
+    Ok(Some((session.choose(fresh).await?, asked)))
 }

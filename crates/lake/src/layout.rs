@@ -255,7 +255,9 @@ impl Layout {
     pub fn of(spec: &JobSpec, job: &Table, schema: &Schema, json_ids: &[i32]) -> Result<Self> {
         let field = |key: &Key| column(schema, &job.path(&key.name).join("."));
         let mut partitions = UnboundPartitionSpec::builder();
-        for (Partition { name, period, .. }, key) in job.partitions.iter().zip(&job.keys) {
+        let has_splices = job.target.iter().any(|it| !it.splices.is_empty());
+        let levels = &job.partitions[..job.partitions.len() - usize::from(has_splices)];
+        for (Partition { name, period, .. }, key) in levels.iter().zip(&job.keys) {
             let source = field(key).ok_or_else(|| {
                 unfit(format!(
                     "no row has a value in `{}`, so its type is unknown. Give it one with --type",

@@ -35,6 +35,7 @@ mod session;
 mod settings;
 mod snapshot;
 mod source;
+mod splicing;
 mod status;
 mod taken;
 

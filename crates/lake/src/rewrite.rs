@@ -22,8 +22,8 @@ use crate::objects::METADATA;
 use crate::runs::{self, DeleteIndex, Scan};
 use crate::session::Session;
 use crate::snapshot::{self, Draft, Listed};
-use crate::source;
 use crate::taken::{REWRITE, urls};
+use crate::{source, splicing};
 
 /// How the files are written that take the place of a table's own.
 #[derive(Clone, Debug, Default)]
@@ -188,6 +188,13 @@ impl Session<'_> {
         }
         for url in batch.unread.iter().flat_map(|it| &it.files) {
             outgoing.push(find(url)?);
+        }
+        if (batch.neighbours.as_ref())
+            .is_some_and(|it| *it != splicing::neighbours(contents, &outgoing))
+        {
+            return Err(changed(
+                "has changed the files that were to stay".to_owned(),
+            ));
         }
         Ok(outgoing)
     }

@@ -2,10 +2,11 @@
 //!
 //! Iceberg says that a file is in a sort order, and never that several are in it together. Its bounds are by column, and
 //! may be cut, so they cannot show that where a value spans two files. The parts of one job are one run by construction,
-//! and only their names still say so once other engines have expired the snapshots and rewritten the manifests.
+//! with any that have been spliced in, and only their names still say so once other engines have expired the snapshots and rewritten the manifests.
 
 mod deletes;
 pub mod partitions;
+mod place;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
@@ -15,7 +16,7 @@ use iceberg::spec::{NestedField, PrimitiveType, Struct, TableMetadata, TableMeta
 use percent_encoding::percent_decode_str;
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::form::Form;
-use skysort_core::input::{InputFile, Roster, job_of_part};
+use skysort_core::input::{InputFile, Roster};
 use skysort_core::records::{RowEstimate, Ties};
 use skysort_core::table::{
     Column, ColumnType, Evidence, Format, Key, KeyRequest, NULL_FOLDER, Table, key,
@@ -24,6 +25,7 @@ use skysort_engine::Result;
 use skysort_tables::Bound;
 
 pub use self::deletes::DeleteIndex;
+pub use self::place::Place;
 use crate::batch::Batch;
 use crate::manifest::Entry;
 use crate::objects::Objects;
@@ -123,12 +125,22 @@ impl<'a> Scan<'a> {
                 .find_map(|it| unclaimed.get(it).copied());
             order_id.is_some() && of_batch.or(entry.sort_order_id) == order_id
         };
-        let job = |entry: &'a Entry| {
-            job_of_part(entry.path.rsplit('/').next()?).filter(|_| is_sorted(entry))
-        };
         for ((spec_id, values), files) in partitions {
             let partition = levels(&layout::folder_of(table, spec_id, values, &[]));
-            for files in files.chunk_by(|a, b| job(a.1).is_some() && job(a.1) == job(b.1)) {
+            // Each run comes where its oldest file does.
+            let (mut runs, mut numbers) = (Vec::<Vec<_>>::new(), HashMap::new());
+            for file in files {
+                let place = Place::of(&file.0).filter(|_| is_sorted(file.1));
+                let number = (place.as_ref())
+                    .map(|it| *numbers.entry(it.run().to_owned()).or_insert(runs.len()));
+                match number.and_then(|it| runs.get_mut(it)) {
+                    Some(run) => run.push((place, file)),
+                    None => runs.push(vec![(place, file)]),
+                }
+            }
+            for mut run in runs {
+                run.sort_by(|a, b| a.0.cmp(&b.0));
+                let files = Vec::from_iter(run.into_iter().map(|it| it.1));
                 let describe = |(url, entry): &&(String, &'a Entry)| {
                     let [first_key, last_key] =
                         first.map_or_else(Default::default, |it| keys(entry, it));

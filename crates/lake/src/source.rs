@@ -126,14 +126,22 @@ pub fn read_by_id(
 }
 
 impl Scan<'_> {
-    /// The files of `dataset` as the input of a sort, the oldest first, and their delete files.
+    /// The files of `dataset` as the input of a sort, the oldest run first, and their delete files.
     pub async fn roster(&self, mut dataset: Dataset) -> Result<(Roster, Deletes)> {
         self.pin(&mut dataset).await?;
-        let mut files = Vec::from_iter(dataset.files());
-        files.sort_by_cached_key(|it| {
-            (self.entries[&dataset.url(it)].sequence_number, &it.pin.path)
+        let mut runs = Vec::from_iter(&dataset.runs);
+        runs.sort_by_cached_key(|run| {
+            let ages = run
+                .files
+                .iter()
+                .map(|it| (self.entries[&dataset.url(it)].sequence_number, &it.pin.path));
+            ages.min()
         });
-        let files = Vec::from_iter(files.into_iter().map(|it| it.pin.clone()));
+        let files = Vec::from_iter(
+            runs.into_iter()
+                .flat_map(|it| &it.files)
+                .map(|it| it.pin.clone()),
+        );
         let roster = Roster {
             folder: dataset.folder,
             files,

@@ -5,6 +5,7 @@
 //! may have left the column to its folder.
 
 mod count;
+mod splices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -17,6 +18,7 @@ use skysort_core::table::{
 use skysort_core::word;
 
 pub use self::count::expected_partitions;
+use self::splices::Splices;
 use crate::parquet::folders::are_typed;
 use crate::transform::Condition;
 use crate::types::value::is_null_word;
@@ -30,6 +32,7 @@ const MOST_PERIODS: usize = 1 << 14;
 /// Completes the rows of one table.
 pub(crate) struct Partitioner {
     levels: Vec<Level>,
+    splices: Option<Splices>,
     /// The table, if it is a result whose files are trimmed.
     trimmed: Option<Table>,
     key: Vec<u8>,
@@ -59,12 +62,15 @@ impl Partitioner {
             is_endless: false,
         }));
         let trimmed = (table.is_result && table.trims_files()).then(|| table.clone());
-        (trimmed.is_some() || levels.iter().any(|it| it.period.is_some())).then(|| Self {
-            levels,
-            trimmed,
-            key: Vec::new(),
-            payload: Vec::new(),
-        })
+        let splices = Splices::of(table);
+        (trimmed.is_some() || splices.is_some() || levels.iter().any(|it| it.period.is_some()))
+            .then(|| Self {
+                levels,
+                splices,
+                trimmed,
+                key: Vec::new(),
+                payload: Vec::new(),
+            })
     }
 
     /// Completes what `decode` gives of the file called `name`, and passes it on to `rows`.
@@ -104,10 +110,17 @@ impl Partitioner {
     fn complete<'a>(&'a mut self, row: Row<'a>) -> Row<'a> {
         let Row { mut key, payload } = row;
         self.key.clear();
+        let mut outer_bytes = 0;
         for level in &mut self.levels {
             let own;
             (own, key) = key.split_at(key::first_column_bytes(&level.key, key));
+            outer_bytes = self.key.len();
             level.push(own, &mut self.key);
+        }
+        if let Some(splices) = &self.splices {
+            self.key.truncate(outer_bytes);
+            let place = splices.place(&self.key, key);
+            self.key.extend_from_slice(place);
         }
         self.key.extend_from_slice(key);
         let key = &self.key;

@@ -14,6 +14,7 @@ pub mod key;
 mod kind;
 mod partition;
 mod schema;
+mod splice;
 
 mod words;
 
@@ -33,6 +34,7 @@ pub use self::folders::FolderColumn;
 pub use self::kind::ValueKind;
 pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
 pub use self::schema::{Evidence, Pin, Schema, Source};
+pub use self::splice::Splice;
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -246,6 +248,9 @@ pub struct Target {
     /// The columns that it is to have in another type, each as its id in those files and its new id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_ids: Vec<(i32, i32)>,
+    /// The gaps that the result is to fill between its files that stay.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splices: Vec<Splice>,
     /// The columns that it has been fed without before. Their names are not misspelt, so the input may lack them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped: Vec<String>,
