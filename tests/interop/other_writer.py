@@ -72,8 +72,12 @@ def with_ids(columns, rows):
     return pa.table(list(zip(*rows, strict=True)), schema)
 
 
-def add_delete_file(table, rows, spec_id, partition, equality_ids=None, **options):
-    """Commits a delete file of these Arrow `rows`, which is written with the `options` of pyarrow."""
+def add_delete_file(table, rows, spec_id, partition, equality_ids=None, only_of=None, **options):
+    """Commits a delete file of these Arrow `rows`, which is written with the `options` of pyarrow.
+
+    Its bounds say so if it is `only_of` one data file.
+    """
+    bounds = only_of and {int(POSITIONS[0][2]): only_of.encode()}
     name, snapshot = f"{table.location().rstrip('/')}/metadata/{uuid.uuid4()}", table.metadata.new_snapshot_id()
     with (stored := table.io.new_output(f"{name}.parquet")).create() as stream:
         pq.write_table(rows, stream, **options)
@@ -84,6 +88,8 @@ def add_delete_file(table, rows, spec_id, partition, equality_ids=None, **option
         file_format=manifest.FileFormat.PARQUET,
         partition=partition,
         record_count=len(rows),
+        lower_bounds=bounds,
+        upper_bounds=bounds,
         file_size_in_bytes=len(stored),
     )
     output = table.io.new_output(f"{name}-m0.avro")

@@ -142,6 +142,45 @@ def test_whole_partitions_go_unread_by_their_name_or_their_column(lake):
     assert lake.ids() == [4, 5, 6, 7, 9]
 
 
+@pytest.mark.parametrize(
+    ("level", "slips", "january"),
+    [
+        ("p=year(ts)", ["p < '2026-02-01'", "p <> '26'", "p > 'x'"], []),
+        (
+            "p=month(ts)",
+            ["p < '2026-2'", "p > '2026'", "p < '2026-02-15'", "p <> '2026-02-10'"],
+            ["p < '2026-02'", "p = '2026-01-01'"],
+        ),
+        (
+            "p=day(ts)",
+            ["p <> 'x'", "p < '2026-2-1'", "p < '2026-02-10 12:00:00'", "p > 2026"],
+            ["p < DATE '2026-02-10'"],
+        ),
+        (
+            "p=hour(ts)",
+            ["p <> '2026-02-10'", "p = '2026-02-10'", "p < '2026-02-10 09:30:00'"],
+            ["p < '2026-02-10-09'", "p < '2026-02-10 09:00:00'"],
+        ),
+        ("d", ["d <> 'x'", "d NOT IN ('2026-02-10', '2026-13-01')"], ["d < '2026-02-10'"]),
+        ("n", ["n <> '1O'", "n < 'x'"], ["n < 2", "n = '1'"]),
+    ],
+)
+def test_a_literal_that_is_no_value_of_a_partition_removes_nothing(lake, level, slips, january):
+    lake.put(
+        "1.csv", "id,ts,d,n\n" + "".join(f"{it},2026-{it:02}-10T09:45:00Z,2026-{it:02}-10,{it}\n" for it in (1, 2, 11))
+    )
+    first = lake.append(f"--partition-by={level}")["snapshot"]
+    lake.put("2.csv", "id,ts,d,n\n5,2026-01-10T09:45:00Z,2026-01-10,1\n")
+    for condition in slips:
+        assert "and needs" in lake.delete(condition, fails=True), condition
+        assert "--replace compares" in lake.refusal(f"--replace={condition}"), condition
+    for condition in january:
+        lake.delete(condition)
+        assert lake.ids() == [2, 11], condition
+        other(lake).manage_snapshots().rollback_to_snapshot(first).commit()
+    assert lake.ids() == [1, 2, 11]
+
+
 @pytest.mark.parametrize("place", ["isolated", "stand_in"])
 @pytest.mark.parametrize("history", ["plain", "compacted", "another's expiry", "deleted by position"])
 def test_after_both_commands_no_file_holds_the_value(request, tmp_path, place, history):

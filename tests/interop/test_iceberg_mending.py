@@ -86,7 +86,8 @@ def test_duplicates_go_across_weeks_and_the_order_stays(lake, order):
     for week, events_ in enumerate(["cab", "dca"]):
         lake.put(f"{week}.jsonl", [{"id": 10 * week + at, "event": it} for at, it in enumerate(events_)])
         lake.append(by=order)
-    assert lake.compact("--unique-by=event")["removed"] == 2
+    result = lake.compact("--unique-by=event")
+    assert [result[it] for it in ("removed", "records", "input_files", "files")] == [2, 4, 2, 1]
     assert [row["id"] for row in lake.cat()] == ([0, 1, 2, 10] if order == "id" else [1, 2, 0, 10])
     assert [row["id"] for row in lake.rows()] == [0, 1, 2, 10]
     assert lake.compact()["input_files"] == 0 == lake.compact("--unique-by=event")["removed"]

@@ -5,7 +5,8 @@ import random
 import pyarrow as pa
 import pytest
 from lakes import Lake, before_first_commit, outcome
-from other_writer import delete_row, other
+from other_writer import POSITIONS, add_delete_file, other, with_ids
+from pyiceberg.typedef import Record
 
 ROWS = 12_000
 KEYS = {"long": lambda it: it, "string": lambda it: f"user-{it:07}", "long string": lambda it: "x" * 300 + f"{it:07}"}
@@ -54,7 +55,7 @@ def paths(lake):
 )
 def test_late_rows_cost_only_their_files_round_after_round(isolated, tmp_path, kind, by):
     feed = Feed(lake := Lake(isolated, tmp_path), by, KEYS[kind])
-    assert feed.base()["files"] > 20
+    assert feed.base()["files"] > 15
     rng = random.Random(2)
     ends = [[1, 999_999], [None, 50_000], [50_040, 49_960]]
     for late in [*ends, *([rng.randrange(120_000) // step * step for step in (1, 40, 40)] for _ in range(4))]:
@@ -87,7 +88,8 @@ def test_rows_that_follow_the_run_deletes_and_another_writers_rows_are_spliced_i
     feed = Feed(lake := Lake(isolated, tmp_path))
     feed.append(range(ROWS))
     feed.append(range(ROWS, ROWS + 1500))
-    delete_row(other(lake), next(it for it in lake.files() if it.lower_bounds[1] == bytes(8)), 0)
+    path = next(it.file_path for it in lake.files() if it.lower_bounds[1] == bytes(8))
+    add_delete_file(other(lake), with_ids(POSITIONS, [[path, 0]]), 0, Record(), only_of=path)
     lake.delete("k = 5000")
     feed.rows[0]["id"] = feed.rows[5000]["id"] = None
     rows = [{"id": len(feed.rows) + at, "k": k, "t": 0} for at, k in enumerate([9000, 3000])]

@@ -281,6 +281,13 @@ struct Summary<'a> {
 impl<'a> Summary<'a> {
     fn new(changed: &'a Changed, started: Instant) -> Self {
         let manifests = || changed.sorts.iter().map(|(_, manifest)| manifest);
+        let lasting = || {
+            changed
+                .sorts
+                .iter()
+                .filter(|it| !changed.superseded.contains(&it.0))
+                .map(|it| &it.1)
+        };
         let rejected = || manifests().filter_map(|it| it.rejected);
         let columns = || changed.new_columns.iter().map(|it| (&*it.0, &*it.1));
         Self {
@@ -288,9 +295,9 @@ impl<'a> Summary<'a> {
             metadata: changed.metadata.as_deref(),
             snapshot: changed.snapshot,
             input_files: changed.input_files,
-            files: manifests().map(|it| it.files).sum(),
-            records: manifests().map(|it| it.records).sum(),
-            bytes: manifests().map(|it| it.bytes).sum(),
+            files: lasting().map(|it| it.files).sum(),
+            records: lasting().map(|it| it.records).sum(),
+            bytes: lasting().map(|it| it.bytes).sum(),
             new_columns: columns().map(|it| it.0).collect(),
             new_column_types: columns().collect(),
             dropped: manifests().filter_map(|it| Some(it.dropped?.records)).sum(),

@@ -23,6 +23,11 @@ const TRANSFORMS: [(Transform, Option<Period>); 5] = [
     (Transform::Year, Some(Period::Year)),
 ];
 
+/// The period that `transform` gives, if it gives one.
+pub fn period_of(transform: Transform) -> Option<Period> {
+    TRANSFORMS.iter().find(|it| it.0 == transform)?.1
+}
+
 /// Whether `table` has never had columns, so that its first commit decides its partitions.
 pub fn is_blank(table: &TableMetadata) -> bool {
     table.last_column_id() <= 0

@@ -10,7 +10,7 @@ use skysort_engine::{Error, ErrorKind, Result};
 use skysort_tables::{Bound, Extent, Matching, Predicate};
 
 use crate::manifest::{ColumnBounds, Entry};
-use crate::runs::partitions::satisfying;
+use crate::runs::partitions::{check_values, satisfying};
 
 const DAY_NANOS: i128 = 86_400_000_000_000;
 
@@ -61,7 +61,10 @@ impl<'a> Selector<'a> {
             Result::<PartitionTest<'a>>::Ok(Box::new(test))
         };
         let partitions = match names.iter().all(is_partition) {
-            true => Some([test(sql)?, test(&Predicate::complement(sql))?]),
+            true => {
+                check_values(table, sql).map_err(usage)?;
+                Some([test(sql)?, test(&Predicate::complement(sql))?])
+            }
             false => None,
         };
         if let (None, None, Some(name)) = (

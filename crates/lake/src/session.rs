@@ -18,7 +18,7 @@ use crate::batch::{Batch, Batches};
 use crate::catalog::{Catalog, Version, judge_offer};
 use crate::objects::Objects;
 use crate::patience::Patience;
-use crate::taken::Taken;
+use crate::taken::{Taken, urls};
 use crate::{Lake, layout, readable, schema, snapshot, unfit};
 
 /// How often a catalog is offered a new sort order by itself, before that goes with the commit.
@@ -36,7 +36,9 @@ pub struct Changed {
     /// The sorts that this command has committed, each with its OUTPUT. There are two if it has finished an
     /// earlier run's, and then found more to do.
     pub sorts: Vec<(Location, Overview)>,
-    /// How many files those have read.
+    /// The OUTPUTs of those whose files a later one has replaced.
+    pub superseded: Vec<Location>,
+    /// How many files those have read, apart from each other's.
     pub input_files: u64,
     /// How many rows it has removed from the table.
     pub removed: u64,
@@ -271,8 +273,18 @@ impl<'a> Session<'a> {
                 return self.batches.close(batch).await;
             }
             if self.commit(batch, Some(&sorted), write).await? {
-                self.changed.sorts.push((output, sorted.manifest));
                 self.changed.input_files += batch.roster.files.len() as u64;
+                for (earlier, manifest) in &self.changed.sorts {
+                    let folder = earlier.to_string();
+                    let own = urls(&batch.roster)
+                        .filter(|it| it.0.starts_with(&folder))
+                        .count() as u64;
+                    self.changed.input_files -= own;
+                    self.changed
+                        .superseded
+                        .extend((own == manifest.files).then(|| earlier.clone()));
+                }
+                self.changed.sorts.push((output, sorted.manifest));
             }
             Ok(())
         };

@@ -1,6 +1,8 @@
 //! Choosing a table's partitions by a condition on their names and values.
 
-use iceberg::spec::{PartitionField, Struct, TableMetadata, Transform};
+use iceberg::spec::{PartitionField, PrimitiveType, Struct, TableMetadata, Transform};
+use skysort_core::table::key::{self, Timestamp};
+use skysort_core::table::{Partition, Period};
 use skysort_engine::{ErrorKind, Result};
 use skysort_tables::Pruner;
 
@@ -20,6 +22,78 @@ pub fn satisfying<'a>(
     Ok(move |spec_id, values: &Struct| {
         !pruner.skips(&layout::folder_of(table, spec_id, values, &by_start))
     })
+}
+
+/// Fails unless each literal that `condition` compares a partition of `table` with is exactly a value of that partition.
+/// Any other would be compared as text, or cut a period in two, and a command that removes rows cannot afford either.
+pub fn check_values(table: &TableMetadata, condition: &str) -> std::result::Result<(), String> {
+    let fields = || table.partition_specs_iter().flat_map(|it| it.fields());
+    let pruner = Pruner::of_partitions(condition, fields().map(|it| it.name.clone()).collect())?;
+    for field in fields() {
+        let source = table.current_schema().field_by_id(field.source_id);
+        let kind = source.and_then(|it| field.transform.result_type(&it.field_type).ok());
+        let period = layout::period_of(field.transform);
+        for literal in pruner.literals(&field.name) {
+            let text = String::from_utf8_lossy(literal);
+            let (fits, form) = match (period, kind.as_ref().and_then(|it| it.as_primitive_type())) {
+                (Some(period), _) => (is_period(period, &text), period_form(period)),
+                (_, None | Some(PrimitiveType::String)) => continue,
+                (_, Some(PrimitiveType::Boolean)) => {
+                    (["true", "false"].contains(&&*text), "true or false")
+                }
+                (
+                    _,
+                    Some(
+                        PrimitiveType::Date | PrimitiveType::Timestamp | PrimitiveType::Timestamptz,
+                    ),
+                ) => (
+                    Timestamp::parse(literal).is_some(),
+                    "a date or a time, such as '2026-03-05'",
+                ),
+                _ => (key::number(literal, false, &mut Vec::new()), "a number"),
+            };
+            if !fits {
+                let finer = source
+                    .filter(|_| period.is_some())
+                    .map(|it| format!(". For any other time, compare `{}`", it.name));
+                return Err(format!(
+                    "--where compares `{}` with '{text}', and needs {form}{}",
+                    field.name,
+                    finer.unwrap_or_default()
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether `text` is the name of a `period`, or its first instant. A date may be meant for all of its hours.
+fn is_period(period: Period, text: &str) -> bool {
+    let level = Partition {
+        name: String::new(),
+        period: Some(period),
+        clock: None,
+        has_plain_marks: false,
+    };
+    let is_start = |time: Timestamp| {
+        let mut instant = Vec::new();
+        key::instant(time.nanoseconds, false, &mut instant);
+        (time.has_time || period != Period::Hour)
+            && period
+                .keys_around(&instant)
+                .is_some_and(|it| it.start == instant)
+    };
+    level.key_value(text) != text
+        || is_time(text.as_bytes()) && Timestamp::parse(text.as_bytes()).is_some_and(is_start)
+}
+
+fn period_form(period: Period) -> &'static str {
+    match period {
+        Period::Hour => "an hour, such as '2026-03-05-09'",
+        Period::Day => "a day, such as '2026-03-05'",
+        Period::Month => "a month, such as '2026-03'",
+        Period::Year => "a year, such as 2026",
+    }
 }
 
 /// The partitions of `table` that `pruner` compares with dates or times, and not with names such as `'2026-03'`.
