@@ -20,6 +20,8 @@ pub(super) struct Fitting {
     watchers: Vec<Ticket>,
     /// For each that has yielded, how many times slower than planned its processor was.
     slownesses: Vec<f64>,
+    /// How many watchers started before the latest of those. They have all had the time to yield too.
+    tried: usize,
     /// The spans that have come back from workers that were too small, and until when each is to go out as it was.
     /// Its slot is free again. If a repair takes that, the span is late, and is divided like any other.
     restarts: Vec<(Span, Duration)>,
@@ -29,15 +31,17 @@ pub(super) struct Fitting {
 
 impl Fitting {
     /// Takes in that the worker of `ticket` has yielded for a processor of this `slowness`. Gives the
-    /// fleet's, if at least `least` and most of the workers that started before it have done so too.
+    /// fleet's, if at least `least` have done so, and most of the workers that have had the time to.
     fn on_starved(&mut self, ticket: Ticket, slowness: f64, least: usize) -> Option<f64> {
         let earlier = self.watchers.binary_search(&ticket).ok()?;
         self.slownesses.push(slowness);
+        self.tried = self.tried.max(earlier);
         let count = self.slownesses.len();
-        if count < least.min(self.watchers.len()) || 2 * count <= earlier {
+        if count < least.min(self.watchers.len()) || 2 * count <= self.tried {
             return None;
         }
         self.watchers.clear();
+        self.tried = 0;
         let mut slownesses = std::mem::take(&mut self.slownesses);
         slownesses.sort_by(f64::total_cmp);
         Some(slownesses[count / 2])
@@ -145,5 +149,11 @@ mod tests {
     fn processors_are_the_limit_only_if_most_workers_say_so() {
         assert_eq!(verdicts(&[2, 1, 4, 5]), [None, None, Some(2.0), None]);
         assert_eq!(verdicts(&[3, 9, 14, 20, 22, 31]), [None; 6]);
+    }
+
+    #[test]
+    fn a_third_of_the_workers_on_loaded_hosts_size_no_others_in_whatever_order_they_yield() {
+        let starved = Vec::from_iter((0..33).map(|it| 3 * ((10 * it + 20) % 33)));
+        assert_eq!(verdicts(&starved), [None; 33]);
     }
 }

@@ -86,7 +86,7 @@ impl Invocation {
         let done_s = || planned_s * self.record_bytes() as f64 / (cells * launch.cell_bytes as f64);
         self.opened().await;
         sleep(WARM_UP).await;
-        let mut share = None;
+        let mut share = 0.0;
         let windows = std::iter::successors(Some(FIRST_WINDOW), |&window| Some(2 * window));
         for window in windows.take_while(|&window| 2 * window < planned) {
             let (began, before_s) = (Instant::now(), done_s());
@@ -98,10 +98,11 @@ impl Invocation {
             if !is_worth_it || load < LEAST_PROCESSORS {
                 continue;
             }
-            if share.is_none() {
-                share = Some(load_during(processor, processor.spin(SPIN_TIME)).await);
+            // A loaded host may have given less at the last test, so only a new one shows that this is all.
+            if load >= FULL_LOAD * share {
+                share = load_during(processor, processor.spin(SPIN_TIME)).await;
             }
-            if share.is_some_and(|share| load >= FULL_LOAD * share) {
+            if load >= FULL_LOAD * share {
                 return Some(behind);
             }
         }
