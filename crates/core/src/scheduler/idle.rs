@@ -55,6 +55,7 @@ impl Scheduler<'_> {
     fn start_backup(&mut self) -> Option<Action> {
         let is_mass_loss = self.lost >= self.tuning.least_lost
             && self.lost as f64 > self.tuning.mass_loss * self.table.opened() as f64;
+        let do_copies_help = self.copies.help(self.now);
         let is_young = |attempt: &&mut Attempt| {
             let usual = || {
                 let step = &self.board.steps()[attempt.span.step];
@@ -76,6 +77,7 @@ impl Scheduler<'_> {
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && (!attempt.replace || matches!(attempt.launch.series, Some(Series::Merged(_))))
                 && attempt.slow_tries < SLOW_FOR_ANY
+                && (do_copies_help || !attempt.launch.kind.is_bulk())
                 && self.board.count_done(&attempt.span) == 0
         })?;
         let backups = 1 + backed_up.iter().filter(|it| **it == owner.span).count();
@@ -109,7 +111,7 @@ impl Scheduler<'_> {
         let overdue =
             (self.table.open.iter()).filter(|(_, it)| self.is_comparable(it) && is_overdue(it));
         for ticket in Vec::from_iter(overdue.map(|(&ticket, _)| ticket)) {
-            if self.speculation.take_budget(self.now) {
+            if self.should_copy(ticket) {
                 info!(%ticket, "copying an overdue worker");
                 self.dismiss(ticket, Reason::Speculation, None);
             }

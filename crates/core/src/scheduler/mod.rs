@@ -23,7 +23,7 @@
 //! | How many cells should it get? | `sizing`, `slots`, `late`, `speeds` |
 //! | Can the job pay for it? | `spending` |
 //! | How much memory? | `headroom`, `fitting` |
-//! | Should a running one be replaced? | `speculation`, `flags` |
+//! | Should a running one be replaced? | `speculation`, `flags`, `copies` |
 //! | Will its reply still come? | `replies` |
 //! | Is it time to give up? | `patience` |
 //!
@@ -48,6 +48,7 @@ mod breaker;
 mod checks;
 mod concurrency;
 mod congestion;
+mod copies;
 mod dispatch;
 mod estimates;
 mod fitting;
@@ -85,6 +86,7 @@ pub use board::PassProgress;
 use breaker::Breaker;
 use checks::Checks;
 use concurrency::Concurrency;
+use copies::Copies;
 use fitting::Fitting;
 use flags::Flags;
 use headroom::Headroom;
@@ -143,6 +145,7 @@ pub struct Scheduler<'t> {
     sizing: Sizing,
     speeds: Speeds,
     speculation: Speculation,
+    copies: Copies,
     patience: Patience,
     replies: Replies,
     headroom: Headroom,
@@ -203,6 +206,7 @@ impl<'t> Scheduler<'t> {
             sizing,
             speeds: Speeds::new(platform, tuning),
             speculation: Speculation::new(platform, config.workers, tuning),
+            copies: Copies::new(tuning),
             patience: Patience::new(
                 config.patience,
                 Duration::from_secs_f64(platform.timeout_s),

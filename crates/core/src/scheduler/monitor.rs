@@ -131,7 +131,7 @@ impl Scheduler<'_> {
         for ticket in self.flags.end_listing(self.now, listed) {
             let has_cells = (self.table.open.get(&ticket))
                 .is_some_and(|it| matches!(it.role, Role::Owner { .. } | Role::Backup));
-            if self.leads && has_cells && self.speculation.take_budget(self.now) {
+            if self.leads && has_cells && self.should_copy(ticket) {
                 info!(%ticket, "a worker has raised its flag");
                 self.replace_slow(ticket);
             }
@@ -237,6 +237,7 @@ impl Scheduler<'_> {
         }
         let (has_replaced, started) = (attempt.replace, attempt.started);
         self.table.apply(ticket, Event::Heard(report));
+        self.judge_copy(ticket);
         self.speculation.on_jam(self.now, report.is_jammed);
         self.latest_record = (self.table.open[&ticket].reported_at()).max(self.latest_record);
         self.speeds
@@ -287,7 +288,7 @@ impl Scheduler<'_> {
             .speculation
             .is_slow(attempt, step, &self.speeds, self.fleet())
             && !self.speculation.is_store_jammed(self.now)
-            && self.speculation.take_budget(self.now)
+            && self.should_copy(ticket)
         {
             self.replace_slow(ticket);
         }

@@ -53,15 +53,26 @@ impl Speculation {
         }
     }
 
-    /// Whether the latest record of `attempt` shows it to be slow, and other workers would finish
-    /// its cells first.
-    pub fn is_slow(&self, attempt: &Attempt, step: &Step, speeds: &Speeds, fleet: Fleet) -> bool {
+    /// Whether the latest report of `attempt` shows it to be far behind its peers, by no fault of the store's.
+    pub fn is_behind(&self, attempt: &Attempt, step: &Step, speeds: &Speeds, fleet: Fleet) -> bool {
+        self.excess_time(attempt, step, speeds, fleet, 0).is_some()
+    }
+
+    /// The time that `attempt` has taken, if that is too long for cells with so many `slow_tries`.
+    fn excess_time(
+        &self,
+        attempt: &Attempt,
+        step: &Step,
+        speeds: &Speeds,
+        fleet: Fleet,
+        slow_tries: u32,
+    ) -> Option<Duration> {
         let report = &attempt.report;
         // Only the store's refusals and outages excuse a worker. Its streams also stall when its link is slow.
         let is_refused = fleet.is_refusing && report.usage.throttled > 0;
         let awaits_store = report.is_jammed || is_refused && report.trouble.is_some();
         if speeds.basis(step) == Basis::Guess || awaits_store {
-            return false;
+            return None;
         }
         let cells = &attempt.span.cells;
         let all_bytes = work_bytes(step, cells);
@@ -80,9 +91,18 @@ impl Speculation {
             + speeds.lead_time(step)
             + speeds.joining_time(step, attempt.span.count())
             + self.tuning.jitter;
-        if taken <= self.extended(allowed, attempt.slow_tries) {
+        (taken > self.extended(allowed, slow_tries)).then_some(taken)
+    }
+
+    /// Whether the latest record of `attempt` shows it to be slow, and other workers would finish
+    /// its cells first.
+    pub fn is_slow(&self, attempt: &Attempt, step: &Step, speeds: &Speeds, fleet: Fleet) -> bool {
+        let Some(taken) = self.excess_time(attempt, step, speeds, fleet, attempt.slow_tries) else {
             return false;
-        }
+        };
+        let (report, cells) = (&attempt.report, &attempt.span.cells);
+        let all_bytes = work_bytes(step, cells);
+        let done_bytes = most_bytes_done(step, cells, report);
         let left = match done_bytes < all_bytes {
             true => taken.mul_f64((all_bytes - done_bytes) as f64 / done_bytes.max(1) as f64),
             // What has taken too long is likely to take as long again.

@@ -1,5 +1,6 @@
 //! The scheduler as a whole, against scripted workers. The simulator tests it against a cloud.
 
+mod copying;
 mod cost;
 mod hanging;
 mod known_issues;

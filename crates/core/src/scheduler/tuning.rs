@@ -283,6 +283,12 @@ tuning! {
     least_budget: f64 = 4.0,
     /// The time in which the budget of replacements fills again.
     budget_period: Duration = Duration::from_secs(10),
+    /// How many more copies may lose than win before they stop, at first.
+    first_credit: f64 = 2.0,
+    /// The most that wins add to that, and that losses leave to be made up.
+    most_credit: f64 = 4.0,
+    /// The time in which one such loss is forgotten.
+    debt_period: Duration = Duration::from_secs(20),
     /// No slow worker is copied while more than this share of records show a jam.
     most_jammed: Share = 0.05,
     /// The weight of one record in the moving average of that share.

@@ -1,0 +1,57 @@
+//! Slow workers, and objects that are slow for any worker.
+
+use super::*;
+
+/// Runs 64 workers at the usual speed, but for those at the `slow` cells, whose first so many `slow_workers` crawl.
+/// Gives how often each of those cells was handed out.
+fn tries(slow: &[u32], slow_workers: usize) -> Vec<usize> {
+    let mut rig = Rig::new(1280, 64);
+    rig.scheduler.patience = Patience::new(100 * PATIENCE, Duration::from_secs(900), TUNING);
+    let (mut starts, mut ended) = (Vec::new(), BTreeSet::new());
+    let has = |it: &Assignment, cell| it.span.cells.contains(cell);
+    for _ in 0..400 {
+        rig.run(0.25);
+        starts.resize(rig.invoked.len(), rig.now);
+        for (number, &start) in starts.iter().enumerate() {
+            let Assignment { ticket, span, .. } = rig.invoked[number].clone();
+            let earlier = |cell| {
+                rig.invoked[..number]
+                    .iter()
+                    .filter(|it| has(it, cell))
+                    .count()
+            };
+            let crawls = |cell| span.cells.contains(cell) && earlier(cell) < slow_workers;
+            let seconds = (rig.now - start).as_secs_f64() + 0.25;
+            let cells = seconds / if slow.iter().any(crawls) { 1000.0 } else { 1.0 };
+            let mut report = working(cells.min(f64::from(span.count()) + 1.0), seconds);
+            report
+                .done
+                .iter_mut()
+                .for_each(|it| *it += span.cells.start);
+            let is_over = report.done.len() >= span.cells.len() || rig.revoked.contains(&ticket);
+            if !is_over {
+                rig.records.insert(ticket, report);
+            } else if ended.insert(ticket) {
+                (report.phase, report.stop) = (Phase::Ended, Some(Stop::Yield));
+                (rig.scheduler).handle_reply(rig.now, ticket, Reply::Reported(report.into()));
+            }
+        }
+    }
+    let count = |cell| rig.invoked.iter().filter(|it| has(it, cell)).count();
+    slow.iter().map(count).collect()
+}
+
+const SLOW: [u32; 8] = [0, 100, 200, 300, 400, 500, 600, 700];
+
+#[test]
+fn every_slow_worker_is_copied_while_the_copies_are_quick() {
+    let tries = tries(&SLOW, 1);
+    assert!(tries.iter().all(|&it| it >= 2), "{tries:?}");
+}
+
+#[test]
+fn cells_that_are_slow_for_any_worker_are_soon_left_to_the_one_that_has_them() {
+    // Each has its owner, and the one copy that was made before any had lost. A few more test the store.
+    let tries = tries(&SLOW, usize::MAX);
+    assert!(tries.iter().sum::<usize>() <= 3 * SLOW.len(), "{tries:?}");
+}
