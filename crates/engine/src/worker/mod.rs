@@ -11,6 +11,7 @@ mod cut;
 mod digest;
 mod fetch;
 mod heartbeat;
+mod idle_link;
 mod in_order;
 mod indexes;
 mod invocation;
@@ -37,6 +38,7 @@ mod watchdog;
 
 pub use fetch::Intermediate;
 pub(crate) use fetch::cuts;
+pub use idle_link::IdleLink;
 pub use indexes::unless_lost;
 pub use invocation::Invocation;
 pub use merge::{OldFile, is_checked, pins_of_job};

@@ -8,21 +8,25 @@
 //! fits the [room](PackedRoom) for one. If not, it is read again and cut into smaller runs, since
 //! its chunks came out of order. A misread can make it overflow too, so once a stage has been
 //! planned from a split, that says which it is.
+//!
+//! Once a run has shown that two fit, a second split may arrive beside a slow one.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use skysort_core::budget::{Budget, PackedRoom};
 use skysort_core::input::{Evidence, Piece, Selection};
-use skysort_core::records::{Block, Layout, Merger, Packed, Packer, Place, Sorted, Sorter, Totals};
+use skysort_core::records::{Block, Layout, Merger, Packed, Packer, Place, Sorter, Totals};
 use skysort_core::task::Stop;
 
 use super::cell::write_plain;
 use super::fetch;
 use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
-use super::pieces::{self, Chunks};
+use super::pieces::{self, Arrival, Chunks};
 use super::pool::{Page, Pool};
 use super::split::{RunFacts, RunTarget, SplitWriter};
 
@@ -46,27 +50,35 @@ pub(super) async fn run(
         target,
         outbox,
     };
-    let mut cells = invocation.task.cells.clone();
+    let mut left = Vec::from_iter(invocation.task.cells.clone());
     // A file of the result is one run, whatever its size.
-    let spills = sort.target.as_ref().is_some_and(|target| !target.packs());
+    let packs = sort.target.as_ref().is_some_and(RunTarget::packs);
+    let spills = sort.target.is_some() && !packs;
     let first_run_bytes = if spills { run_bytes } else { u64::MAX };
     let has_overflowed = |&cell: &u32| {
         let settled = sort.target.as_ref().and_then(|target| target.settled(cell));
         !spills && settled.is_some_and(|facts| facts.spills > 0)
     };
-    while !cells.is_empty() {
-        let known = cells.clone().find(has_overflowed);
-        let others = cells.start..known.unwrap_or(cells.end);
-        let found = match others.is_empty() {
-            true => None,
-            false => sort.cells(others, first_run_bytes).await?,
+    let mut overflowed = BTreeSet::from_iter(left.iter().copied().filter(has_overflowed));
+    let mut may_pair = true;
+    while let Some(first) = left.first() {
+        let usual = left.iter().take_while(|it| !overflowed.contains(it));
+        let (cells, run_bytes) = match overflowed.contains(first) {
+            true => (vec![*first], run_bytes),
+            false => (usual.copied().collect(), first_run_bytes),
         };
-        let Some(cell) = found.or(known) else { break };
-        if sort.cells(cell..cell + 1, run_bytes).await?.is_some() {
-            let error = "a run does not fit in a worker's memory, which its plan rules out";
-            return Err(Stop::Abort(error.to_owned()));
+        let (sorted, ending) = sort.cells(cells, run_bytes, may_pair).await?;
+        left.retain(|cell| !sorted.contains(cell));
+        match ending {
+            Ok(()) => {}
+            Err(Interruption::Stop(stop)) => return Err(stop),
+            Err(Interruption::Crowding) => may_pair = false,
+            Err(Interruption::Overflow(cell)) if packs && overflowed.insert(cell) => {}
+            Err(Interruption::Overflow(_)) => {
+                let error = "a run does not fit in a worker's memory, which its plan rules out";
+                return Err(Stop::Abort(error.to_owned()));
+            }
         }
-        cells.start = cell + 1;
     }
     Ok(())
 }
@@ -86,6 +98,8 @@ enum Interruption {
     Stop(Stop),
     /// A run of this cell is too large for the room that packed records have.
     Overflow(u32),
+    /// Two runs are too large together, though an earlier one was small enough.
+    Crowding,
 }
 
 impl From<Stop> for Interruption {
@@ -95,14 +109,21 @@ impl From<Stop> for Interruption {
 }
 
 impl Sort<'_> {
-    /// Sorts `cells` into runs of `run_bytes`. If a run is too large, it ends there, and returns
-    /// that run's cell.
-    async fn cells(&self, cells: Range<u32>, run_bytes: u64) -> Result<Option<u32>, Stop> {
+    /// Sorts `cells` into runs of `run_bytes`, two at a time if it `may_pair` them. Gives those that it has sorted, and
+    /// why not the others.
+    async fn cells(
+        &self,
+        cells: Vec<u32>,
+        run_bytes: u64,
+        may_pair: bool,
+    ) -> Result<(BTreeSet<u32>, Result<(), Interruption>), Stop> {
         let Invocation { layout, budget, .. } = *self.invocation;
         let (target, outbox) = (self.target.clone(), self.outbox.clone());
         let run_bytes = layout.fit(run_bytes);
-        let first = (cells.start - self.invocation.task.cells.start) as usize;
-        let splits = self.splits[first..][..cells.len()].to_vec();
+        let first = self.invocation.task.cells.start;
+        let splits =
+            Vec::from_iter((cells.iter()).map(|it| self.splits[(it - first) as usize].clone()));
+        let largest_bytes = (splits.iter().map(|it| it.iter().map(Piece::bytes).sum())).max();
         let download =
             pieces::read_splits(self.invocation, &outbox, self.folder, splits, run_bytes);
         let packer = async {
@@ -117,27 +138,28 @@ impl Sort<'_> {
             packed: packer.as_ref().map(Packer::packed),
             pool: self.pool.clone(),
         };
-        let sorter = ChunkSorter {
+        let mut sorter = ChunkSorter {
             layout,
             budget,
             run_bytes,
             pool: self.pool.clone(),
             sorter: merger.packed.map_or(Sorter::new(layout), Sorter::packed),
             packer,
+            paired_bytes: largest_bytes.filter(|&bytes| may_pair && bytes <= run_bytes),
+            runs: BTreeMap::new(),
+            sorted: BTreeSet::new(),
         };
         compute(move || {
             let (sender, runs) = sync_channel(0);
             std::thread::scope(|scope| {
                 let writing = scope.spawn(|| merger.write_all(runs, target, &outbox));
-                let sorted = sorter.sort_all(cells, chunks, sender, &outbox);
+                let ending = sorter.sort_all(&cells, chunks, sender, &outbox);
+                // The writer may be waiting for their pages.
+                sorter.runs.clear();
                 let written = writing.join();
                 // If the writer fails, the sorter learns only that it has gone.
                 written.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-                match sorted {
-                    Ok(()) => Ok(None),
-                    Err(Interruption::Overflow(cell)) => Ok(Some(cell)),
-                    Err(Interruption::Stop(stop)) => Err(stop),
-                }
+                Ok((sorter.sorted, ending))
             })
         })
         .await
@@ -171,17 +193,25 @@ struct ChunkSorter {
     pool: Pool,
     sorter: Sorter,
     packer: Option<Packer>,
+    /// The size of the largest split, if each is one run and two may arrive together.
+    paired_bytes: Option<u64>,
+    /// The runs that are arriving, by their cells.
+    runs: BTreeMap<u32, Run>,
+    /// The cells that have been handed over whole.
+    sorted: BTreeSet<u32>,
 }
 
 impl ChunkSorter {
     fn sort_all(
-        mut self,
-        cells: Range<u32>,
+        &mut self,
+        cells: &[u32],
         mut chunks: Chunks,
         writer: SyncSender<Handover>,
         outbox: &Outbox,
     ) -> Result<(), Interruption> {
-        for cell in cells {
+        while self.sorted.len() < cells.len() {
+            let (split, arrival) = chunks.wait_for_any()?;
+            let cell = cells[split];
             let hand_over = |run, evidence| {
                 let handover = Handover {
                     cell,
@@ -190,66 +220,77 @@ impl ChunkSorter {
                 };
                 writer.send(handover).map_err(|_| Stop::Yield)
             };
-            let mut run = Run::default();
-            let evidence = chunks.split(|offset, chunk| {
-                if run.bytes == self.run_bytes {
-                    hand_over(std::mem::take(&mut run), None)?;
+            let mut run = self.runs.remove(&cell).unwrap_or_default();
+            match arrival {
+                Arrival::Chunk {
+                    offset,
+                    buffer,
+                    bytes,
+                } => {
+                    if run.bytes == self.run_bytes {
+                        hand_over(std::mem::take(&mut run), None)?;
+                    }
+                    run.totals.absorb(&self.layout, &buffer[..bytes]);
+                    let pages = self.sort(cell, &buffer[..bytes], &run)?;
+                    chunks.give_back(buffer);
+                    run.bytes += bytes as u64;
+                    run.pages += pages.len() as u64;
+                    run.chunks.insert(offset, pages);
+                    self.runs.insert(cell, run);
+                    outbox.advance(bytes as u64);
                 }
-                run.totals.absorb(&self.layout, chunk);
-                let pages = self.sort(chunk, &run).ok_or(Interruption::Overflow(cell))?;
-                run.bytes += chunk.len() as u64;
-                run.pages += pages.len() as u64;
-                run.chunks.insert(offset, pages);
-                outbox.advance(chunk.len() as u64);
-                Ok::<_, Interruption>(())
-            })?;
-            hand_over(run, Some(evidence))?;
+                Arrival::End(evidence) => {
+                    let pages = |bytes| (bytes as f64 / run.bytes as f64 * run.pages as f64) as u64;
+                    let fit_twice = |bytes| pages(bytes) <= self.room().pages / 2;
+                    chunks.allow_pairs(self.paired_bytes.is_some_and(fit_twice));
+                    hand_over(run, Some(evidence))?;
+                    self.sorted.insert(cell);
+                }
+            }
         }
         Ok(())
     }
 
-    /// The records of `chunk` in order, unless `run` has no room for them.
-    fn sort(&mut self, chunk: &[u8], run: &Run) -> Option<Vec<Page>> {
-        if let Some(packer) = &mut self.packer {
-            let sorted = self.sorter.sort(packer.pack(chunk));
-            return hold_packed(sorted, &self.pool, self.budget.packed_room(), run);
+    /// What the runs that are arriving may take together.
+    fn room(&self) -> PackedRoom {
+        if self.packer.is_some() {
+            return self.budget.packed_room();
         }
-        let mut sorted = self.sorter.sort(chunk);
-        let count = (chunk.len() as u64).div_ceil(self.budget.page_bytes());
-        let reserve = self.budget.reserve_pages(self.run_bytes);
-        let mut pages = self.pool.blocking_pages(count as usize, reserve as usize);
-        for page in &mut pages {
-            let filled = sorted.fill(page.room());
-            page.advance(filled);
+        let reserve_pages = self.budget.reserve_pages(self.run_bytes);
+        PackedRoom {
+            pages: (self.pool.pages() as u64).saturating_sub(reserve_pages),
+            chunks: u64::MAX,
+            reserve_pages,
         }
-        Some(pages)
     }
-}
 
-/// The pages of a chunk's `sorted`, packed records, unless `run` would then exceed its `room`.
-fn hold_packed(
-    mut sorted: Sorted<'_>,
-    pool: &Pool,
-    room: PackedRoom,
-    run: &Run,
-) -> Option<Vec<Page>> {
-    if run.chunks.len() as u64 == room.chunks {
-        return None;
-    }
-    let mut pages = Vec::new();
-    while !sorted.is_empty() {
-        if run.pages + pages.len() as u64 == room.pages {
-            return None;
+    /// The records of `chunk` in order, unless the `run` of `cell` has no room for them.
+    fn sort(&mut self, cell: u32, chunk: &[u8], run: &Run) -> Result<Vec<Page>, Interruption> {
+        let room = self.room();
+        if run.chunks.len() as u64 == room.chunks {
+            return Err(Interruption::Overflow(cell));
         }
-        let mut page = pool
-            .blocking_pages(1, room.reserve_pages as usize)
-            .remove(0);
-        let filled = sorted.fill(page.room());
-        assert!(filled > 0, "a page holds many records");
-        page.advance(filled);
-        pages.push(page);
+        let other_pages: u64 = self.runs.values().map(|it| it.pages).sum();
+        let mut sorted = match &mut self.packer {
+            Some(packer) => self.sorter.sort(packer.pack(chunk)),
+            None => self.sorter.sort(chunk),
+        };
+        let mut pages = Vec::new();
+        while !sorted.is_empty() {
+            if other_pages + run.pages + pages.len() as u64 >= room.pages {
+                return Err(match other_pages {
+                    0 => Interruption::Overflow(cell),
+                    _ => Interruption::Crowding,
+                });
+            }
+            let mut page = (self.pool.blocking_pages(1, room.reserve_pages as usize)).remove(0);
+            let filled = sorted.fill(page.room());
+            assert!(filled > 0, "a page holds many records");
+            page.advance(filled);
+            pages.push(page);
+        }
+        Ok(pages)
     }
-    Some(pages)
 }
 
 /// The work of the second thread.

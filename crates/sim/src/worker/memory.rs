@@ -23,6 +23,11 @@ impl Pool {
         Arc::strong_count(&self.0) - 1
     }
 
+    /// Whether all of it is held.
+    pub fn is_empty(&self) -> bool {
+        self.0.available_permits() == 0
+    }
+
     /// An empty share of the pool.
     pub fn hold(&self) -> Held {
         Held {

@@ -3,6 +3,9 @@
 //! A [`schedule`] says which streams fill which chunk. Chunks are given memory in that order, and a
 //! stream is opened only once it has memory to read into. So what is read ahead lies in memory, and
 //! no stream stands unread for the store to close.
+//!
+//! A *track* reads one split after another. While a sorter's track leaves its [link idle](IdleLink), a second one
+//! takes half of the memory and reads the next split.
 
 mod check;
 pub(super) mod confirm;
@@ -13,6 +16,7 @@ mod schedule;
 mod stream;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::BytesMut;
 pub(crate) use check::{has_checksum, is_read_twice};
@@ -23,10 +27,11 @@ use schedule::{Limits, Schedule};
 use skysort_core::input::{Evidence, Piece, Selection, Waivers};
 use skysort_core::task::{Stop, Work};
 use stream::{Filled, Shared, Slot};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::idle_link::IdleLink;
 use super::invocation::Invocation;
 use super::memory::own_mapping;
 use super::outbox::Outbox;
@@ -47,8 +52,18 @@ type Splits = BoxStream<'static, Vec<Piece>>;
 
 /// The computing thread's end of a download.
 pub(super) struct Chunks {
-    arrivals: mpsc::UnboundedReceiver<Result<Arrival, Stop>>,
+    arrivals: mpsc::UnboundedReceiver<Result<(usize, Arrival), Stop>>,
     free: mpsc::UnboundedSender<BytesMut>,
+    may_pair: Arc<AtomicBool>,
+}
+
+/// What the tracks of a download share.
+struct Download {
+    limits: Limits,
+    /// Those that no track has asked for, with their numbers.
+    splits: Mutex<BoxStream<'static, (usize, Vec<Piece>)>>,
+    buffers: Mutex<mpsc::UnboundedReceiver<BytesMut>>,
+    deliver: mpsc::UnboundedSender<Result<(usize, Arrival), Stop>>,
 }
 
 /// What comes next in a download.
@@ -71,6 +86,8 @@ enum Order {
         parts: Vec<(usize, oneshot::Receiver<Result<Filled, Stop>>)>,
         /// The rest of its buffer.
         unused: BytesMut,
+        /// Counts that buffer against its track.
+        _room: OwnedSemaphorePermit,
     },
     End(Vec<Piece>),
 }
@@ -78,7 +95,17 @@ enum Order {
 impl Chunks {
     /// Waits for what comes next. The chunks of a table come in order.
     pub fn wait(&mut self) -> Result<Arrival, Stop> {
+        Ok(self.wait_for_any()?.1)
+    }
+
+    /// The same, with the number of its split among those of the download.
+    pub fn wait_for_any(&mut self) -> Result<(usize, Arrival), Stop> {
         self.arrivals.blocking_recv().unwrap_or(Err(Stop::Yield))
+    }
+
+    /// Says whether the chunks of two splits may be mixed from now on.
+    pub fn allow_pairs(&self, are_allowed: bool) {
+        self.may_pair.store(are_allowed, Relaxed);
     }
 
     /// Lets the download fill `buffer` again.
@@ -230,39 +257,97 @@ fn start(
         let _ = free.send(memory.split_to(limits.chunk_bytes as usize));
     }
     let (deliver, arrivals) = mpsc::unbounded_channel();
+    let download = Download {
+        limits,
+        splits: Mutex::new(splits.enumerate().fuse().boxed()),
+        buffers: Mutex::new(buffers),
+        deliver,
+    };
+    let chunks = Chunks {
+        arrivals,
+        free,
+        may_pair: Arc::default(),
+    };
+    let may_pair = chunks.may_pair.clone();
+    let is_sort = matches!(invocation.task.work, Work::Sort { .. }) && invocation.layout.is_fixed();
+    let link = IdleLink::new(invocation).filter(|_| is_sort && !source.origin.is_local());
     let task = tokio::spawn(async move {
-        let _ended = source.ended.clone().drop_guard();
+        let room = Arc::new(Semaphore::new(limits.buffers as usize));
+        let first = async {
+            let _ended = source.ended.clone().drop_guard();
+            download.track(&source, &room, usize::MAX).await
+        };
+        let second = async {
+            match link {
+                Some(link) => download.second_track(&source, &room, link, &may_pair).await,
+                None => Ok(()),
+            }
+        };
+        if let Err(stop) = futures::try_join!(first, second) {
+            let _ = download.deliver.send(Err(stop));
+        }
+    });
+    (AbortOnDropHandle::new(task), chunks)
+}
+
+impl Download {
+    /// Reads so many splits at `most`, with as many buffers at once as it has `room` for. Tells how many there were.
+    async fn track(
+        &self,
+        source: &Arc<Shared>,
+        room: &Arc<Semaphore>,
+        most: usize,
+    ) -> Result<usize, Stop> {
         let (place, orders) = mpsc::unbounded_channel();
         let dispatch = async {
             // Its streams run until this is dropped.
-            let _streams = dispatch(&source, splits, limits, buffers, place).await;
+            let _streams = dispatch(source, self, room, most, place).await;
             std::future::pending().await
         };
         tokio::select! {
             biased;
-            result = collect(&source, orders, &deliver) => {
-                if let Err(stop) = result {
-                    let _ = deliver.send(Err(stop));
-                }
-            }
-            () = dispatch => {}
+            result = collect(source, orders, &self.deliver) => result,
+            never = dispatch => never,
         }
-    });
-    (AbortOnDropHandle::new(task), Chunks { arrivals, free })
+    }
+
+    /// Reads one split whenever the `first` track, which has this `room`, waits for the store and leaves the `link` idle.
+    async fn second_track(
+        &self,
+        first: &Shared,
+        room: &Semaphore,
+        mut link: IdleLink,
+        may_pair: &AtomicBool,
+    ) -> Result<(), Stop> {
+        let half = self.limits.buffers as usize / 2;
+        // A track that waits for the processor or for memory has buffers to spare.
+        let can_be_helped = || may_pair.load(Relaxed) && room.available_permits() <= 1;
+        loop {
+            link.wait(|| first.progress.bytes(), can_be_helped).await;
+            let _taken = room.acquire_many(half as u32).await;
+            let (source, room) = (Arc::new(first.twin()), Arc::new(Semaphore::new(half)));
+            if self.track(&source, &room, 1).await? == 0 {
+                return Ok(());
+            }
+        }
+    }
 }
 
-/// Gives each chunk a buffer as soon as one is free, and each stream its slots in that buffer.
+/// Gives each chunk of the next splits a buffer as soon as one is free, and each stream its slots in that buffer.
 async fn dispatch(
     source: &Arc<Shared>,
-    mut splits: Splits,
-    limits: Limits,
-    mut buffers: mpsc::UnboundedReceiver<BytesMut>,
-    place: mpsc::UnboundedSender<Order>,
+    download: &Download,
+    room: &Arc<Semaphore>,
+    most_splits: usize,
+    place: mpsc::UnboundedSender<(usize, Order)>,
 ) -> JoinSet<()> {
-    let mut tasks = JoinSet::new();
+    let (mut tasks, limits) = (JoinSet::new(), download.limits);
     let in_flight = Arc::new(Semaphore::new(BYTES_AT_ONCE as usize));
     let mut asked_for = 0;
-    while let Some(pieces) = splits.next().await {
+    for _ in 0..most_splits {
+        let Some((split, pieces)) = download.splits.lock().await.next().await else {
+            break;
+        };
         if !limits.splits_overlap {
             source.progress.nearly(asked_for).await;
         }
@@ -270,7 +355,8 @@ async fn dispatch(
         let Schedule { streams, chunks } = Schedule::new(&pieces, limits);
         let mut senders: Vec<Option<mpsc::UnboundedSender<Slot>>> = vec![None; streams.len()];
         for (number, chunk) in chunks.into_iter().enumerate() {
-            let Some(mut buffer) = buffers.recv().await else {
+            let room = (room.clone().acquire_owned().await).expect("it is never closed");
+            let Some(mut buffer) = download.buffers.lock().await.recv().await else {
                 return tasks;
             };
             let mut parts = Vec::new();
@@ -302,31 +388,34 @@ async fn dispatch(
                 senders[at] = (number < stream.last_chunk).then_some(sender);
                 parts.push((stream.of_piece, filled));
             }
-            let _ = place.send(Order::Chunk {
+            let order = Order::Chunk {
                 offset: chunk.offset,
                 parts,
                 unused: buffer,
-            });
+                _room: room,
+            };
+            let _ = place.send((split, order));
             while tasks.try_join_next().is_some() {}
         }
-        let _ = place.send(Order::End(pieces));
+        let _ = place.send((split, Order::End(pieces)));
     }
     tasks
 }
 
-/// Waits for each order in turn, and passes it on to the computing thread.
+/// Waits for each order in turn, and passes it on to the computing thread. Tells how many splits there were.
 async fn collect(
     source: &Shared,
-    mut orders: mpsc::UnboundedReceiver<Order>,
-    deliver: &mpsc::UnboundedSender<Result<Arrival, Stop>>,
-) -> Result<(), Stop> {
-    let mut residues = Vec::new();
-    while let Some(order) = orders.recv().await {
+    mut orders: mpsc::UnboundedReceiver<(usize, Order)>,
+    deliver: &mpsc::UnboundedSender<Result<(usize, Arrival), Stop>>,
+) -> Result<usize, Stop> {
+    let (mut residues, mut splits) = (Vec::new(), 0);
+    while let Some((split, order)) = orders.recv().await {
         let arrival = match order {
             Order::Chunk {
                 offset,
                 parts,
                 unused,
+                _room,
             } => {
                 // The parts are neighbours in one buffer, so joining them copies nothing.
                 let mut buffer = BytesMut::new();
@@ -355,10 +444,11 @@ async fn collect(
                     }
                     evidence.add(piece, residue);
                 }
+                splits += 1;
                 Arrival::End(evidence)
             }
         };
-        deliver.send(Ok(arrival)).map_err(|_| Stop::Yield)?;
+        (deliver.send(Ok((split, arrival)))).map_err(|_| Stop::Yield)?;
     }
-    Ok(())
+    Ok(splits)
 }

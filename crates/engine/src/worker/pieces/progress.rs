@@ -22,6 +22,10 @@ impl Progress {
         }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
     pub fn add(&self, bytes: u64) {
         self.bytes.fetch_add(bytes, Relaxed);
         self.moved.notify_one();

@@ -77,6 +77,16 @@ impl Shared {
         }
     }
 
+    /// The same for another track, which counts its own progress.
+    pub fn twin(&self) -> Self {
+        Self::new(
+            self.origin.clone(),
+            self.layout,
+            self.waivers,
+            self.is_doubted,
+        )
+    }
+
     /// How to check `piece`, now that the store has answered a read of it with these `checksums`.
     fn check(&self, piece: &Piece, checksums: Checksums) -> Result<Option<Check>, Stop> {
         self.answered.cancel();

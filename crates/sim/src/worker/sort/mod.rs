@@ -3,6 +3,8 @@
 mod reads;
 mod table;
 
+use std::cell::Cell;
+
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::{try_join, try_join3};
@@ -16,9 +18,10 @@ use skysort_core::names::Generation;
 use skysort_core::task::Stop;
 use skysort_core::tuning::READ_LEAD;
 use skysort_engine::store::{END, Store};
-use skysort_engine::worker::{input_stop, resolve, store_stop};
+use skysort_engine::worker::{IdleLink, input_stop, resolve, store_stop};
 use skysort_local_cloud::Server;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use self::reads::{Batch, Limits, Reads};
 use super::Worker;
@@ -26,6 +29,9 @@ use super::costs::{Cost, is_packed};
 use super::memory::{Held, Pool};
 use crate::records::Flaws;
 use crate::store::etag_version;
+
+/// From `--servers`, records come in slices of this size, so that two splits can share the link and the processor.
+const SLICE_BYTES: u64 = 16_000_000;
 
 /// What a task of the first pass asks for.
 #[derive(Clone, Copy)]
@@ -48,13 +54,28 @@ struct Run {
     evidence: Option<Evidence>,
 }
 
-/// The side of a sort that reads.
+/// What the two tracks of a sort share.
+struct Shared {
+    splits: Vec<Vec<Piece>>,
+    /// The first split that neither has asked for.
+    next: Cell<usize>,
+    pool: Pool,
+    /// Whether a run has been read, and the pool holds two.
+    may_pair: Cell<bool>,
+    fits_two: bool,
+}
+
+/// One track of the side of a sort that reads.
 struct Intake<'a> {
     worker: &'a Worker<'a>,
     sort: Sort<'a>,
     limits: Limits,
     reads: Reads,
-    pool: Pool,
+    shared: &'a Shared,
+    /// Whether it goes on to another split at the end of one.
+    goes_on: bool,
+    /// The number and the batches of the split that it has asked for.
+    coming: Option<(usize, Vec<Batch>)>,
     runs: mpsc::UnboundedSender<Run>,
 }
 
@@ -83,16 +104,37 @@ impl Worker<'_> {
         let input = self.invocation.stores.open(&folder);
         self.align(&mut splits);
         let (runs, arrived) = mpsc::unbounded();
-        let intake = Intake {
+        let pool_bytes = budget.sort_pool_bytes() + limits.ahead_bytes - reserve_bytes;
+        let bytes = |it: &Vec<Piece>| it.iter().map(Piece::bytes).sum::<u64>();
+        let largest = splits.iter().map(bytes).max().unwrap_or(0);
+        let held_bytes = largest as f64 * self.costs.of_sort(sort.target.blocks).0.memory_share;
+        let shared = &Shared {
+            splits,
+            next: Cell::new(0),
+            pool: Pool::new(pool_bytes),
+            may_pair: Cell::new(false),
+            fits_two: self.data().table.is_none()
+                && largest <= limits.run_bytes
+                && 2 * held_bytes as u64 + limits.ahead_bytes <= pool_bytes,
+        };
+        let track = |goes_on, runs| Intake {
             worker: self,
             sort,
             limits,
             reads: Reads::new(input.clone(), limits.ahead_bytes),
-            pool: Pool::new(budget.sort_pool_bytes() + limits.ahead_bytes - reserve_bytes),
+            shared,
+            goes_on,
+            coming: None,
             runs,
         };
+        let (first, second) = (track(true, runs.clone()), track(false, runs));
+        let ended = CancellationToken::new();
+        let first = async {
+            let _ended = ended.clone().drop_guard();
+            first.read_all(&input).await
+        };
         try_join3(
-            intake.read_all(&input, splits),
+            try_join(first, second.read_beside(&ended)),
             self.read_model(packs),
             self.write_runs(sort.target, arrived),
         )
@@ -168,17 +210,8 @@ impl Worker<'_> {
 
 impl Intake<'_> {
     /// Each split is aligned while the one before it is read.
-    async fn read_all(mut self, input: &Store, splits: Vec<Vec<Piece>>) -> Result<(), Stop> {
-        let mut schedule = Vec::new();
-        for (number, pieces) in splits.iter().enumerate() {
-            let size = |piece| self.worker.data().record_bytes_in(piece);
-            let batches = reads::batches(&Vec::from_iter(pieces.iter().map(size)), self.limits);
-            batches
-                .iter()
-                .for_each(|batch| self.reads.push(number, batch, pieces));
-            schedule.push(batches);
-        }
-        let worker = self.worker;
+    async fn read_all(mut self, input: &Store) -> Result<(), Stop> {
+        let (worker, splits) = (self.worker, &self.shared.splits);
         let look = |number| {
             worker.look(
                 input,
@@ -187,33 +220,62 @@ impl Intake<'_> {
             )
         };
         look(0).await?;
-        for (number, (pieces, batches)) in splits.iter().zip(schedule).enumerate() {
-            try_join(self.read_split(number, pieces, &batches), look(number + 1)).await?;
+        self.ask();
+        while let Some((number, batches)) = self.coming.take() {
+            try_join(self.read_split(number, &batches), look(number + 1)).await?;
         }
         Ok(())
     }
 
+    /// Reads a split whenever the other track leaves the link idle, until that has `ended`.
+    async fn read_beside(mut self, ended: &CancellationToken) -> Result<(), Stop> {
+        let (invocation, shared) = (self.worker.invocation, self.shared);
+        let Some(mut link) = IdleLink::new(invocation).filter(|_| shared.fits_two) else {
+            return Ok(());
+        };
+        let downloaded = || invocation.report().read_bytes;
+        let can_be_helped = || shared.may_pair.get() && !shared.pool.is_empty();
+        while (ended.run_until_cancelled(link.wait(downloaded, can_be_helped)))
+            .await
+            .is_some()
+        {
+            self.ask();
+            let Some((number, batches)) = self.coming.take() else {
+                break;
+            };
+            self.read_split(number, &batches).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets the next split be opened, unless it has asked for one.
+    fn ask(&mut self) {
+        let number = self.shared.next.get();
+        if let (None, Some(pieces)) = (&self.coming, self.shared.splits.get(number)) {
+            self.shared.next.set(number + 1);
+            let size = |piece| self.worker.data().record_bytes_in(piece);
+            let batches = reads::batches(&Vec::from_iter(pieces.iter().map(size)), self.limits);
+            (batches.iter()).for_each(|batch| self.reads.push(batch, pieces));
+            self.coming = Some((number, batches));
+        }
+    }
+
     /// Reads the task's split with this `number`.
-    async fn read_split(
-        &mut self,
-        number: usize,
-        pieces: &[Piece],
-        batches: &[Batch],
-    ) -> Result<(), Stop> {
-        let worker = self.worker;
+    async fn read_split(&mut self, number: usize, batches: &[Batch]) -> Result<(), Stop> {
+        let (worker, pieces) = (self.worker, &self.shared.splits[number]);
         let mut residues = vec![0; pieces.len()];
         let mut is_misread = false;
         let mut left_bytes: u64 = batches.iter().map(|batch| batch.bytes).sum();
         let mut runs = batches.split_inclusive(|batch| batch.ends_run).peekable();
         while let Some(run) = runs.next() {
-            let mut memory = self.pool.hold();
+            let mut memory = self.shared.pool.hold();
             let mut flaws = Flaws::NONE;
             for batch in run {
                 flaws = flaws | self.open(batch, pieces, &mut residues).await?;
                 left_bytes -= batch.bytes;
                 let server = |&piece: &usize| worker.machine.server_of(&pieces[piece].path);
                 let servers = Vec::from_iter(batch.streams.iter().filter_map(server));
-                self.take_in(number, batch.bytes, &servers, left_bytes, &mut memory)
+                self.take_in(batch.bytes, &servers, left_bytes, &mut memory)
                     .await;
             }
             is_misread |= flaws.has(Flaws::MISREAD);
@@ -235,6 +297,7 @@ impl Intake<'_> {
                     .then(|| evidence(pieces, &residues))
                     .transpose()?,
             };
+            self.shared.may_pair.set(self.shared.fits_two);
             let ready_at = run.ready_at;
             self.runs.unbounded_send(run).map_err(|_| Stop::Yield)?;
             // The thread that decodes a table also finishes its runs.
@@ -273,26 +336,40 @@ impl Intake<'_> {
     /// batches as memory comes free for them, and those of the next split once that is near.
     async fn take_in(
         &mut self,
-        split: usize,
         bytes: u64,
         servers: &[Server],
         left_bytes: u64,
         memory: &mut Held,
     ) {
-        let (cost, lanes) = (self.costs().0, self.limits.lanes as usize);
         let mut tail_bytes = bytes.min(self.limits.ahead_bytes);
         let near_bytes = self.near_bytes();
         if left_bytes <= near_bytes {
             tail_bytes = tail_bytes.min(near_bytes - left_bytes);
-            self.reads.near_end_of(split);
+            if self.goes_on {
+                self.ask();
+            }
         }
-        (self.worker)
-            .take_in(bytes - tail_bytes, lanes, servers, cost, memory)
-            .await;
+        self.flow(bytes - tail_bytes, servers, memory).await;
         self.reads.open_ahead(tail_bytes);
-        (self.worker)
-            .take_in(tail_bytes, lanes, servers, cost, memory)
-            .await;
+        self.flow(tail_bytes, servers, memory).await;
+    }
+
+    async fn flow(&self, mut bytes: u64, servers: &[Server], memory: &mut Held) {
+        let ((streaming, finishing), lanes) = (self.costs(), self.limits.lanes as usize);
+        let worker = self.worker;
+        if !self.is_sliced() {
+            return (worker.take_in(bytes, lanes, servers, streaming, memory)).await;
+        }
+        while let slice @ 1.. = bytes.min(SLICE_BYTES) {
+            worker.queue_cpu(slice, finishing);
+            (worker.take_in(slice, lanes, servers, streaming, memory)).await;
+            bytes -= slice;
+        }
+    }
+
+    /// Whether records come in slices. Each then bears its share of finishing a run, which would else stop them all.
+    fn is_sliced(&self) -> bool {
+        self.worker.machine.world().faults().store.servers > 0 && self.worker.data().table.is_none()
     }
 
     /// How much of a split has yet to arrive when the next is asked for.
@@ -319,9 +396,9 @@ impl Intake<'_> {
             u64::MAX
         };
         let shared = (worker.machine.down).time_for(self.reads.bytes_ahead().min(most_bytes));
-        Instant::now()
-            + shared
-            + (worker.book_cpu(bytes, finishing)).max(finishing.cpu_time(bytes, vcpus))
+        worker.count_cpu(bytes, finishing);
+        let queued = worker.queue_cpu(if self.is_sliced() { 0 } else { bytes }, finishing);
+        Instant::now() + shared + queued.max(finishing.cpu_time(bytes, vcpus))
     }
 
     fn costs(&self) -> (Cost, Cost) {

@@ -45,9 +45,7 @@ type Markers = Result<Vec<Option<Marker>>, StoreError>;
 pub struct Reads {
     input: Store,
     ahead_bytes: u64,
-    waiting: VecDeque<(usize, u64, Vec<Piece>)>,
-    /// The last split whose batches may be opened.
-    due_split: usize,
+    waiting: VecDeque<(u64, Vec<Piece>)>,
     opened: VecDeque<(u64, AbortOnDropHandle<Markers>)>,
     opened_bytes: u64,
 }
@@ -111,29 +109,22 @@ impl Reads {
             input,
             ahead_bytes,
             waiting: VecDeque::new(),
-            due_split: 0,
             opened: VecDeque::new(),
             opened_bytes: 0,
         }
     }
 
-    /// Queues `batch`, of the `split` with these `pieces`.
-    pub fn push(&mut self, split: usize, batch: &Batch, pieces: &[Piece]) {
+    /// Queues `batch`, of the split with these `pieces`.
+    pub fn push(&mut self, batch: &Batch, pieces: &[Piece]) {
         let streams = batch.streams.iter().map(|&piece| pieces[piece].clone());
-        self.waiting
-            .push_back((split, batch.bytes, streams.collect()));
-    }
-
-    /// Lets the next split be opened, once `split` has nearly arrived.
-    pub fn near_end_of(&mut self, split: usize) {
-        self.due_split = split + 1;
+        self.waiting.push_back((batch.bytes, streams.collect()));
     }
 
     /// Opens the batches that have memory, while the present one still takes `held_bytes` of it.
     pub fn open_ahead(&mut self, held_bytes: u64) {
         while held_bytes + self.opened_bytes <= self.ahead_bytes
             && self.opened.len() < MOST_BATCHES_AHEAD
-            && let Some((_, bytes, pieces)) = self.waiting.pop_front_if(|it| it.0 <= self.due_split)
+            && let Some((bytes, pieces)) = self.waiting.pop_front()
         {
             // A misread can be put right on the spot if the whole piece is still in memory.
             let tries = if bytes <= self.ahead_bytes / LANES {
