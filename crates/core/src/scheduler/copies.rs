@@ -60,6 +60,11 @@ impl Scheduler<'_> {
     /// up those that it has not begun.
     pub(super) fn should_copy(&mut self, ticket: Ticket) -> bool {
         let attempt = &self.table.open[&ticket];
+        // A copy would ask for the same names, and lengthen their queue.
+        if attempt.report.is_jammed || self.speculation.is_store_jammed(self.now) {
+            self.shed(ticket);
+            return false;
+        }
         let cell = self.board.first_undone(&attempt.span);
         let Some(cell) = cell.filter(|_| attempt.launch.kind.is_bulk()) else {
             return self.speculation.take_budget(self.now);
@@ -100,7 +105,8 @@ impl Scheduler<'_> {
         let step = &self.board.steps()[id];
         let is_begun = |&end: &u32| {
             end - cells.start <= attempt.report.sent_cells()
-                || step.bytes_in(cells.start..end) <= attempt.report.record_bytes
+                || step.kind.reads_input()
+                    && step.bytes_in(cells.start..end) <= attempt.report.record_bytes
         };
         let per_file = step.joins().map_or(1, |it| it.per_file);
         let kept = (cells.clone().take_while(is_begun).last()).map_or(cells.end, |last| last + 1);

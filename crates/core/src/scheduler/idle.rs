@@ -14,14 +14,11 @@ use super::{Action, Reason, Scheduler};
 use crate::attempts::{Attempt, Role};
 use crate::names::Series;
 use crate::report::Phase;
-use crate::step::Span;
+use crate::step::{Kind, Span};
 use crate::tuning::UPLOADS_AT_ONCE;
 
 impl Scheduler<'_> {
     pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
-        if self.speculation.is_store_jammed(self.now) {
-            return None;
-        }
         if !self.admission.is_idle(self.now) {
             // Between two passes the store refuses writes because of deletions, and has reads to spare.
             let is_busy = |attempt: &Attempt| attempt.owns() && attempt.launch.kind.is_bulk();
@@ -53,6 +50,9 @@ impl Scheduler<'_> {
     /// While many workers are lost, some pair of a pass's last hundreds is lost too, round after round.
     /// So retries and brief steps then get several.
     fn start_backup(&mut self) -> Option<Action> {
+        if self.speculation.is_store_jammed(self.now) {
+            return None;
+        }
         let is_mass_loss = self.lost >= self.tuning.least_lost
             && self.lost as f64 > self.tuning.mass_loss * self.table.opened() as f64;
         let do_copies_help = self.copies.help(self.now);
@@ -77,7 +77,11 @@ impl Scheduler<'_> {
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && (!attempt.replace || matches!(attempt.launch.series, Some(Series::Merged(_))))
                 && attempt.slow_tries < SLOW_FOR_ANY
-                && (do_copies_help || !attempt.launch.kind.is_bulk())
+                && match attempt.launch.kind {
+                    // The store does that work, so a second worker only doubles it.
+                    Kind::Join => is_mass_loss,
+                    kind => do_copies_help || !kind.is_bulk(),
+                }
                 && self.board.count_done(&attempt.span) == 0
         })?;
         let backups = 1 + backed_up.iter().filter(|it| **it == owner.span).count();
@@ -100,7 +104,7 @@ impl Scheduler<'_> {
     /// Hands out again what is left of attempts that should have ended, or that are too slow now
     /// that there are slots to share their cells. They race their copies.
     fn copy_overdue(&mut self) {
-        let fleet = self.fleet();
+        let (fleet, is_store_jammed) = (self.fleet(), self.speculation.is_store_jammed(self.now));
         // Replies share the driver's link with invocations, and wait as long.
         let heard_until = self.now.saturating_sub(self.table.link_wait());
         let is_overdue = |attempt: &Attempt| {
@@ -108,8 +112,13 @@ impl Scheduler<'_> {
             (self.speculation).is_overdue(heard_until, attempt, step, &self.speeds)
                 || (self.speculation).is_slow(attempt, step, &self.speeds, fleet)
         };
-        let overdue =
-            (self.table.open.iter()).filter(|(_, it)| self.is_comparable(it) && is_overdue(it));
+        // A worker that waits for a jam says so itself, and needs no peers.
+        let has_slots = !self.concurrency.only_spares_left(self.table.running());
+        let is_judged = |it: &Attempt| match it.report.is_jammed || is_store_jammed {
+            true => has_slots && it.owns() && (it.report.is_jammed || self.is_comparable(it)),
+            false => self.is_comparable(it),
+        };
+        let overdue = (self.table.open.iter()).filter(|(_, it)| is_judged(it) && is_overdue(it));
         for ticket in Vec::from_iter(overdue.map(|(&ticket, _)| ticket)) {
             if self.should_copy(ticket) {
                 info!(%ticket, "copying an overdue worker");

@@ -278,7 +278,7 @@ impl Scheduler<'_> {
         if attempt.role == Role::Dismissed && left > 0 && self.may_race(left) {
             return;
         }
-        let is_closing = attempt.report.done.len() >= attempt.span.count() as usize;
+        let is_closing = attempt.report.done.len() >= attempt.launch.cells as usize;
         if is_closing && left == 0 && attempt.role != Role::Dismissed {
             // Its last record is on the way, and a deletion would take its figures and receipts.
             self.dismiss(ticket, Reason::Speculation, None);

@@ -123,9 +123,6 @@ impl Speculation {
         step: &Step,
         speeds: &Speeds,
     ) -> bool {
-        if attempt.report.is_jammed {
-            return false;
-        }
         let mut end = attempt.estimated_end(step, speeds);
         // Each record would put that end off, if its worker is far behind its peers. So would those of a merger
         // whose uploads are slow, which has soon read all of a short span.
@@ -403,14 +400,13 @@ mod tests {
     }
 
     #[test]
-    fn one_whose_store_is_jammed_is_neither_slow_nor_overdue() {
-        let speculation = Speculation::new(&platform(), 32, TUNING);
+    fn one_whose_store_is_jammed_is_not_slow() {
         for is_jammed in [false, true] {
-            let mut attempt = attempt(0..10);
-            attempt.report = working(2.0, 10.0);
-            attempt.report.is_jammed = is_jammed;
-            let is_overdue = speculation.is_overdue(VANISHED, &attempt, &merge(10), &peers());
-            assert_eq!([is_overdue, is_slow(attempt.report, 0)], [!is_jammed; 2]);
+            let report = Report {
+                is_jammed,
+                ..working(2.0, 10.0)
+            };
+            assert_eq!(is_slow(report, 0), !is_jammed);
         }
     }
 

@@ -55,3 +55,20 @@ fn cells_that_are_slow_for_any_worker_are_soon_left_to_the_one_that_has_them() {
     let tries = tries(&SLOW, usize::MAX);
     assert!(tries.iter().sum::<usize>() <= 3 * SLOW.len(), "{tries:?}");
 }
+
+#[test]
+fn a_jammed_worker_with_no_peers_gives_up_its_later_cells_and_is_not_copied() {
+    let mut rig = Rig::with_table(inherited(std::iter::once(0..10)), 10, 8);
+    rig.scheduler.patience = Patience::new(100 * PATIENCE, Duration::from_secs(900), TUNING);
+    for second in 1..60 {
+        let report = Report {
+            is_jammed: true,
+            ..working(2.5, second.into())
+        };
+        rig.records.insert(of_another(0), report);
+        rig.run(1.0);
+    }
+    let cells = BTreeSet::from_iter(rig.invoked.iter().flat_map(|it| it.span.cells.clone()));
+    assert_eq!(cells, BTreeSet::from_iter(2..10));
+    assert!(!rig.revoked.contains(&of_another(0)));
+}
