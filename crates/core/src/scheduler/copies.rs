@@ -57,8 +57,8 @@ impl Copies {
 
 impl Scheduler<'_> {
     /// Takes in that the worker of `ticket` is slow, and tells whether its cells should be copied. If not, it gives
-    /// up those that it has not begun.
-    pub(super) fn should_copy(&mut self, ticket: Ticket) -> bool {
+    /// up those that it has not begun. Unless it `has_said_so`, it may have vanished, which says nothing of its object.
+    pub(super) fn should_copy(&mut self, ticket: Ticket, has_said_so: bool) -> bool {
         let attempt = &self.table.open[&ticket];
         // A copy would ask for the same names, and lengthen their queue.
         if attempt.report.is_jammed || self.speculation.is_store_jammed(self.now) {
@@ -70,7 +70,9 @@ impl Scheduler<'_> {
             return self.speculation.take_budget(self.now);
         };
         let (step, first) = (attempt.span.step, attempt.span.cells.start);
-        self.copies.settle(self.now, (step, first), ticket, false);
+        if has_said_so {
+            self.copies.settle(self.now, (step, first), ticket, false);
+        }
         if !self.copies.help(self.now) {
             self.shed(ticket);
             return false;
@@ -88,14 +90,15 @@ impl Scheduler<'_> {
         let (step, first) = (attempt.span.step, attempt.span.cells.start);
         if self.copies.suspects.contains_key(&(step, first)) && attempt.report.done.contains(&first)
         {
-            let is_behind = (self.speculation).is_behind(
-                attempt,
-                &self.board.steps()[step],
-                &self.speeds,
-                self.fleet(),
-            );
-            (self.copies).settle(self.now, (step, first), ticket, !is_behind);
+            (self.copies).settle(self.now, (step, first), ticket, !self.is_behind(ticket));
         }
+    }
+
+    /// Whether the latest report of `ticket` shows it far behind its peers.
+    pub(super) fn is_behind(&self, ticket: Ticket) -> bool {
+        let attempt = &self.table.open[&ticket];
+        let step = &self.board.steps()[attempt.span.step];
+        (self.speculation).is_behind(attempt, step, &self.speeds, self.fleet())
     }
 
     /// Hands out again the cells that the worker of `ticket` has not begun. It is stopped once it has stored the others.

@@ -53,8 +53,7 @@ impl Scheduler<'_> {
         if self.speculation.is_store_jammed(self.now) {
             return None;
         }
-        let is_mass_loss = self.lost >= self.tuning.least_lost
-            && self.lost as f64 > self.tuning.mass_loss * self.table.opened() as f64;
+        let is_mass_loss = self.is_mass_loss();
         let do_copies_help = self.copies.help(self.now);
         let is_young = |attempt: &&mut Attempt| {
             let usual = || {
@@ -76,7 +75,8 @@ impl Scheduler<'_> {
                 && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && (!attempt.replace || matches!(attempt.launch.series, Some(Series::Merged(_))))
-                && attempt.slow_tries < SLOW_FOR_ANY
+                && (attempt.slow_tries < SLOW_FOR_ANY
+                    || is_mass_loss && std::env::var("X_ANY").is_err())
                 && match attempt.launch.kind {
                     // The store does that work, so a second worker only doubles it.
                     Kind::Join => is_mass_loss,
@@ -101,6 +101,12 @@ impl Scheduler<'_> {
         Some(self.start(claim, Role::Backup))
     }
 
+    /// Whether so many workers fall silent that a pass's last cells are lost round after round.
+    pub(super) fn is_mass_loss(&self) -> bool {
+        self.lost >= self.tuning.least_lost
+            && self.lost as f64 > self.tuning.mass_loss * self.table.opened() as f64
+    }
+
     /// Hands out again what is left of attempts that should have ended, or that are too slow now
     /// that there are slots to share their cells. They race their copies.
     fn copy_overdue(&mut self) {
@@ -120,7 +126,7 @@ impl Scheduler<'_> {
         };
         let overdue = (self.table.open.iter()).filter(|(_, it)| is_judged(it) && is_overdue(it));
         for ticket in Vec::from_iter(overdue.map(|(&ticket, _)| ticket)) {
-            if self.should_copy(ticket) {
+            if self.should_copy(ticket, self.is_behind(ticket)) {
                 info!(%ticket, "copying an overdue worker");
                 self.dismiss(ticket, Reason::Speculation, None);
             }

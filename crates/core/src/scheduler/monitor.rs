@@ -131,7 +131,7 @@ impl Scheduler<'_> {
         for ticket in self.flags.end_listing(self.now, listed) {
             let has_cells = (self.table.open.get(&ticket))
                 .is_some_and(|it| matches!(it.role, Role::Owner { .. } | Role::Backup));
-            if self.leads && has_cells && self.should_copy(ticket) {
+            if self.leads && has_cells && self.should_copy(ticket, true) {
                 info!(%ticket, "a worker has raised its flag");
                 self.replace_slow(ticket);
             }
@@ -288,7 +288,7 @@ impl Scheduler<'_> {
             .speculation
             .is_slow(attempt, step, &self.speeds, self.fleet())
             && !self.speculation.is_store_jammed(self.now)
-            && self.should_copy(ticket)
+            && self.should_copy(ticket, true)
         {
             self.replace_slow(ticket);
         }
