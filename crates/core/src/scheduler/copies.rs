@@ -33,14 +33,26 @@ impl Copies {
 
     /// Whether copies have lately been worth making.
     pub fn help(&self, now: Duration) -> bool {
-        self.credit(now) > 0.0 || std::env::var("X_OFF").is_ok()
+        self.credit(now) > 1.0 || std::env::var("X_OFF").is_ok()
     }
 
-    /// A debt fades, so that a few copies find out when the store has recovered.
+    /// A debt fades, until there is credit for one copy that finds out whether the store has recovered.
     fn credit(&self, now: Duration) -> f64 {
         let (credit, at) = self.credit;
         let faded = (now.saturating_sub(at)).div_duration_f64(self.tuning.debt_period);
         credit.max((credit + faded).min(1.0))
+    }
+
+    /// Whether the worker of `ticket` may be copied at `cell`, which is then a suspect.
+    fn allow(&mut self, now: Duration, cell: (StepId, u32), ticket: Ticket) -> bool {
+        if !self.help(now) {
+            if self.credit(now) < 1.0 {
+                return false;
+            }
+            self.credit = (0.0, now);
+        }
+        self.suspects.insert(cell, ticket);
+        true
     }
 
     /// Takes in whether the worker of `ticket` `was_quick` at `cell`, which counts if another was slow there.
@@ -73,15 +85,11 @@ impl Scheduler<'_> {
         if has_said_so {
             self.copies.settle(self.now, (step, first), ticket, false);
         }
-        if !self.copies.help(self.now) {
+        if !self.copies.allow(self.now, (step, cell), ticket) {
             self.shed(ticket);
             return false;
         }
-        let is_copied = self.speculation.take_budget(self.now);
-        if is_copied {
-            self.copies.suspects.insert((step, cell), ticket);
-        }
-        is_copied
+        self.speculation.take_budget(self.now)
     }
 
     /// Judges the copy `ticket` by its latest report, once that shows its first cell stored.

@@ -15,7 +15,7 @@ use crate::attempts::{Attempt, Role};
 use crate::names::Series;
 use crate::report::Phase;
 use crate::step::{Kind, Span};
-use crate::tuning::UPLOADS_AT_ONCE;
+use crate::tuning::{HEARTBEAT_PERIOD, UPLOADS_AT_ONCE};
 
 impl Scheduler<'_> {
     pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
@@ -118,13 +118,15 @@ impl Scheduler<'_> {
             (self.speculation).is_overdue(heard_until, attempt, step, &self.speeds)
                 || (self.speculation).is_slow(attempt, step, &self.speeds, fleet)
         };
-        // A worker that waits for a jam says so itself, and needs no peers.
+        // A worker that stands in a jam says so itself, and needs no peers.
+        let stands =
+            |it: &Attempt| it.report.is_jammed && self.now > it.advanced + HEARTBEAT_PERIOD.1;
         let has_slots = !self.concurrency.only_spares_left(self.table.running());
-        let is_judged = |it: &Attempt| match it.report.is_jammed || is_store_jammed {
-            true => has_slots && it.owns() && (it.report.is_jammed || self.is_comparable(it)),
-            false => self.is_comparable(it),
+        let needs_help = |it: &Attempt| {
+            (has_slots || !it.report.is_jammed && !is_store_jammed)
+                && (it.owns() && stands(it) || self.is_comparable(it) && is_overdue(it))
         };
-        let overdue = (self.table.open.iter()).filter(|(_, it)| is_judged(it) && is_overdue(it));
+        let overdue = (self.table.open.iter()).filter(|(_, it)| needs_help(it));
         for ticket in Vec::from_iter(overdue.map(|(&ticket, _)| ticket)) {
             if self.should_copy(ticket, self.is_behind(ticket)) {
                 info!(%ticket, "copying an overdue worker");

@@ -283,10 +283,10 @@ tuning! {
     least_budget: f64 = 4.0,
     /// The time in which the budget of replacements fills again.
     budget_period: Duration = Duration::from_secs(10),
-    /// How many more copies may lose than win before they stop, at first.
-    first_credit: f64 = 2.0,
-    /// The most that wins add to that, and that losses leave to be made up.
-    most_credit: f64 = 4.0,
+    /// The credit that copies start with. They stop when only one is left.
+    first_credit: f64 = 3.0,
+    /// The most credit that wins add up to, and the most debt that losses do.
+    most_credit: f64 = 5.0,
     /// The time in which one such loss is forgotten.
     debt_period: Duration = Duration::from_secs(20),
     /// No slow worker is copied while more than this share of records show a jam.
