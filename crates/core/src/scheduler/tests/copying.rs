@@ -2,15 +2,20 @@
 
 use super::*;
 
-/// Runs 64 workers at the usual speed, but for those at the `slow` cells, whose first so many `slow_workers` crawl.
-/// Gives how often each of those cells was handed out.
-fn tries(slow: &[u32], slow_workers: usize) -> Vec<usize> {
+const SLOW_CELLS: usize = 8;
+
+/// Runs 64 workers at the usual speed for 100 s. But some begin at slow cells, at each of which the first so many
+/// `slow_workers` crawl. Gives how often each of those cells was handed out.
+fn tries(slow_workers: usize) -> Vec<usize> {
     let mut rig = Rig::new(1280, 64);
     rig.scheduler.patience = Patience::new(100 * PATIENCE, Duration::from_secs(900), TUNING);
     let (mut starts, mut ended) = (Vec::new(), BTreeSet::new());
-    let has = |it: &Assignment, cell| it.span.cells.contains(cell);
+    let mut slow = Vec::new();
+    let has = |it: &Assignment, cell: &u32| it.span.cells.contains(cell);
     for _ in 0..400 {
         rig.run(0.25);
+        let first_spans = rig.invoked.iter().step_by(4).take(SLOW_CELLS);
+        slow = Vec::from_iter(first_spans.map(|it| it.span.cells.start));
         starts.resize(rig.invoked.len(), rig.now);
         for (number, &start) in starts.iter().enumerate() {
             let Assignment { ticket, span, .. } = rig.invoked[number].clone();
@@ -41,19 +46,17 @@ fn tries(slow: &[u32], slow_workers: usize) -> Vec<usize> {
     slow.iter().map(count).collect()
 }
 
-const SLOW: [u32; 8] = [0, 100, 200, 300, 400, 500, 600, 700];
-
 #[test]
 fn every_slow_worker_is_copied_while_the_copies_are_quick() {
-    let tries = tries(&SLOW, 1);
+    let tries = tries(1);
     assert!(tries.iter().all(|&it| it >= 2), "{tries:?}");
 }
 
 #[test]
 fn cells_that_are_slow_for_any_worker_are_soon_left_to_the_one_that_has_them() {
     // Each has its owner, and the one copy that was made before any had lost. A few more test the store.
-    let tries = tries(&SLOW, usize::MAX);
-    assert!(tries.iter().sum::<usize>() <= 3 * SLOW.len(), "{tries:?}");
+    let tries = tries(usize::MAX);
+    assert!(tries.iter().sum::<usize>() <= 3 * SLOW_CELLS, "{tries:?}");
 }
 
 #[test]
