@@ -33,7 +33,7 @@ impl Copies {
 
     /// Whether copies have lately been worth making.
     pub fn help(&self, now: Duration) -> bool {
-        self.credit(now) > 1.0 || std::env::var("X_OFF").is_ok()
+        self.credit(now) > 1.0
     }
 
     /// A debt fades, until there is credit for one copy that finds out whether the store has recovered.
@@ -126,12 +126,7 @@ impl Scheduler<'_> {
             cells: kept.next_multiple_of(per_file).min(cells.end)..cells.end,
         };
         let is_alone = attempt.role == Role::Owner { has_backup: false };
-        if is_alone
-            && std::env::var("X_NOSHED").is_err()
-            && !attempt.replace
-            && rest.count() > 0
-            && self.board.count_done(&rest) == 0
-        {
+        if is_alone && !attempt.replace && rest.count() > 0 && self.board.count_done(&rest) == 0 {
             info!(%ticket, ?rest, "a slow worker gives up the cells that it has not begun");
             attempt.span.cells.end = rest.cells.start;
             self.board.unclaim(&rest, Some(Reason::Speculation));

@@ -236,7 +236,7 @@ impl Scheduler<'_> {
         let life = self.lives.get(&(span.step, span.cells.start));
         let usual =
             (self.speeds.span_time(step, &span.cells)).max(*life.unwrap_or(&Duration::ZERO));
-        let fleet = match self.is_mass_loss() && std::env::var("X_LEASE").is_err() {
+        let fleet = match self.is_mass_loss() {
             // Each round of losses lasts until a record is missed.
             true => 0.0,
             false => f64::from(self.concurrency.usable()) / self.tuning.fleet_renewals_per_s,

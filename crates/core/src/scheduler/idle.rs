@@ -75,8 +75,7 @@ impl Scheduler<'_> {
                 && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && (!attempt.replace || matches!(attempt.launch.series, Some(Series::Merged(_))))
-                && (attempt.slow_tries < SLOW_FOR_ANY
-                    || is_mass_loss && std::env::var("X_ANY").is_err())
+                && (attempt.slow_tries < SLOW_FOR_ANY || is_mass_loss)
                 && match attempt.launch.kind {
                     // The store does that work, so a second worker only doubles it.
                     Kind::Join => is_mass_loss,

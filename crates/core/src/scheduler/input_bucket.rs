@@ -85,12 +85,7 @@ impl InputBucket {
         let lanes = f64::from(step.lanes.get());
         let taken = cells_per_s * (step.cell_reads + lanes - 1.0) / self.rate;
         let pace = self.rate * (1.0 - taken.min(self.tuning.most_reading_share));
-        let wait = Duration::from_secs_f64(
-            (SORT_START_READS
-                + lanes
-                + std::env::var("X_READS").map_or(0.0, |it| it.parse().unwrap()))
-                / pace,
-        );
+        let wait = Duration::from_secs_f64((SORT_START_READS + lanes) / pace);
         self.served_by = self.served_by.max(now) + wait;
     }
 

@@ -28,7 +28,7 @@ impl IdleLink {
     pub fn new(invocation: &Invocation) -> Option<Self> {
         let launch = invocation.task.heartbeat.as_ref()?.launch?;
         let bytes = f64::from(launch.cells) * launch.cell_bytes as f64;
-        (launch.cells > 2 && std::env::var("X_ONE").is_err()).then_some(Self {
+        (launch.cells > 2).then_some(Self {
             planned_bytes_per_s: bytes / f64::from(launch.usual_s),
             best_bytes_per_s: 0.0,
         })
