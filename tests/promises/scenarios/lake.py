@@ -33,9 +33,10 @@ def committing(exchange: Exchange) -> bool:
     return _creates_a_version(exchange) or (exchange.op == "post" and exchange.key.endswith("/tables/out"))
 
 
-def _steps(feed: Feed) -> list[Matcher]:
-    """The commit, and the writes of its manifest, their list, the taken files, the batch and any hint."""
-    patterns = [r"metadata/[-0-9a-f]+\.avro$", "metadata/snap-", "_skysort/taken-", "_skysort/open-"]
+def _steps(feed: Feed, verb: str) -> list[Matcher]:
+    """The commit, and the writes of its manifest, their list, any taken files, the batch and any hint."""
+    taken = ["_skysort/taken-"] * (verb == "append")
+    patterns = [r"metadata/[-0-9a-f]+\.avro$", "metadata/snap-", *taken, "_skysort/open-"]
     return [committing, *map(writing, patterns + [r"version-hint\.text$"] * (not feed.has_catalog))]
 
 
@@ -70,7 +71,7 @@ def _held(trial: Trial, feed: Feed, verb: str, trap: Trap, rewrite: Rewrite | No
 
 
 def _killed_at_a_step(trial: Trial, feed: Feed, verb: str) -> None:
-    steps = _steps(feed)
+    steps = _steps(feed, verb)
     _held(trial, feed, verb, Trap(("before", "after")[trial.seed % 2], steps[trial.seed // 2 % len(steps)])).kill()
 
 
