@@ -109,7 +109,8 @@ class Job(Subject):
 
     def _note_plans(self, keys: list[str]) -> None:
         jobs = (json.loads(self.store.get(key) or "")["record"] for key in keys)
-        self.record.joining_mergers = [it["id"] for it in jobs if it["plan"]["merges"][-1].get("joins_at_once")]
+        joining = (it for it in jobs if any(merge.get("joins_at_once") for merge in it["plan"]["merges"]))
+        self.record.joining_mergers = [it["id"] for it in joining]
 
     def _read_result(self, snapshot: Snapshot, paths: list[str]) -> None:
         whole = hashlib.sha256()
