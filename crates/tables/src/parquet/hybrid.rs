@@ -85,6 +85,26 @@ impl Reader {
         Ok(())
     }
 
+    /// Passes over `count` values, and says how many of them were the `counted` one.
+    #[inline]
+    pub fn skip(&mut self, mut count: usize, counted: Option<u32>) -> Result<usize> {
+        let mut found = 0;
+        while count > 0 {
+            if self.left == 0 || self.repeated.is_none() && counted.is_some() {
+                let values = &mut [0; 64][..count.min(self.left.clamp(1, 64))];
+                self.fill(values)?;
+                found += values.iter().filter(|&&it| Some(it) == counted).count();
+                count -= values.len();
+                continue;
+            }
+            let run = count.min(self.left);
+            (count, self.left, self.bit) =
+                (count - run, self.left - run, self.bit + run * self.width);
+            found += run * usize::from(counted.is_some() && self.repeated == counted);
+        }
+        Ok(found)
+    }
+
     fn start_run(&mut self) -> Option<()> {
         let mut rest = self.bytes.get(self.next_run..)?;
         let header = take_varint(&mut rest)? as usize;

@@ -69,6 +69,11 @@ impl Filter {
         }))
     }
 
+    /// Its condition, for values that all have types of their own.
+    pub fn condition(&mut self) -> &mut Condition {
+        &mut self.condition
+    }
+
     /// What the condition calls each column, and the column's pin.
     pub fn columns(&self) -> impl Iterator<Item = (&String, &Pin)> {
         self.columns.iter().map(|it| (&it.name, &it.pin))

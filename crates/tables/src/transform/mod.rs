@@ -5,6 +5,7 @@
 //! [`Account`] of every row that it leaves out.
 
 mod account;
+pub mod batch;
 mod cell;
 mod condition;
 pub mod extent;

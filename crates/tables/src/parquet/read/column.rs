@@ -3,8 +3,9 @@
 use skysort_core::records::Row;
 
 use super::entries::{Batch, Entries};
+use super::selection::Selection;
 use super::values::{BATCH_BYTES, BATCH_ENTRIES, Pieces, Span};
-use crate::parquet::datum::{Leaf, append};
+use crate::parquet::datum::append;
 use crate::parquet::fault::{Fault, Result};
 
 pub(super) struct Column<'a> {
@@ -13,6 +14,15 @@ pub(super) struct Column<'a> {
     lists: Option<Lists>,
     /// How many datums of the batch have been used.
     used: usize,
+    picked: Option<Picked<'a>>,
+}
+
+/// The datums of a batch whose rows are selected.
+struct Picked<'a> {
+    selection: &'a Selection,
+    /// The row that follows the batch.
+    row: u64,
+    spans: Vec<Span>,
 }
 
 /// A batch of the datums of a leaf that is in a list.
@@ -35,25 +45,65 @@ pub(super) fn too_large() -> Fault {
     ))
 }
 
+#[cold]
+pub(super) fn uneven() -> Fault {
+    Fault::damaged("it does not have as many rows as its row group")
+}
+
 impl<'a> Column<'a> {
-    pub fn new(leaf: Leaf, entries: Box<dyn Entries + 'a>) -> Self {
+    /// The datums of the `entries` of a leaf with this `depth`, or only those of the rows in a `selection`.
+    pub fn new(
+        depth: u8,
+        entries: Box<dyn Entries + 'a>,
+        selection: Option<&'a Selection>,
+    ) -> Self {
         Self {
             entries,
-            lists: (leaf.depth > 0).then(|| Lists {
-                depth: leaf.depth,
+            lists: (depth > 0).then(|| Lists {
+                depth,
                 ..Lists::default()
             }),
             used: 0,
+            picked: selection.map(|selection| Picked {
+                selection,
+                row: 0,
+                spans: Vec::new(),
+            }),
         }
     }
 
     /// How many datums are ready, which is 0 only at the end of the chunk.
     pub fn ready(&mut self) -> Result<usize> {
-        if self.used == self.batch().spans.len() {
+        while self.used == self.batch().spans.len() {
             self.used = 0;
             match &mut self.lists {
                 Some(lists) => lists.refill(&mut *self.entries)?,
                 None => self.entries.refill()?,
+            }
+            let all = self
+                .lists
+                .as_ref()
+                .map_or(self.entries.batch().0.spans, |it| &it.spans);
+            if let Some(Picked {
+                selection,
+                row,
+                spans,
+            }) = &mut self.picked
+            {
+                all.clone_into(spans);
+                let mut count = 0;
+                for &span in all {
+                    spans[count] = span;
+                    count += usize::from(selection.has(*row));
+                    *row += 1;
+                }
+                spans.truncate(count);
+                if *row > selection.rows || all.is_empty() && *row < selection.rows {
+                    return Err(uneven());
+                }
+            }
+            if all.is_empty() {
+                break;
             }
         }
         Ok(self.batch().spans.len() - self.used)
@@ -62,18 +112,37 @@ impl<'a> Column<'a> {
     /// Uses the next `count` datums.
     pub fn take(&mut self, count: usize) -> Batch<'_> {
         self.used += count;
-        let Batch { bytes, spans } = self.batch();
-        let spans = &spans[self.used - count..self.used];
-        Batch { bytes, spans }
+        self.last(count).0
+    }
+
+    /// The last `count` datums that were used, and their [codes](Entries::codes) if they have any.
+    pub fn last(&self, count: usize) -> (Batch<'_>, &[u32]) {
+        let (Batch { bytes, spans }, range) = (self.batch(), self.used - count..self.used);
+        let codes = self
+            .entries
+            .codes()
+            .get(range.clone())
+            .filter(|_| self.lists.is_none());
+        (
+            Batch {
+                bytes,
+                spans: &spans[range],
+            },
+            codes.unwrap_or_default(),
+        )
     }
 
     fn batch(&self) -> Batch<'_> {
-        match &self.lists {
+        let all = match &self.lists {
             Some(Lists { datums, spans, .. }) => Batch {
                 bytes: &datums.bytes,
                 spans,
             },
             None => self.entries.batch().0,
+        };
+        Batch {
+            spans: self.picked.as_ref().map_or(all.spans, |it| &it.spans),
+            ..all
         }
     }
 }

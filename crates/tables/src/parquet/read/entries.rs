@@ -4,6 +4,7 @@ use skysort_core::records::{Pen, Row};
 
 use super::column::too_large;
 use super::page::{DataPage, Pages};
+use super::selection::Selection;
 use super::values::{BATCH_BYTES, BATCH_ENTRIES, Pieces, Span, Values};
 use crate::parquet::datum::Leaf;
 use crate::parquet::fault::{Fault, Result};
@@ -15,6 +16,11 @@ pub(super) trait Entries {
 
     /// That batch, and its repetition levels if the leaf is in a list.
     fn batch(&self) -> (Batch<'_>, &[u32]);
+
+    /// A number for each entry of that batch, which only equal entries of the chunk share, or none at all.
+    fn codes(&self) -> &[u32] {
+        &[]
+    }
 }
 
 /// The datums, or the entries, that one leaf has in a batch of rows.
@@ -43,7 +49,11 @@ pub(super) struct Paged<'a> {
     /// Those of the batch, unless it lies in the dictionary.
     own: Pieces,
     spans: Vec<Span>,
+    /// The level of each null of the batch, and that of a value plus its index, if it lies in the dictionary.
+    codes: Vec<u32>,
     repetitions: Vec<u32>,
+    /// The only rows that it decodes, if not all, and the row that follows the `levels`.
+    selection: Option<(&'a Selection, u64)>,
 }
 
 /// A place in a chunk.
@@ -70,8 +80,112 @@ impl<'a> Paged<'a> {
             levels: Vec::new(),
             own: Pieces::default(),
             spans: Vec::new(),
+            codes: Vec::new(),
             repetitions: Vec::new(),
+            selection: None,
         }
+    }
+
+    /// The same, but with only the rows of `selection`. The leaf must be in no list.
+    pub fn selecting(self, selection: &'a Selection) -> Self {
+        Self {
+            selection: Some((selection, 0)),
+            ..self
+        }
+    }
+
+    /// Goes on to the next entries that are wanted, and reads their levels. Says whether there are any for this batch,
+    /// which ends with its page.
+    fn read_levels(&mut self) -> Result<bool> {
+        let (defined, mut most) = (
+            u32::from(self.leaf.defined),
+            (BATCH_ENTRIES - self.spans.len()) as u64,
+        );
+        let mut gap = 0;
+        if let Some((selection, row)) = self.selection {
+            let start = selection.next(row, true);
+            (gap, most) = (start - row, most.min(selection.next(start, false) - start));
+        }
+        let left = self.page.as_ref().map_or(0, |it| u64::from(it.left));
+        if most == 0 || gap >= left && !self.spans.is_empty() {
+            return Ok(false);
+        }
+        let wanted = gap;
+        while let left = self.page.as_ref().map_or(0, |it| u64::from(it.left))
+            && gap >= left
+        {
+            gap -= left;
+            self.page = None;
+            self.page = self.pages.next(&mut gap)?;
+            if self.page.is_none() {
+                return Ok(false);
+            }
+        }
+        let page = self.page.as_mut().expect("it has entries left");
+        if gap > 0 {
+            let values = page.definitions.skip(gap as usize, Some(defined))?;
+            page.values.skip(self.leaf, values)?;
+            page.left -= gap as u32;
+        }
+        self.levels.resize(most.min(page.left.into()) as usize, 0);
+        page.definitions.fill(&mut self.levels)?;
+        if self
+            .levels
+            .iter()
+            .fold(false, |any, &it| any | (it > defined))
+        {
+            return Err(Fault::damaged("a definition level is out of range"));
+        }
+        if let Some((_, row)) = &mut self.selection {
+            *row += wanted + self.levels.len() as u64;
+        }
+        Ok(true)
+    }
+
+    /// Adds to the batch the entries with the first of the `levels`.
+    fn decode(&mut self) -> Result<()> {
+        let Self {
+            leaf,
+            levels,
+            own,
+            spans,
+            codes,
+            ..
+        } = self;
+        let (page, defined, first) = (
+            self.page.as_mut().expect("it has levels"),
+            u32::from(leaf.defined),
+            spans.len(),
+        );
+        match &mut page.values {
+            Values::Indices(reader) => {
+                let count: u32 = levels.iter().map(|&it| u32::from(it == defined)).sum();
+                codes.resize(first + levels.len(), 0);
+                spans.resize(codes.len(), Span::default());
+                reader.fill(&mut codes[first..][..count as usize])?;
+                look_up(
+                    &self.pages.dictionary,
+                    (levels, defined),
+                    (&mut codes[first..], count as usize),
+                    &mut spans[first..],
+                )
+                .ok_or_else(|| Fault::damaged("a value is not in its dictionary"))?;
+            }
+            Values::Spelt(values) => {
+                values.fill(*leaf, levels, own)?;
+                if own.bytes.len() > 2 * BATCH_BYTES + Row::MAX_BYTES {
+                    return Err(too_large());
+                }
+                let bounds = own.bounds[first..].array_windows();
+                spans.extend(bounds.map(|&[start, end]| Span {
+                    start,
+                    size: end - start,
+                }));
+            }
+        }
+        levels.drain(..spans.len() - first);
+        page.left -= (spans.len() - first) as u32;
+        Ok(())
     }
 
     /// The place after its batch, unless that is empty.
@@ -118,80 +232,54 @@ impl Entries for Paged<'_> {
         )
     }
 
+    fn codes(&self) -> &[u32] {
+        &self.codes
+    }
+
     fn refill(&mut self) -> Result<()> {
-        let Self {
-            leaf,
-            levels,
-            own,
-            spans,
-            ..
-        } = self;
-        own.clear(4 * BATCH_BYTES);
-        spans.clear();
-        let page = loop {
-            match &mut self.page {
-                Some(page) if page.left > 0 => break page,
-                page => *page = None,
-            }
-            self.page = self.pages.next()?;
-            if self.page.is_none() {
-                return Ok(());
-            }
-        };
-        let defined = u32::from(leaf.defined);
-        if levels.is_empty() {
-            levels.resize(BATCH_ENTRIES.min(page.left as usize), 0);
-            page.definitions.fill(levels)?;
-            if levels.iter().fold(false, |any, &it| any | (it > defined)) {
-                return Err(Fault::damaged("a definition level is out of range"));
+        self.own.clear(4 * BATCH_BYTES);
+        self.spans.clear();
+        self.codes.clear();
+        while !self.levels.is_empty() || self.read_levels()? {
+            self.decode()?;
+            if self.selection.is_none()
+                || !self.levels.is_empty()
+                || self.own.bytes.len() >= BATCH_BYTES
+            {
+                break;
             }
         }
-        match &mut page.values {
-            Values::Indices(reader) => {
-                let mut indices = [0; BATCH_ENTRIES];
-                let count: u32 = levels.iter().map(|&it| u32::from(it == defined)).sum();
-                reader.fill(&mut indices[..count as usize])?;
-                spans.resize(levels.len(), Span::default());
-                look_up(&self.pages.dictionary, (levels, defined), &indices, spans)
-                    .ok_or_else(|| Fault::damaged("a value is not in its dictionary"))?;
-            }
-            Values::Spelt(values) => {
-                values.fill(*leaf, levels, own)?;
-                if own.bytes.len() > BATCH_BYTES + Row::MAX_BYTES {
-                    return Err(too_large());
-                }
-                spans.extend(own.spans());
-                own.bytes.reserve_exact(Pen::SLACK_BYTES);
-                own.bytes.extend_from_slice(&[0; Pen::SLACK_BYTES]);
-            }
+        if self.own.count() > 0 {
+            self.own.bytes.reserve_exact(Pen::SLACK_BYTES);
+            self.own.bytes.extend_from_slice(&[0; Pen::SLACK_BYTES]);
         }
-        levels.drain(..spans.len());
-        page.left -= spans.len() as u32;
         self.repetitions
-            .resize(spans.len() * usize::from(leaf.depth > 0), 0);
-        page.repetitions.fill(&mut self.repetitions)
+            .resize(self.spans.len() * usize::from(self.leaf.depth > 0), 0);
+        (self.page.iter_mut()).try_for_each(|it| it.repetitions.fill(&mut self.repetitions))
     }
 }
 
-/// Finds the `spans` in `dictionary` of entries with these `levels`. Those that are `defined` have `indices`.
+/// Finds the `spans` in `dictionary` of entries with these `levels`. The first `count` of the `codes` are the indices of
+/// those that are `defined`, and all become the entries' [codes](Entries::codes).
 fn look_up(
     dictionary: &Pieces,
     (levels, defined): (&[u32], u32),
-    indices: &[u32; BATCH_ENTRIES],
+    (codes, mut count): (&mut [u32], usize),
     spans: &mut [Span],
 ) -> Option<()> {
-    let (bounds, mut next) = (&dictionary.bounds[..], 0);
+    let bounds = &dictionary.bounds[..];
     let nulls = *bounds.last()?;
-    for (&level, span) in levels.iter().zip(spans) {
-        let (start, size) = if level == defined {
-            let index = indices[next % BATCH_ENTRIES] as usize;
-            let end = *bounds.get(index + 1)?;
-            next += 1;
-            (bounds[index], end - bounds[index])
+    // From the end, no code takes the place of an index that is still needed.
+    for (at, (&level, span)) in levels.iter().zip(spans).enumerate().rev() {
+        let (start, size, index) = if level == defined {
+            count -= 1;
+            let index = codes[count];
+            let &[start, end] = bounds.get(index as usize..)?.first_chunk()?;
+            (start, end - start, index)
         } else {
-            (nulls + level, 1)
+            (nulls + level, 1, 0)
         };
-        *span = Span { start, size };
+        (*span, codes[at]) = (Span { start, size }, level + index);
     }
     Some(())
 }

@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 
+use parquet::schema::types::ColumnDescPtr;
 use skysort_core::records::{Pen, Row};
 use skysort_core::table::{Pin, Source, Table};
 
-use super::column::{Column, too_large};
-use super::entries::{Batch, Entries, Paged};
+use super::column::{Column, too_large, uneven};
+use super::compared::Compared;
+use super::entries::{Batch, Paged};
 use super::footer::{Chunk, RowGroup};
 use super::layout::Layout;
 use super::page::{Allowance, ChunkSource, PAGES, Pages};
+use super::selection::{Held, Selection, Selector};
 use super::slabs::Slabs;
 use super::source::GroupBytes;
+use super::steps::Steps;
 use super::values::{Pieces, Span};
 use crate::Rows;
 use crate::census::Counter;
@@ -57,6 +61,8 @@ pub(super) struct GroupReader<'a> {
 /// Where the rows of a file go, and what is noted of them on the way.
 pub(super) struct Outlet<'a, 'b> {
     pub filter: Option<Filter>,
+    /// Those of each of its columns, once they have been needed.
+    pub steps: Option<Vec<Option<Steps>>>,
     pub counter: &'a mut Counter,
     pub account: &'a mut Account,
     pub rows: &'a mut Rows<'b>,
@@ -90,7 +96,7 @@ impl GroupReader<'_> {
         count: u64,
         outlet: &mut Outlet<'_, '_>,
     ) -> Result<()> {
-        let (schema, needed) = (&self.layout.stored, self.layout.needed());
+        let needed = self.layout.needed();
         let width = needed.iter().filter(|&&is_needed| is_needed).count() as u64;
         let source_bytes = match source {
             GroupBytes::Held { .. } => group.range.end - group.range.start,
@@ -101,102 +107,197 @@ impl GroupReader<'_> {
         let limit = self
             .memory_bytes
             .saturating_sub(source_bytes + COLUMN_BYTES * width);
-        let mut given = 0;
-        let mut read = |slab_bytes: Option<u64>| {
-            let allowance = Allowance::new(limit);
-            let mut columns = Vec::new();
-            for ((chunk, column), leaf) in group
-                .chunks
-                .iter()
-                .zip(schema.descriptor.columns())
-                .zip(schema.leaves())
-            {
-                let source = ChunkSource {
-                    column: column.clone(),
-                    chunk,
-                    bytes: source.clone(),
-                    request_bytes: slab_bytes.map_or(self.request_bytes(group, chunk), |_| {
-                        (self.memory_bytes / 16).clamp(1, SLAB_REQUEST_BYTES)
-                    }),
-                };
-                let entries: Option<Box<dyn Entries>> = match slab_bytes {
-                    _ if !needed[columns.len()] => None,
-                    Some(bytes) => Some(Box::new(Slabs::new(source, &allowance, bytes as usize))),
-                    None => Some(Box::new(Paged::new(
-                        leaf,
-                        Pages::new(source, chunk.range.start, &allowance)?,
-                    ))),
-                };
-                columns.push(entries.map(|entries| Column::new(leaf, entries)));
-            }
-            self.read_columns(group, &mut columns, count, &mut given, outlet)
+        let (selection, held) = match self.select(group, &source, limit, outlet) {
+            Ok(Some((selection, held))) => (Some(selection), held),
+            Ok(None) | Err(Fault::Memory(..)) => (None, Vec::new()),
+            Err(fault) => return Err(fault),
         };
-        let slab_bytes = limit / 4 * 3 / width.max(1);
-        match read(None) {
-            Err(Fault::Memory(PAGES, _)) if slab_bytes >= MIN_SLAB_BYTES => {
-                read(Some(slab_bytes.min(MAX_SLAB_BYTES)))
+        let selection = selection.as_ref();
+        let (all, count) = selection.map_or((group.rows, count), |it| (it.count, it.count));
+        outlet.account.sifted.filtered += group.rows - all;
+        if all == 0 {
+            return Ok(());
+        }
+        let (mut given, mut keys, mut numbers) = (0, Pieces::default(), Vec::new());
+        let mut read = |slab_bytes, held: Vec<Held>| {
+            let mut needed = needed.clone();
+            held.iter().for_each(|it| needed[it.leaf] = false);
+            let allowance =
+                Allowance::new(limit.saturating_sub(held.iter().map(|it| it.bytes() as u64).sum()));
+            let mut columns =
+                self.open(group, (&source, &allowance, slab_bytes), &needed, selection)?;
+            for held in held {
+                let leaf = held.leaf;
+                columns[leaf] = Some(Column::new(0, Box::new(held), None));
             }
+            let (mut done, mut row) = (0, 0);
+            loop {
+                // An earlier reading has given the first rows.
+                let most = if done < given { given } else { count } - done;
+                let ready = self
+                    .ready(group, &mut columns, (row, done == all))?
+                    .min(most);
+                numbers.clear();
+                for _ in 0..ready {
+                    row = selection.map_or(row, |it| it.next(row, true)) + 1;
+                    numbers.push(group.first_row + row);
+                }
+                if ready == 0 {
+                    return Ok(());
+                } else if done < given {
+                    (columns.iter_mut().flatten()).for_each(|it| _ = it.take(ready as usize));
+                } else {
+                    let is_judged = selection.is_some_and(|it| !it.has_doubts);
+                    self.assemble(&mut columns, (&numbers, is_judged), &mut keys, outlet)?;
+                    given += ready;
+                }
+                done += ready;
+            }
+        };
+        let (has_held, slab_bytes) = (!held.is_empty(), limit / 4 * 3 / width.max(1));
+        match read(None, held) {
+            Err(Fault::Memory(PAGES, _)) if slab_bytes >= MIN_SLAB_BYTES => {
+                read(Some(slab_bytes.min(MAX_SLAB_BYTES)), Vec::new())
+            }
+            Err(Fault::Memory(PAGES, _)) if has_held => read(None, Vec::new()),
             outcome => outcome,
         }
     }
 
-    /// Gives `outlet` the first `count` rows of the `columns` of `group`, apart from those that it has been
-    /// `given` already.
-    fn read_columns(
+    /// The rows of `group` that may satisfy the condition of `outlet`, and what is held of their compared columns, within
+    /// this `limit` of memory. It gives nothing if each row must be judged by itself.
+    fn select(
         &self,
         group: &RowGroup,
-        columns: &mut [Option<Column<'_>>],
-        count: u64,
-        given: &mut u64,
+        source: &GroupBytes,
+        limit: u64,
         outlet: &mut Outlet<'_, '_>,
-    ) -> Result<()> {
-        let leaves = self.layout.own.descriptor.columns();
-        let (mut done, mut keys) = (0, Pieces::default());
+    ) -> Result<Option<(Selection, Vec<Held>)>> {
+        let Layout {
+            compared, retyped, ..
+        } = self.layout;
+        let is_compared = |leaf| compared.iter().any(|it| it.column.index == Some(leaf));
+        // Values that are read as text may be at fault whatever the condition says.
+        let has_text =
+            compared.iter().any(Compared::is_json) || retyped.iter().any(|it| is_compared(it.leaf));
+        let Some(filter) =
+            (outlet.filter.as_mut()).filter(|_| !has_text && group.rows <= limit / 2)
+        else {
+            return Ok(None);
+        };
+        let condition = filter.condition();
+        let steps = (outlet.steps).get_or_insert_with(|| {
+            Vec::from_iter(
+                compared
+                    .iter()
+                    .enumerate()
+                    .map(|(column, it)| it.steps(condition, column)),
+            )
+        });
+        let needed = Vec::from_iter((0..group.chunks.len()).map(is_compared));
+        let leaves = (0..needed.len()).filter(|&it| needed[it]);
+        let mut selector = Selector::new(
+            condition,
+            (compared, steps),
+            self.constants,
+            (leaves, limit as usize / 8),
+        );
+        // A deleted row counts as that, whatever the condition says.
+        let is_deleted = |row| outlet.account.deleted.has(group.first_row + row);
+        let allowance = Allowance::new(limit / 2);
+        let mut columns = self.open(group, (source, &allowance, None), &needed, None)?;
         loop {
-            let row = group.first_row + done + 1;
-            let mut ready = (if done < *given { *given } else { count } - done).min(MAX_BATCH_ROWS);
-            for (column, leaf) in columns.iter_mut().zip(leaves) {
-                let Some(column) = column else { continue };
-                let place = || format!("column `{}`, near row {row}", leaf.path().string());
-                let datums = column
-                    .ready()
-                    .map_err(|fault| self.explain(fault, group).at(&place()))?;
-                if (datums == 0) != (done == group.rows) {
-                    let fault = Fault::damaged("it does not have as many rows as its row group");
-                    return Err(fault.at(&place()));
-                }
-                ready = ready.min(datums as u64);
+            let done = selector.selection.rows;
+            match (self.ready(group, &mut columns, (done, done == group.rows))?)
+                .min(group.rows - done)
+            {
+                0 => return Ok(Some((selector.selection, selector.held))),
+                ready => selector.add(&mut columns, ready as usize, is_deleted),
             }
-            if ready == 0 {
-                return Ok(());
-            }
-            if done < *given {
-                columns
-                    .iter_mut()
-                    .flatten()
-                    .for_each(|column| _ = column.take(ready as usize));
-            } else {
-                self.assemble(columns, ready as usize, row, &mut keys, outlet)?;
-                *given += ready;
-            }
-            done += ready;
         }
     }
 
-    /// Gives `outlet` the next `count` rows, of which the `columns` have the datums ready.
+    /// The `needed` columns of `group`, with the rows of any `selection`. They are read in slabs if those have a size.
+    fn open<'c>(
+        &self,
+        group: &'c RowGroup,
+        (bytes, allowance, slab_bytes): (&GroupBytes, &'c Allowance, Option<u64>),
+        needed: &[bool],
+        selection: Option<&'c Selection>,
+    ) -> Result<Vec<Option<Column<'c>>>> {
+        let open = |(chunk, column): (&'c Chunk, &ColumnDescPtr)| {
+            let source = ChunkSource {
+                column: column.clone(),
+                chunk,
+                bytes: bytes.clone(),
+                request_bytes: slab_bytes.map_or(self.request_bytes(group, chunk), |_| {
+                    (self.memory_bytes / 16).clamp(1, SLAB_REQUEST_BYTES)
+                }),
+            };
+            let leaf = Leaf::of(column);
+            if let Some(bytes) = slab_bytes {
+                let slabs = Slabs::new(source, allowance, bytes as usize);
+                return Ok(Column::new(leaf.depth, Box::new(slabs), selection));
+            }
+            let paged = Paged::new(leaf, Pages::new(source, chunk.range.start, allowance)?);
+            Ok(
+                match selection.filter(|it| it.is_sparse() && leaf.depth == 0) {
+                    Some(sparse) => Column::new(0, Box::new(paged.selecting(sparse)), None),
+                    None => Column::new(leaf.depth, Box::new(paged), selection),
+                },
+            )
+        };
+        let all = group
+            .chunks
+            .iter()
+            .zip(self.layout.stored.descriptor.columns());
+        (all.zip(needed)
+            .map(|(it, is_needed)| is_needed.then(|| open(it)).transpose()))
+        .collect()
+    }
+
+    /// How many datums all the `columns` of `group` have ready, from this `row` of it on. They must have none just if that
+    /// `is_end`.
+    fn ready(
+        &self,
+        group: &RowGroup,
+        columns: &mut [Option<Column<'_>>],
+        (row, is_end): (u64, bool),
+    ) -> Result<u64> {
+        let mut ready = MAX_BATCH_ROWS;
+        for (column, leaf) in columns.iter_mut().zip(self.layout.own.descriptor.columns()) {
+            let Some(column) = column else { continue };
+            let datums = (column.ready())
+                .and_then(|it| ((it == 0) == is_end).then_some(it).ok_or_else(uneven));
+            let place = || {
+                format!(
+                    "column `{}`, near row {}",
+                    leaf.path().string(),
+                    group.first_row + row + 1
+                )
+            };
+            ready =
+                ready.min(datums.map_err(|fault| self.explain(fault, group).at(&place()))? as u64);
+        }
+        Ok(ready)
+    }
+
+    /// Gives `outlet` the rows with these `numbers`, of which the `columns` have the datums ready. They all satisfy its
+    /// condition, if that `is_judged`.
     fn assemble(
         &self,
         columns: &mut [Option<Column<'_>>],
-        count: usize,
-        first_row: u64,
+        (numbers, is_judged): (&[u64], bool),
         keys: &mut Pieces,
         Outlet {
             filter,
             counter,
             account,
             rows,
+            ..
         }: &mut Outlet<'_, '_>,
     ) -> Result<()> {
+        let count = numbers.len();
         let decoded =
             (columns.iter_mut()).map(|it| it.as_mut().map(|it| it.take(count)).unwrap_or_default());
         let whole = |datum: &Vec<u8>| {
@@ -230,7 +331,7 @@ impl GroupReader<'_> {
         // Appends the key of a row, if that satisfies the condition.
         let mut admit = |index, key: &mut Vec<u8>| {
             let mut is_kept = true;
-            if let Some(filter) = filter {
+            if let Some(filter) = filter.as_mut().filter(|_| !is_judged) {
                 for (column, compared) in self.layout.compared.iter().enumerate() {
                     compared.fill(datum_of(&compared.column, index), filter, column)?;
                 }
@@ -261,8 +362,8 @@ impl GroupReader<'_> {
         // With a loop for each step, the processor works on several rows at once.
         let mut kept = Vec::with_capacity(count);
         keys.clear(usize::MAX);
-        for index in 0..count {
-            if account.deleted.has(first_row - 1 + index as u64) {
+        for (index, &number) in numbers.iter().enumerate() {
+            if account.deleted.has(number - 1) {
                 account.sifted.deleted += 1;
                 continue;
             }
@@ -275,7 +376,7 @@ impl GroupReader<'_> {
                 Ok(false) => account.sifted.filtered += 1,
                 Err(fault) => {
                     keys.bytes.truncate(start);
-                    self.reject(first_row + index as u64, fault, account)?;
+                    self.reject(number, fault, account)?;
                 }
             }
         }
@@ -288,7 +389,7 @@ impl GroupReader<'_> {
             for &index in &kept {
                 if let Some(text) = column.string(datum_of(column, index)) {
                     counter.add(key, text);
-                    counter.locate(|| format!("{}, row {}", self.path, first_row + index as u64));
+                    counter.locate(|| format!("{}, row {}", self.path, numbers[index]));
                 }
             }
         }
@@ -304,7 +405,7 @@ impl GroupReader<'_> {
         keys.bytes.extend_from_slice(&[0; Pen::SLACK_BYTES]);
         for (index, key) in kept.into_iter().zip(keys.spans()) {
             if Row::HEADER_BYTES + key.size as usize + sizes[index] > Row::MAX_BYTES {
-                return Err(too_large().at(&format!("row {}", first_row + index as u64)));
+                return Err(too_large().at(&format!("row {}", numbers[index])));
             }
             let mut pen = rows.begin(key.size as usize, sizes[index])?;
             pen.bytes(&keys.bytes[key.start as usize..], key.size as usize)

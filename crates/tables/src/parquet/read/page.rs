@@ -130,14 +130,28 @@ impl<'a> Pages<'a> {
         })
     }
 
-    /// The next page of data. The caller must have dropped the one before.
-    pub fn next(&mut self) -> Result<Option<DataPage>> {
+    /// The next page of data, after any that lie wholly within a `gap` of so many entries, which loses theirs. The caller
+    /// must have dropped the one before.
+    pub fn next(&mut self, gap: &mut u64) -> Result<Option<DataPage>> {
         loop {
             self.allowance
                 .give_back(std::mem::take(&mut self.page_bytes));
             let Some([plain_bytes, stored_bytes]) = self.next_sizes()? else {
                 return Ok(None);
             };
+            if *gap > 0
+                && let Some(next) = guarded(|| self.reader.peek_next_page())?
+                && let Some(entries) = next
+                    .num_levels
+                    .filter(|&it| !next.is_dict && it as u64 <= *gap)
+            {
+                *gap -= entries as u64;
+                self.allowance.take(stored_bytes)?;
+                guarded(|| self.reader.skip_next_page())?;
+                self.window.advance(stored_bytes as usize)?;
+                self.allowance.give_back(stored_bytes);
+                continue;
+            }
             self.hold(plain_bytes)?;
             self.allowance.take(stored_bytes)?;
             let mut page = guarded(|| self.reader.get_next_page())?;
@@ -237,7 +251,7 @@ impl<'a> Pages<'a> {
                 self.source.chunk.range.start,
                 self.allowance,
             )?;
-            first.next()?;
+            first.next(&mut 0)?;
             std::mem::swap(&mut self.dictionary, &mut first.dictionary);
             std::mem::swap(&mut self.dictionary_bytes, &mut first.dictionary_bytes);
         }

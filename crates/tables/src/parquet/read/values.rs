@@ -174,6 +174,26 @@ impl Values {
             _ => Self::Spelt(Spelt::new(column, encoding, bytes, count)?),
         })
     }
+
+    /// Passes over `count` values of `leaf`.
+    #[inline]
+    pub fn skip(&mut self, leaf: Leaf, count: usize) -> Result<()> {
+        let (bytes, size) = match self {
+            Self::Indices(reader) => return reader.skip(count, None).map(drop),
+            Self::Spelt(Spelt::Other(decoded)) => return decoded.skip(leaf, count),
+            Self::Spelt(Spelt::Four(bytes)) => (bytes, Some(4 * count)),
+            Self::Spelt(Spelt::Eight(bytes)) => (bytes, Some(8 * count)),
+            Self::Spelt(Spelt::Sized(bytes)) => {
+                let next = |at: usize, _| {
+                    Some(at + 4 + u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?) as usize)
+                };
+                let size = (0..count).try_fold(0, next);
+                (bytes, size)
+            }
+        };
+        bytes.advance(size.filter(|&it| it <= bytes.len()).ok_or_else(cut_short)?);
+        Ok(())
+    }
 }
 
 impl Spelt {
@@ -201,10 +221,15 @@ impl Spelt {
             Self::Other(decoded) => decoded.fill(leaf, levels, out)?,
         };
         match count {
-            0 => Err(Fault::damaged("a page ends before its last value")),
+            0 => Err(cut_short()),
             _ => Ok(()),
         }
     }
+}
+
+#[cold]
+fn cut_short() -> Fault {
+    Fault::damaged("a page ends before its last value")
 }
 
 fn fill_numbers<const N: usize>(
@@ -233,7 +258,12 @@ fn fill_sized(bytes: &mut Bytes, leaf: Leaf, levels: &[u32], out: &mut Pieces) -
     let mut rest = &bytes[..];
     let first_bytes = rest.first_chunk().map_or(0, |it| u32::from_le_bytes(*it)) as usize;
     // An entry is no larger than its plain value.
-    let room = BATCH_BYTES.max(first_bytes).min(rest.len() + levels.len());
+    let room = if let [_] = levels {
+        first_bytes + 5
+    } else {
+        BATCH_BYTES.max(first_bytes)
+    };
+    let room = room.min(rest.len() + levels.len());
     let count = out.add_entries(
         (leaf, levels),
         room,
@@ -318,6 +348,18 @@ impl Decoded {
             }
         }
         Ok(out.count() - first)
+    }
+
+    fn skip(&mut self, leaf: Leaf, mut count: usize) -> Result<()> {
+        while count > self.entries.count() - self.next {
+            count -= self.entries.count() - self.next;
+            self.refill(leaf)?;
+            (self.entries.count() > 0)
+                .then_some(())
+                .ok_or_else(cut_short)?;
+        }
+        self.next += count;
+        Ok(())
     }
 
     fn refill(&mut self, leaf: Leaf) -> Result<()> {

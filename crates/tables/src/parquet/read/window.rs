@@ -49,7 +49,8 @@ impl Window {
         self.state().rest.start
     }
 
-    fn advance(&self, size: usize) -> io::Result<Bytes> {
+    /// Takes those bytes.
+    pub fn advance(&self, size: usize) -> io::Result<Bytes> {
         let mut state = self.state();
         let bytes = state.peek(size)?;
         state.rest.start += bytes.len() as u64;
