@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sorts local tables by two columns with skysort, DuckDB, DataFusion and chDB in turn, and checks every result.
+"""Sorts local tables by two columns with skysort, DuckDB, Polars, DataFusion and chDB in turn, and checks every result.
 
 All get the same cores and memory, and write the same format. It prints a line for each case, with each engine's median,
 least and most seconds. It needs the packages in benches/requirements.txt, and five times --gigabytes in --dir.
@@ -48,7 +48,7 @@ def run_once(engine: str, job: Job, expected: object) -> tuple[float, float, int
 
 
 def compare(job: Job, engines: list[str], repeats: int) -> dict[str, Any]:
-    expected, _ = data.survey(job.source, job.source_extension, job.shape)
+    expected, _ = data.survey(job.source, job.source_extension, job.shape, is_input=True)
     runs: dict[str, list[tuple[float, float, int]]] = {engine: [] for engine in engines}
     failures = {}
     for engine in engines * repeats:
@@ -102,7 +102,7 @@ def main() -> None:
                 binary=args.binary.resolve(),
             )
             data.write_files(job.source, job.source_extension, job.shape, gigabytes, seed, job.cores)
-            # The other two engines are not told nested types.
+            # The other engines are not told nested types.
             engines = [it for it in args.engines if not job.shape.is_nested or it in ("skysort", "duckdb")]
             figures = compare(job, engines, args.repeats)
             print(case, json.dumps({"gigabytes": gigabytes, "seed": seed} | figures), flush=True)

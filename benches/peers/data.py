@@ -18,6 +18,14 @@ PAGE = {
 }
 MEASURES = {f"measure_{number}": ("BIGINT", f"{{random}} % {10 ** (1 + number % 8)}") for number in range(30)}
 LABELS = {f"label_{number}": ("VARCHAR", f"md5(({{random}} % {10 ** (1 + number % 5)})::TEXT)") for number in range(20)}
+ORDER = {
+    "day": ("DATE", "DATE '2026-01-01' + ({random} % 365)::INT"),
+    "price": ("DOUBLE", "floor(pow(1e5, {random} / 2^64)) / 100"),
+    "discount": ("DOUBLE", "[0.05, 0.1, 0.25, NULL][1 + ({random} % 4)::INT]"),
+    "quantity": ("BIGINT", "1 + {random} % 9"),
+    "is_gift": ("BOOLEAN", "{random} % 7 = 0"),
+    "address": ("VARCHAR", "({random} % 300) || ' High Street, Flat ' || ({random} // 300 % 20)"),
+}
 
 # An event as an analytics library sends it: about 25 values in objects three deep, and up to three items.
 CONTEXT = (
@@ -45,10 +53,15 @@ class Shape:
     columns: dict[str, tuple[str, str]]
     keys: tuple[str, str]
     csv_row_bytes: int
+    condition: str | None = None
 
     @property
     def types(self) -> dict[str, str]:
         return {name: sql_type for name, (sql_type, _) in self.columns.items()}
+
+    @property
+    def where(self) -> str:
+        return f"WHERE {self.condition}" if self.condition else ""
 
     @property
     def is_nested(self) -> bool:
@@ -61,6 +74,10 @@ SHAPES = {
     "narrow": Shape(USER | DURATION, ("user_id", "duration_ms"), 18),
     "wide": Shape(USER | TIME | PAGE | MEASURES | LABELS, ("user_id", "ts"), 925),
     "urls": Shape(USER | TIME | PAGE | DURATION, ("url", "ts"), 115),
+    "orders": Shape(USER | TIME | PAGE | ORDER, ("user_id", "ts"), 165),
+    # These keep 3% of their rows.
+    "few": Shape(USER | TIME | PAGE | DURATION, ("user_id", "ts"), 115, "event = 'click' AND duration_ms < 90000"),
+    "matching": Shape(USER | TIME | PAGE | MEASURES | LABELS, ("user_id", "ts"), 925, "url LIKE '%/12%'"),
     "nested": Shape(EVENT, ("user_id", "ts"), 300),
     "sessions": Shape(EVENT, ("context.session.id", "ts"), 300),
 }
@@ -125,13 +142,15 @@ def write_files(folder: Path, extension: str, shape: Shape, gigabytes: float, se
 
 def skysort_options(shape: Shape, source_extension: str, result_extension: str) -> list[str]:
     options = ["--by", ",".join(shape.keys)]
+    options += ["--where", shape.condition] if shape.condition else []
     options += ["--compress", "none"] * (result_extension == "jsonl")
     return options + ["--to", "parquet"] * (result_extension == "parquet" != source_extension)
 
 
-def survey(folder: Path, extension: str, shape: Shape) -> tuple[Any, int]:
-    """The count and checksum of the rows in `folder`, and how many of them are less than the one before."""
+def survey(folder: Path, extension: str, shape: Shape, is_input: bool = False) -> tuple[Any, int]:
+    """The count and checksum of the rows in `folder`, or of those to keep, and how many are less than the one before."""
     table = read_sql(f"{folder}/*.{extension}", extension, shape.types)
+    table = f"(FROM {table} {shape.where})" if is_input else table
     first, second = shape.keys
     steps = f"SELECT {first} a, {second} b, lag({first}) OVER () a0, lag({second}) OVER () b0 FROM {table}"
     with connect() as database:

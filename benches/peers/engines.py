@@ -50,9 +50,27 @@ def skysort(job: Job) -> Sort:
 
 def duckdb(job: Job) -> Sort:
     database = connect(threads=str(job.cores), memory_limit=f"{job.memory_bytes}B", temp_directory=str(job.spill))
-    ordered = f"FROM {read_sql(job.source_files, job.source_extension, job.shape.types)} ORDER BY {job.order}"
+    ordered = f"FROM {read_sql(job.source_files, job.source_extension, job.shape.types)} {job.shape.where}"
+    ordered += f" ORDER BY {job.order}"
     statement = f"COPY ({ordered}) TO '{job.result_file}' ({COPY_OPTIONS[job.result_extension]})"
     return lambda: database.execute(statement)
+
+
+def polars(job: Job) -> Sort:
+    """It has no limit on its memory, and writes only Parquet here."""
+    import polars as pl
+
+    types = {"BIGINT": pl.Int64(), "VARCHAR": pl.String(), "TIMESTAMP": pl.Datetime(), "DATE": pl.Date()}
+    types |= {"DOUBLE": pl.Float64(), "BOOLEAN": pl.Boolean()}
+    schema = {name: types[sql_type] for name, sql_type in job.shape.types.items()}
+    if job.result_extension != "parquet":
+        raise ValueError("it is compared only on results in Parquet")
+    if job.source_extension == "parquet":
+        source = pl.scan_parquet(job.source_files)
+    else:
+        source = (pl.scan_csv if job.source_extension == "csv" else pl.scan_ndjson)(job.source_files, schema=schema)
+    kept = source.filter(pl.sql_expr(job.shape.condition)) if job.shape.condition else source
+    return lambda: kept.sort(job.shape.keys).sink_parquet(job.result_file)
 
 
 def datafusion(job: Job) -> Sort:
@@ -71,7 +89,7 @@ def datafusion(job: Job) -> Sort:
     columns = "" if job.source_extension == "parquet" else f"({columns})"
     source = stored_as[job.source_extension].format(f"LOCATION '{job.source_files}'")
     session.sql(f"CREATE EXTERNAL TABLE source {columns} STORED AS {source}").collect()
-    ordered = f"SELECT * FROM source ORDER BY {job.order}"
+    ordered = f"SELECT * FROM source {job.shape.where} ORDER BY {job.order}"
     statement = f"COPY ({ordered}) TO '{job.result_file}' STORED AS {stored_as[job.result_extension].format('')}"
     return lambda: session.sql(statement).collect()
 
@@ -81,6 +99,7 @@ def chdb(job: Job) -> Sort:
 
     formats = {"csv": "CSVWithNames", "jsonl": "JSONEachRow", "jsonl.gz": "JSONEachRow", "parquet": "Parquet"}
     types = {"BIGINT": "Int64", "VARCHAR": "String", "TIMESTAMP": "DateTime64(3)"}
+    types |= {"DATE": "Date32", "DOUBLE": "Nullable(Float64)", "BOOLEAN": "Bool"}
     columns = ", ".join(f"{name} {types[sql_type]}" for name, sql_type in job.shape.types.items())
     settings = {
         "max_threads": job.cores,
@@ -95,7 +114,8 @@ def chdb(job: Job) -> Sort:
         session.query(f"SET {name} = {value!r}")
     source = f"file('{job.source_files}', {formats[job.source_extension]}, '{columns}')"
     result = f"file('{job.result_file}', {formats[job.result_extension]})"
-    return lambda: session.query(f"INSERT INTO FUNCTION {result} SELECT * FROM {source} ORDER BY {job.order}")
+    ordered = f"SELECT * FROM {source} {job.shape.where} ORDER BY {job.order}"
+    return lambda: session.query(f"INSERT INTO FUNCTION {result} {ordered}")
 
 
-ENGINES = {engine.__name__: engine for engine in (skysort, duckdb, datafusion, chdb)}
+ENGINES = {engine.__name__: engine for engine in (skysort, duckdb, polars, datafusion, chdb)}

@@ -4,19 +4,24 @@ use std::cell::Cell;
 
 use skysort_core::records::Token;
 
-use super::{Fraction, Time, integer, kind};
+use super::{Fraction, Time, date, integer, kind};
 use crate::types::VERSION_PLACES;
+use crate::types::value::boolean;
 
 /// One of [`COUNT`](Self::COUNT).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Class(u8);
 
 impl Class {
-    pub const COUNT: usize = 16;
+    pub const COUNT: usize = 22;
     /// Integers from these on have too many digits for the finest decimals, and may be too long for a key
     /// of doubles.
     pub const LONG_INTEGERS: [u64; 2] = [10u64.pow(11), 10u64.pow(14)];
 
+    /// A day that [`date`] reads.
+    pub const DATE: Self = Self(10);
+    /// A fraction with too many places for a version.
+    pub const LONG_FRACTION: Self = Self(11);
     pub const BOOLEAN: Self = Self(12);
     /// Or an empty field.
     pub const NULL: Self = Self(13);
@@ -36,21 +41,33 @@ impl Class {
         Self(6 + 2 * u8::from(is_fine) + u8::from(has_zone))
     }
 
+    /// That of a fraction that has these `digits`, of which so many `places` follow its point.
     #[inline(always)]
-    pub fn of_fraction(places: usize) -> Self {
-        Self(10 + u8::from(places > VERSION_PLACES))
+    pub fn of_fraction(digits: u64, places: usize) -> Self {
+        match places {
+            ..=VERSION_PLACES => Self(14 + 2 * places as u8 + u8::from(digits.is_multiple_of(10))),
+            _ => Self::LONG_FRACTION,
+        }
+    }
+
+    /// That of the `text` between quotes.
+    #[inline(always)]
+    pub(super) fn of_quoted(text: &[u8]) -> Self {
+        date(text).map_or(Self::TEXT, |_| Self::DATE)
     }
 
     #[inline(always)]
     pub fn of(token: Token<'_>, is_json: bool) -> Self {
         match token.kind {
             kind::INTEGER => Self::of_integer(integer(token) < 0, integer(token).unsigned_abs()),
-            kind::FRACTION => Self::of_fraction(Fraction::of(token).places),
+            kind::FRACTION => {
+                Self::of_fraction(Fraction::of(token).digits, Fraction::of(token).places)
+            }
             kind::TIME => Self::of_time(
                 Time::of(token).micros().is_none(),
                 Time::of(token).has_zone(),
             ),
-            kind::QUOTED => Self::TEXT,
+            kind::QUOTED => Self::of_quoted(token.bytes()),
             kind::WRITTEN => Self::of_written(token.bytes(), is_json),
             _ => Self::OTHER,
         }
@@ -61,7 +78,9 @@ impl Class {
     pub(super) fn of_written(written: &[u8], is_json: bool) -> Self {
         match (written, is_json) {
             ([], _) | ([b'n', ..], true) => Self::NULL,
-            ([b'"', ..], _) | (_, false) => Self::TEXT,
+            ([b'"', ..], _) => Self::TEXT,
+            (_, false) if boolean(written).is_some() => Self::BOOLEAN,
+            (_, false) => Self::of_quoted(written),
             ([b't' | b'f', ..], true) => Self::BOOLEAN,
             _ => Self::OTHER,
         }

@@ -20,7 +20,7 @@ pub(crate) use self::class::{Class, Held, Holding};
 pub(crate) use self::leads::{Leads, Learner};
 pub(crate) use self::parser::Parsed;
 pub(crate) use self::typer::Typer;
-pub(crate) use self::value::{Fraction, Time, integer};
+pub(crate) use self::value::{Fraction, Time, date, integer};
 
 /// Objects and arrays below this many others are not looked into, and stay JSON.
 pub(crate) const MAX_DEPTH: usize = 16;

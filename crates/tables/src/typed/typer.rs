@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use skysort_core::records::{Pen, TYPED, Token};
 use skysort_core::table::{Format, Table};
+use wide::u8x64;
 
 use super::leads::Leads;
 use super::parser::Parser;
@@ -159,8 +160,9 @@ impl Typer {
             }
             Form::Separated(syntax) => {
                 let (mut start, mut column) = (0, 0);
-                while let Some(rest) = record.get(start..) {
-                    let end = start + syntax.field_bytes(rest);
+                let mut separators = Separators::new(syntax, text, record.len());
+                while start <= record.len() {
+                    let end = separators.end_of_field(start);
                     is_held &= held.has(
                         column,
                         put_field(syntax, column, text, start..end, &mut pen)?,
@@ -176,6 +178,60 @@ impl Typer {
             }
         }
         Some((is_held, pen.0.len()))
+    }
+}
+
+/// Finds the ends of the fields of one record, a block at a time.
+struct Separators<'a> {
+    syntax: Syntax,
+    /// The record, which has so many `bytes`, and then a block of padding.
+    text: &'a [u8],
+    bytes: usize,
+    /// Where the block in hand starts, and a bit for each separator in it that has not been passed.
+    base: usize,
+    bits: u64,
+}
+
+impl<'a> Separators<'a> {
+    #[inline(always)]
+    fn new(syntax: Syntax, text: &'a [u8], bytes: usize) -> Self {
+        let mut separators = Self {
+            syntax,
+            text,
+            bytes,
+            base: 0,
+            bits: 0,
+        };
+        separators.load(0);
+        separators
+    }
+
+    #[inline(always)]
+    fn load(&mut self, base: usize) {
+        let block =
+            u8x64::from_array(*self.text[base..].first_chunk().expect("the text is padded"));
+        let end = 1u64.unbounded_shl((self.bytes - base) as u32);
+        (self.base, self.bits) = (
+            base,
+            block
+                .simd_eq(u8x64::splat(self.syntax.separator))
+                .to_bitmask()
+                | end,
+        );
+    }
+
+    /// Where the next field ends, which has this `start`.
+    #[inline(always)]
+    fn end_of_field(&mut self, start: usize) -> usize {
+        if self.text[start] == b'"' {
+            self.load(start + self.syntax.field_bytes(&self.text[start..self.bytes]));
+        }
+        while self.bits == 0 {
+            self.load(self.base + u64::BITS as usize);
+        }
+        let end = self.base + self.bits.trailing_zeros() as usize;
+        self.bits &= self.bits - 1;
+        end
     }
 }
 

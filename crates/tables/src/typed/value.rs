@@ -9,6 +9,7 @@ use skysort_core::records::{Pen, Token};
 use skysort_core::table::key::{self, Timestamp};
 
 use super::{Class, kind};
+use crate::types::value::DAY_NANOS;
 
 const POWERS: [u64; 10] = {
     let (mut powers, mut exponent) = ([1; 10], 1);
@@ -26,7 +27,7 @@ const MOST_WHOLE_DIGITS: usize = 11;
 /// A number like `-12.50`, whose digits a double holds exactly.
 #[derive(Clone, Copy)]
 pub struct Fraction {
-    digits: u64,
+    pub digits: u64,
     /// How many of them follow the point.
     pub places: usize,
     is_negative: bool,
@@ -105,6 +106,19 @@ impl Time {
     }
 }
 
+/// The days since 1970 of a date that is `written` like `2026-01-05`, if nanoseconds would hold it.
+#[inline(always)]
+pub fn date(written: &[u8]) -> Option<i32> {
+    const MOST_DAYS: i64 = i64::MAX / DAY_NANOS as i64;
+    let [_, _, _, _, b'-', _, _, _, _, _] = written else {
+        return None;
+    };
+    let mut midnight = *b"0000-00-00T00:00:00";
+    midnight[..written.len()].copy_from_slice(written);
+    let days = Timestamp::usual_seconds(&midnight)? / 86_400;
+    (days.abs() <= MOST_DAYS).then_some(days as i32)
+}
+
 /// The value of an [integer](kind::INTEGER) `token`, whose lowest bit is the sign.
 #[inline(always)]
 pub fn integer(token: Token<'_>) -> i64 {
@@ -175,7 +189,8 @@ pub(super) fn put_quoted(
 ) -> Option<Class> {
     match WrittenTime::parse(text, range.clone(), Time::IS_QUOTED) {
         Some(time) => time.put(column, pen),
-        None => put(column, kind::QUOTED, text, range, pen).map(|()| Class::TEXT),
+        None => put(column, kind::QUOTED, text, range.clone(), pen)
+            .map(|()| Class::of_quoted(&text[range])),
     }
 }
 
@@ -212,7 +227,7 @@ impl Number {
         let is_short = end - at <= f64::DIGITS as usize && whole_digits <= MOST_WHOLE_DIGITS;
         (is_short && (1..=MOST_PLACES).contains(&places)).then_some(Self {
             kind: kind::FRACTION,
-            class: Class::of_fraction(places),
+            class: Class::of_fraction(digits, places),
             bits: digits << 5 | (places as u64) << 1 | u64::from(is_negative),
             end,
         })

@@ -89,6 +89,33 @@ impl Fractions {
         }
     }
 
+    /// Whether any fraction with so many `places`, that ends as these `digits` do, would leave them as they are.
+    #[inline]
+    pub fn have_all_like(&self, digits: u64, places: usize) -> bool {
+        self.distinct.is_none() && self.are_padded_like(digits, places)
+    }
+
+    /// Whether they have the fraction with these `digits`, of which so many `places` follow its point.
+    #[inline]
+    pub fn have(&self, digits: u64, places: usize) -> bool {
+        let fraction = Fraction(digits * 10u64.pow((VERSION_PLACES - places) as u32), places);
+        fraction.0.is_multiple_of(1000)
+            || self
+                .distinct
+                .iter()
+                .any(|it| it.binary_search(&fraction).is_ok())
+    }
+
+    #[inline]
+    fn are_padded_like(&self, digits: u64, places: usize) -> bool {
+        let own = match (digits.is_multiple_of(10), places) {
+            (true, 1) => Types::PADDINGS,
+            (true, _) => Types::padded_to(places),
+            (false, _) => Types::padded_within(places),
+        };
+        self.paddings & own == self.paddings
+    }
+
     /// One bit for each number of places to which they may all have been padded.
     pub fn paddings(&self) -> u16 {
         (self.paddings.0 / Types::padded_to(0).0) as u16

@@ -219,7 +219,7 @@ impl Gate {
         }
         // Whether every value of the token's class would have the same verdict and the same sign.
         let is_typical = match (token.kind, rule) {
-            _ if class == Class::NULL || class == Class::BOOLEAN => true,
+            _ if [Class::NULL, Class::BOOLEAN, Class::DATE].contains(&class) => true,
             (_, Rule::Fixed(it)) if it.column_type == ColumnType::Text => class != Class::OTHER,
             (_, Rule::Fixed(it)) if it.is_narrow => false,
             (kind::INTEGER, Rule::Fixed(it)) if it.column_type != ColumnType::Int64 => {

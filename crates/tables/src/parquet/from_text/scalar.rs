@@ -9,7 +9,7 @@ use skysort_core::table::key::Timestamp;
 
 use crate::parquet::datum::Leaf;
 use crate::text::json;
-use crate::typed::{Fraction, Time, integer, kind};
+use crate::typed::{Fraction, Time, date, integer, kind};
 use crate::types::Type::{
     self, Boolean, Date, Decimal, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed,
     Text, Unsigned, UtcMicros, UtcNanos,
@@ -142,9 +142,8 @@ impl Scalar {
     fn bits_of(self, token: Token<'_>) -> Option<u64> {
         let time = |is_utc| Some(Time::of(token)).filter(|time| time.has_zone() == is_utc);
         Some(match (token.kind, self.stored_as) {
-            (kind::WRITTEN, Boolean) if matches!(token.bytes(), b"true" | b"false") => {
-                (token.size == 4).into()
-            }
+            (kind::WRITTEN, Boolean) => value::boolean(token.bytes())?.into(),
+            (kind::WRITTEN | kind::QUOTED, Date) => (date(token.bytes())? as u32).into(),
             (kind::TIME, LocalMicros) => time(false)?.micros()? as u64,
             (kind::TIME, UtcMicros) => time(true)?.micros()? as u64,
             (kind::TIME, LocalNanos) => time(false)?.nanos() as u64,

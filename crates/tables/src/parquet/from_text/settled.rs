@@ -4,7 +4,7 @@ use skysort_core::records::Token;
 use skysort_core::table::{ColumnType, Format, Table};
 
 use super::shape::Shape;
-use crate::typed::{Class, Held, integer, kind};
+use crate::typed::{Class, Fraction, Held, integer, kind};
 use crate::types::{Types, VERSION_PLACES};
 
 pub(super) struct Settled {
@@ -34,10 +34,10 @@ impl Settled {
             fitting[Class::of_time(!places.is_empty(), !zone.is_empty()).index()] =
                 Types::OF_COLUMN.fitting_string(time.as_bytes());
         }
-        // A field with few places may be a version.
-        for places in [VERSION_PLACES + 1, VERSION_PLACES + usize::from(!is_json)] {
-            fitting[Class::of_fraction(places).index()] = bare("0.000000001");
+        for (digits, places) in (1..=VERSION_PLACES + 1).flat_map(|it| [(0, it), (1, it)]) {
+            fitting[Class::of_fraction(digits, places).index()] = bare("0.000000001");
         }
+        fitting[Class::DATE.index()] = Types::OF_COLUMN.fitting_string(b"2000-01-01");
         fitting[Class::BOOLEAN.index()] = bare("true");
         let fields = table.dialect.as_ref().map(|dialect| dialect.names.len());
         let fields = fields.filter(|&count| count <= Token::COLUMNS.into());
@@ -52,7 +52,7 @@ impl Settled {
         }
     }
 
-    /// Whether `shape` is sure to hold the value of `token` as it is, and so any of its class. A column that
+    /// Whether `shape` is sure to hold the value of `token` as it is. It notes if that is so of the whole class. A column that
     /// `is_key` may be text whatever its values are.
     #[inline(always)]
     pub fn holds(&self, shape: &Shape, token: Token<'_>, is_key: bool) -> bool {
@@ -85,6 +85,17 @@ impl Settled {
             }
             _ => false,
         };
+        // A field with few places may be a version.
+        if holds && !self.is_json && token.kind == kind::FRACTION && class != Class::LONG_FRACTION {
+            let Fraction { digits, places, .. } = Fraction::of(token);
+            match shape {
+                Shape::Fractions(_, known) if !known.have_all_like(digits, places) => {
+                    return known.have(digits, places);
+                }
+                Shape::Scalar(types) if *types != Types::TEXT => return false,
+                _ => {}
+            }
+        }
         if holds {
             self.held.add(token.column, class);
         }
@@ -104,9 +115,42 @@ mod tests {
     fn a_token_has_the_effect_and_the_datum_that_its_text_has() {
         let (rng, mut typer) = (&mut StdRng::seed_from_u64(0), csv_typer());
         let (settled, mut held) = (Settled::new(&Table::new(Format::Csv)), 0);
+        let amounts = [(0, 600), (2, 600), (3, 600), (0, 20), (2, 20)].map(|(places, count)| {
+            let mut shape = Shape::Null;
+            for amount in (0..count).map(|it| f64::from(it) / 4.0) {
+                let padded = format!("{amount:.places$}");
+                shape.add_field(
+                    if places == 0 {
+                        amount.to_string()
+                    } else {
+                        padded
+                    }
+                    .as_bytes(),
+                );
+            }
+            shape
+        });
         for _ in 0..50_000 {
-            let (first, next, mut shape) = (value(rng), value(rng), Shape::Null);
+            let amount = format!(
+                "{:.*}",
+                rng.random_range(1..4),
+                f64::from(rng.random_range(0..80)) / 8.0
+            );
+            let others = [
+                value(rng),
+                value(rng),
+                amount,
+                "True".into(),
+                "2026-02-28".into(),
+                "2263-01-01".into(),
+            ];
+            let (first, next) = (others.choose(rng).unwrap(), others.choose(rng).unwrap());
+            let mut shape = Shape::Null;
             shape.add_field(first.as_bytes());
+            // So many amounts that only their padding still counts.
+            if let Some(amounts) = amounts.choose(rng).filter(|_| rng.random()) {
+                shape.clone_from(amounts);
+            }
             let before = shape.clone();
             shape.add_field(next.as_bytes());
             let token = typer.parse(next.as_bytes()).0.item().token;
