@@ -22,6 +22,5 @@ The constraint was to add no guess. The alternatives below are reasoned, not bui
 
 ## What is left
 
-- A count in microseconds has no class of its own, so each such record takes the slow way through the profiler.
 - Parquet's integers become times by way of their text, and only at the top level.
 - Files from `add_files` are refused in a table that is partitioned by a column's value.

@@ -58,6 +58,13 @@ def test_a_table_is_partitioned_by_the_day_of_a_count(lake, kind, unit):
     assert sorted(file.partition[0] for file in lake.files()) == [-1, -1, 20513, 20513, 20514, 20514]
 
 
+def test_text_is_partitioned_by_the_day_of_a_count_and_keeps_it(place):
+    place.put("a.csv", counts("csv", "s"))
+    files = place.sort("--by id --partition-by dt=day(ts) --type ts=epoch_s")
+    assert [it.split("/")[1] for it in files] == ["dt=1969-12-31", "dt=2026-03-01", "dt=2026-03-02"]
+    assert "1,-3600" in place.run("cat", "out")
+
+
 def test_a_count_may_be_a_string_a_fraction_a_written_time_or_missing(place):
     values = ["1772409601", 1772409601.25, "2026-03-02T01:00:02+01:00", None]
     place.put("a.jsonl", [{"id": id, "at": {"ts": it}} for id, it in enumerate(values)])
@@ -75,7 +82,8 @@ def test_a_count_in_another_unit_is_a_bad_row(place, by):
 @pytest.mark.parametrize(("value", "given"), [(1772409601.0000012, "epoch_s"), (1772409601000001200, "epoch_ns")])
 def test_digits_beyond_microseconds_are_dropped_only_on_request(lake, value, given):
     lake.put("1.jsonl", [{"id": 1, "ts": value}])
-    assert f"{given}[us]" in lake.refusal(f"--type=ts={given}")
+    refusal = lake.refusal(f"--type=ts={given}")
+    assert "1.jsonl, line 1" in refusal and f"ts={given}[us]" in refusal
     lake.append(f"--type=ts={given}[us]")
     assert column(lake, "ts") == [TIMES[0].replace(microsecond=1)]
 
@@ -119,7 +127,7 @@ def test_text_joins_a_tables_uuids(lake, kind):
     first, low, high = (uuid.UUID(int=it) for it in [5, 0xA << 124, 0xB << 124])
     lake.put("1.parquet", pa.table({"id": [1], "event": pa.array([first.bytes], pa.uuid())}))
     lake.append(by="event")
-    values = [str(high).upper(), str(low), str(high), str(first).upper(), "none"]
+    values = [str(high).upper(), low.hex, str(high), first.hex.upper(), "none"]
     lake.put(f"2.{kind}", content(kind, [{"id": id, "event": it} for id, it in enumerate(values, 2)]))
     assert "`event` is" in lake.refusal(by="event")
     said = lake.append("--unique", "--max-bad-rows=1", f"--where=event <> '{first}'", by="event")

@@ -118,6 +118,26 @@ def test_append_follows_an_order_that_the_table_has_since_been_given(stand_in, t
     assert [row["v"] for row in rows(lake)] == [9, 10, 10, 9]
 
 
+def test_a_drop_takes_a_nested_field_and_a_column_of_that_very_name(lake):
+    for week in [1, 2]:
+        lake.put(f"{week}.jsonl", [{"id": week, "context": {"ip": "nested", "n": 1}}, {"id": 9, "context.ip": "flat"}])
+        append(lake, *(["--by=id", "--drop=context.ip"] if week == 1 else []))
+    assert rows(lake)[:3] == [
+        {"id": 1, "context": {"n": 1}},
+        {"id": 2, "context": {"n": 1}},
+        {"id": 9, "context": None},
+    ]
+
+
+def test_remembered_keys_become_the_tables_order(lake):
+    put_week(lake, 1)
+    append(lake, "--by=id,v:desc")
+    put_week(lake, 2)
+    append(lake, "--by=v", "--remember")
+    table = lake.load()
+    assert [table.schema().find_column_name(it.source_id) for it in table.sort_order().fields] == ["v"]
+
+
 def test_a_new_table_needs_keys(lake):
     put_week(lake, 1)
     assert "pass --by" in append(lake, fails=True)

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::input::{Filter, Waivers};
 use crate::records::{Fixed, Layout, LayoutError, RowEstimate, Ties};
 use crate::table::{
-    self, BadRowLimit, Compression, Edits, Format, GivenType, KeyRequest, PartitionRequest, Quote,
-    Separator, is_same_name,
+    self, BadRowLimit, ColumnType, Compression, Edits, Format, GivenType, KeyRequest,
+    PartitionRequest, Quote, Separator, is_same_name,
 };
 
 /// A sort: which records, changed how, in what order, and written where. Each field is an option of
@@ -399,6 +399,12 @@ impl JobSpec {
         }
     }
 
+    /// Whether the `given` type says how to sort a count since 1970, which text needs too.
+    fn is_counted_key(&self, given: &GivenType) -> bool {
+        matches!(given.column_type, ColumnType::Epoch { .. })
+            && (self.keys(usize::MAX).iter()).any(|key| is_same_name(&key.name, &given.name))
+    }
+
     fn check_table(&self) -> Result<(), Conflict> {
         let Order { by, unique_by, .. } = &self.order;
         let leading =
@@ -422,7 +428,11 @@ impl JobSpec {
             {
                 Err(Conflict::NoColumns(format))
             }
-            _ if !self.transform.types.is_empty()
+            _ if !self
+                .transform
+                .types
+                .iter()
+                .all(|it| self.is_counted_key(it))
                 && !self.sink.to_parquet
                 && self.transform.condition.is_none() =>
             {

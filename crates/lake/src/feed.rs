@@ -12,7 +12,7 @@ use skysort_core::table::{Target, is_same_name};
 use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Order, Transform};
 use skysort_engine::{ErrorKind, Result};
 
-use crate::layout::{column, keys_of};
+use crate::layout::{column, keys_of, order_id_of};
 use crate::unfit;
 
 const PROPERTY: &str = "skysort.feed";
@@ -134,13 +134,21 @@ impl Feed {
     /// Stores its options in the `next` version of `table`, if that has none or is to remember them.
     pub fn add_to(
         &self,
-        next: TableMetadataBuilder,
+        mut next: TableMetadataBuilder,
         table: &TableMetadata,
     ) -> Result<TableMetadataBuilder> {
         if !self.how.remembers && table.properties().contains_key(PROPERTY) {
             return Ok(next);
         }
-        let options = self.lasting();
+        let (options, mut order_id) = (self.lasting(), table.default_sort_order_id());
+        // The table's order follows the keys that it is told to remember, once it has files in that order.
+        if let Ok(Some(own)) = order_id_of(table, &options.order.by)
+            && self.how.remembers
+            && i64::from(own) != order_id
+        {
+            order_id = own.into();
+            next = next.set_default_sort_order(order_id).map_err(unfit)?;
+        }
         let typed = options.transform.types.iter();
         let ids = typed
             .filter_map(|it| Some((it.name.clone(), id_of(table, &it.name)?)))
@@ -149,7 +157,7 @@ impl Feed {
             version: VERSION,
             options,
             ids,
-            order_id: table.default_sort_order_id(),
+            order_id,
         })
         .map_err(unfit)?;
         next.set_properties([(PROPERTY.to_owned(), stored)].into())

@@ -43,7 +43,7 @@ pub enum ColumnType {
     },
     /// A JSON value, as it is written.
     Json,
-    /// The 16 bytes of a UUID, which is written with its hyphens.
+    /// The 16 bytes of a UUID.
     Uuid,
     /// A JSON object whose names are data, and whose values have this type.
     Map(&'static Self),

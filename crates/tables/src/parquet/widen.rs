@@ -360,10 +360,7 @@ fn can_be_empty_struct(field: &Type) -> bool {
 #[cold]
 fn unfit(wide: &Type, shown: &str) -> Fault {
     let for_tables = match wide.get_basic_info().has_id() {
-        true => {
-            ". An Iceberg table's own type counts too, and for text --type can match that: `timestamp[us]` and \
-                 `epoch_ns[us]` drop the digits beyond its microseconds"
-        }
+        true => ". An Iceberg table's own type counts too, and for text --type can match that",
         false => "",
     };
     Fault::Refused(format!(

@@ -17,7 +17,7 @@ use super::{json, lines};
 use crate::MAX_RECORD_BYTES;
 use crate::listing::job_of;
 use crate::transform::{Account, Filter, Projection, Written, unknown_twin};
-use crate::types::{Types, given};
+use crate::types::given;
 
 /// No object or array below so many others is looked into. A conversion keeps far shallower ones whole.
 const MAX_DEPTH: usize = 64;
@@ -461,11 +461,7 @@ impl Editor {
                     Value::Untyped(text) | Value::String(text) if !is_whole_json => text,
                     _ => written.into(),
                 };
-                let is_key = self.table.keys.iter().any(|key| key.name == given.name);
-                match given::fitting(given.column_type, &text, is_key) {
-                    Types::NONE => Err(given::misfit(&given.name, given.column_type, &text)),
-                    _ => Ok(()),
-                }
+                given::fitting_in(&self.table, &given.name, given.column_type, &text).map(drop)
             };
             match self.table.format {
                 Format::Jsonl => each_at(record, &place.path, 0, &check)?,

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use skysort_core::table::{ColumnType, key};
+use uuid::Uuid;
 
 use crate::types::{given, value};
 
@@ -128,7 +129,11 @@ impl Cell {
     #[inline]
     pub fn store_as(&mut self, given: ColumnType) {
         let nanos = match (given, self.kind) {
-            (ColumnType::Uuid, _) => return self.text.make_ascii_lowercase(),
+            (ColumnType::Uuid, _)
+                if let Ok(uuid) = Uuid::try_parse_ascii(self.text.trim_ascii()) =>
+            {
+                return self.text = uuid.to_string().into_bytes();
+            }
             (ColumnType::Date, Kind::Instant) => {
                 given::number(given, &self.text).map(|it| it * value::DAY_NANOS)
             }

@@ -27,14 +27,13 @@ impl Projection {
     pub fn of(table: &Description) -> Self {
         let mut root = Self::new(table.edits.select.is_empty());
         (table.edits.select.iter()).for_each(|name| root.select(table.path(name)));
-        (table.edits.drop.iter()).for_each(|name| root.leave_out(table.path(name)));
-        // No row has told whether these are nested.
-        let unseen = table
-            .schema
-            .excused
-            .iter()
-            .filter(|it| table.schema.unseen.contains(it));
-        unseen.for_each(|name| root.leave_out(std::slice::from_ref(name)));
+        for name in &table.edits.drop {
+            // One row may have `context.ip` nested and the next by that very name, and neither is to be kept.
+            let nested = Vec::from_iter(name.split('.').map(str::to_owned));
+            for path in [table.path(name), std::slice::from_ref(name), &nested] {
+                root.leave_out(path);
+            }
+        }
         root
     }
 

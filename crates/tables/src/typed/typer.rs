@@ -30,6 +30,8 @@ pub struct Typer {
     /// Its typed row, which has so many bytes, and then room.
     row: Vec<u8>,
     row_bytes: usize,
+    /// The index of each field of that record which is not held, and the room that was left before its token.
+    unheld: Vec<(usize, usize)>,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +56,7 @@ impl Typer {
             text: Vec::new(),
             row: vec![TYPED; MOST_CARRIED_BYTES],
             row_bytes: 1,
+            unheld: Vec::new(),
         }
     }
 
@@ -75,6 +78,15 @@ impl Typer {
     #[inline]
     pub fn last(&self) -> (Reader<'_>, &Leads) {
         (Reader(&self.row[1..self.row_bytes]), &self.leads)
+    }
+
+    /// The fields of the last record that are not held, each with its index, unless it is JSON.
+    #[inline]
+    pub fn unheld(&self) -> impl Iterator<Item = (usize, Reader<'_>)> {
+        let at = |room| Reader(&self.row[self.row.len() - room..self.row_bytes]);
+        self.unheld
+            .iter()
+            .map(move |&(index, room)| (index, at(room)))
     }
 
     /// Parses the record of JSON that `text` starts with, unless it is malformed, large, or near the end.
@@ -152,32 +164,36 @@ impl Typer {
 
     /// The same, if there is room, and how much of that is left.
     fn try_take(&mut self, record: &[u8], held: &Held) -> Option<(bool, usize)> {
-        let (text, mut pen, mut is_held) = (&self.text[..], Pen(&mut self.row[1..]), true);
+        let (text, mut pen) = (&self.text[..], Pen(&mut self.row[1..]));
+        self.unheld.clear();
         match self.form {
             Form::Json => {
                 let (parsed, room) = self.parser.parse(text, &self.leads, held, pen.0)?;
                 return Some((parsed.is_held, room));
             }
             Form::Separated(syntax) => {
-                let (mut start, mut column) = (0, 0);
+                let (mut start, mut index) = (0, 0);
                 let mut separators = Separators::new(syntax, text, record.len());
                 while start <= record.len() {
-                    let end = separators.end_of_field(start);
-                    is_held &= held.has(
+                    let (end, room) = (separators.end_of_field(start), pen.0.len());
+                    let column = (index % usize::from(Token::COLUMNS)) as u16;
+                    if !held.has(
                         column,
                         put_field(syntax, column, text, start..end, &mut pen)?,
-                    );
-                    (start, column) = (end + 1, (column + 1) % Token::COLUMNS);
+                    ) {
+                        self.unheld.push((index, room));
+                    }
+                    (start, index) = (end + 1, index + 1);
                 }
             }
             Form::Lines(folders) => {
-                is_held = false;
-                for field in lines::fields(record, folders) {
+                for (index, field) in lines::fields(record, folders).enumerate() {
+                    self.unheld.push((index, pen.0.len()));
                     value::put(0, kind::WRITTEN, field, 0..field.len(), &mut pen)?;
                 }
             }
         }
-        Some((is_held, pen.0.len()))
+        Some((self.unheld.is_empty(), pen.0.len()))
     }
 }
 

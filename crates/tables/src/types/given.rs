@@ -5,11 +5,10 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use skysort_core::table::ColumnType;
 use skysort_core::table::key::Timestamp;
+use skysort_core::table::{ColumnType, Table};
 use skysort_core::word;
 use uuid::Uuid;
-use uuid::fmt::Hyphenated;
 
 use super::Type::{LocalMicros, LocalNanos, UtcMicros, UtcNanos};
 use super::{Type, Types, value};
@@ -63,6 +62,32 @@ pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
         _ => number(given, written).is_some(),
     };
     if fits { types(given) } else { Types::NONE }
+}
+
+/// As [`fitting`], for the column `name` of `table`, or the fault of its row.
+#[inline]
+pub fn fitting_in(
+    table: &Table,
+    name: &str,
+    given: ColumnType,
+    written: &[u8],
+) -> Result<Types, String> {
+    let types = fitting(
+        given,
+        written,
+        table.keys.iter().any(|key| key.name == name),
+    );
+    // An Iceberg table has microseconds.
+    let is_too_fine = || table.target.is_some() && is_finer(given, written);
+    match types == Types::NONE || is_too_fine() {
+        true => Err(misfit(name, given, written)),
+        false => Ok(types),
+    }
+}
+
+/// Whether the `written` value is an instant with digits beyond microseconds, which the `given` type does not drop.
+fn is_finer(given: ColumnType, written: &[u8]) -> bool {
+    given.is_instant() && timestamp(given, written).is_some_and(|it| value::micros(it).is_none())
 }
 
 fn fitting_time(given: ColumnType, written: &[u8]) -> Option<Types> {
@@ -128,11 +153,7 @@ pub fn number(given: ColumnType, written: &[u8]) -> Option<i128> {
             (nanos % value::DAY_NANOS == 0).then_some(nanos / value::DAY_NANOS)
         }
         ColumnType::Uuid => {
-            let text = written.trim_ascii();
-            let uuid = Uuid::try_parse_ascii(text)
-                .ok()
-                .filter(|_| text.len() == Hyphenated::LENGTH)?;
-            Some(uuid.as_u128() as i128)
+            Some(Uuid::try_parse_ascii(written.trim_ascii()).ok()?.as_u128() as i128)
         }
         _ => None,
     }
@@ -154,9 +175,7 @@ pub fn typed_twice(name: &str) -> String {
 
 /// The fault of a row whose column `name` is `written` so, which its `given` type cannot hold.
 pub fn misfit(name: &str, given: ColumnType, written: &[u8]) -> String {
-    let is_finer = given.is_instant()
-        && timestamp(given, written).is_some_and(|it| value::micros(it).is_none());
-    let way = match is_finer {
+    let way = match is_finer(given, written) {
         true => format!(
             "To drop the digits beyond microseconds, pass --type {}",
             word!("{name}={given}[us]")

@@ -9,6 +9,8 @@ use crate::types::{Types, VERSION_PLACES};
 
 pub(super) struct Settled {
     is_json: bool,
+    /// Whether the result can have nanoseconds, which an Iceberg table cannot.
+    keeps_nanos: bool,
     /// For each class, the types that all its values fit. They are those of its most awkward value.
     fitting: [Types; Class::COUNT],
     /// What has been found to change nothing.
@@ -47,6 +49,7 @@ impl Settled {
         };
         Self {
             is_json,
+            keeps_nanos: table.target.is_none(),
             fitting,
             held: Held::new(columns, table.target.is_some()),
         }
@@ -73,12 +76,19 @@ impl Settled {
                 _,
                 Shape::Given(ColumnType::Decimal { .. } | ColumnType::Uuid | ColumnType::Map(_), _),
             ) => false,
-            (_, Shape::Given(ColumnType::Epoch { places, .. }, _))
+            (_, Shape::Given(ColumnType::Epoch { places, is_cut }, _))
                 if token.kind == kind::INTEGER =>
             {
-                // Every such count is within the years that a time may have.
-                let limit = Class::LONG_INTEGERS[usize::from(*places > 0)];
-                u64::try_from(integer(token)).is_ok_and(|it| it < limit || *places == 9)
+                // Every count below the limit is within the years that a time may have, and every one of nanoseconds.
+                let Ok(count) = u64::try_from(integer(token)) else {
+                    return false;
+                };
+                match places {
+                    0 | 3 => count < Class::LONG_INTEGERS[usize::from(*places > 0)],
+                    6 => return count < 1000 * Class::LONG_INTEGERS[1],
+                    _ if self.keeps_nanos || *is_cut => true,
+                    _ => return count.is_multiple_of(1000),
+                }
             }
             (_, &(Shape::Scalar(types) | Shape::Fractions(types, _) | Shape::Given(_, types))) => {
                 class == Class::NULL && self.is_json || types & fits == types
