@@ -148,7 +148,7 @@ def skysort_options(shape: Shape, source_extension: str, result_extension: str) 
 
 
 def survey(folder: Path, extension: str, shape: Shape, is_input: bool = False) -> tuple[Any, int]:
-    """The count and checksum of the rows in `folder`, or of those to keep, and how many are less than the one before."""
+    """The count and checksum of the rows in `folder`, or of those to keep, and how many are out of order."""
     table = read_sql(f"{folder}/*.{extension}", extension, shape.types)
     table = f"(FROM {table} {shape.where})" if is_input else table
     first, second = shape.keys
