@@ -120,3 +120,26 @@ def test_a_lost_manifest_is_stored_again_though_the_labels_have_gone(skysort, st
         job.s3.delete_object(Bucket=job.bucket, Key=key)
     _, requests = job.watch(skysort, *(job.sort if verb == "sort" else ["clean", job.output]))
     assert job.read("_manifest.json") == manifest and not uploads(requests, "/part-")
+
+
+def test_a_file_leaves_a_name_whose_store_is_slow(skysort, stand_in):
+    """That store would take minutes over the file."""
+    job, expected = of_records(stand_in)
+    job.set_faults("--servers 1 --server-rate 200kB --fault-keys 00000002.dat")
+    skysort(stand_in, *job.sort)
+    assert_result(job.s3, job.bucket, "out/", expected)
+    names = [re.sub(r"part-\w+-0{7}", "", it["path"]) for it in job.files()]
+    assert names[2] in ("2-1.dat", "2-2.dat") and len(job.names("/part-")) == 3, names
+
+
+def test_a_resume_keeps_a_file_that_had_left_its_first_name(skysort, stand_in):
+    job, expected = of_records(stand_in)
+    assert deliver(kill_at(FIRST_COMPLETION, stand_in, *job.sort), stand_in) == 200
+    [first] = job.names(r"/part-\w+-0+\.")
+    moved = first.replace(".dat", "-1.dat")
+    job.s3.put_object(Bucket=job.bucket, Key=moved, Body=job.read(first.removeprefix("out/")))
+    job.s3.delete_object(Bucket=job.bucket, Key=first)
+    _, requests = job.watch(skysort, *job.sort)
+    assert_result(job.s3, job.bucket, "out/", expected)
+    assert f"out/{job.files()[0]['path']}" == moved
+    assert not [it for it in uploads(requests, "/pieces/") if it.endswith("/00000000")]

@@ -22,7 +22,7 @@ use super::invocation::{Invocation, compute};
 use super::outbox::{Outbox, PartFile};
 use super::part::{BATCH_FILES, check_count};
 use super::stop::{intermediate_stop, store_stop, table_stop};
-use crate::commit::label_beside;
+use crate::commit::{label_beside, last_edition};
 use crate::store::{Chunk, Extent, Payload, Rereads, StoreError};
 
 /// How many labels or footers are read side by side.
@@ -110,7 +110,9 @@ async fn join(
 
 /// The file `number` as its own one piece, if its merger has streamed it, and may have died before it could check it.
 async fn streamed_file(invocation: &Invocation, number: u32) -> Result<Option<Stored>, Stop> {
-    let (store, name) = (&invocation.output, invocation.name(Series::Parts, number));
+    let (store, first) = (&invocation.output, invocation.name(Series::Parts, number));
+    let name = last_edition(store, &first).await.map_err(store_stop)?;
+    let name = name.unwrap_or(first);
     let Some(head) = store.head(&name).await.map_err(store_stop)? else {
         return Ok(None);
     };

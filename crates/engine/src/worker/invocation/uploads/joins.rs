@@ -91,9 +91,9 @@ impl Invocation {
         checks: &Checks,
     ) {
         let own = &own;
-        let store = |cell: u32, payload| async move {
+        let store = |cell: u32, payload: Payload| async move {
             let name = self.name(Series::Pieces, cell);
-            let stored = self.store_unread(name, payload).await?;
+            let stored = (uplink.timed(payload.bytes(), self.store_unread(name, payload))).await?;
             let is_last = {
                 let mut report = self.report();
                 let mut others = own.clone().filter(|it| *it != cell);

@@ -3,15 +3,20 @@
 //! The upload is this worker's alone, and its pieces count for nothing until it is complete. So whoever takes over
 //! from a worker that failed stores the cells of that file one by one, and a job goes on however often its workers fail.
 //! Whoever goes on from one that yielded streams nothing.
+//!
+//! All of a file hangs on the store that its name lies on. So its first send is a trial of that name. If it is far
+//! slower than the worker's other uploads, the file begins again as its next edition (`journal/late-checks.md`).
 
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::PoisonError;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::Reason;
-use skysort_core::names::Series;
+use skysort_core::names::{Series, edition_of, next_edition};
 use skysort_core::pieces::{
     Checksums, LEAST_PIECE_BYTES, MOST_STREAMED_PIECES, PieceLabel, add_up,
 };
@@ -40,6 +45,12 @@ const REFUSALS_TO_FILL: u64 = 3;
 /// It waits for no longer than so many cells take, since the next may need the memory of those that it holds.
 const MOST_AWAITED_CELLS: u32 = 4;
 
+/// A name fails its trial once its first send has taken this many times the worker's best time, and a little more.
+const SLOW_FACTOR: f64 = 3.0;
+const TRIAL_SLACK: Duration = Duration::from_secs(1);
+/// If so many names are slow, the worker or the whole store is.
+const MOST_TRIALS: u32 = 2;
+
 /// A worker's cells of one file, as they are made.
 pub(super) type Made = mpsc::UnboundedReceiver<(u32, Payload)>;
 
@@ -54,6 +65,8 @@ pub(super) struct Uplink {
     /// The memory that a send may hold. That is half the pool, and leaves the other half for the next.
     room_bytes: u64,
     stores: Stores,
+    /// The least time that any upload has taken for each byte, in seconds.
+    best_byte_s: std::sync::Mutex<Option<f64>>,
 }
 
 /// A merger's cells of one file, and what it knows of those that it has taken for sends.
@@ -66,6 +79,8 @@ struct Cells {
     tails: Vec<Tail>,
     sends: usize,
     bytes: u64,
+    /// The sends that went to a slow name, and are to be made again.
+    recalled: VecDeque<Batch>,
 }
 
 /// Why a file's upload is given up.
@@ -73,6 +88,8 @@ enum Unfilled {
     /// The merge has stopped, and says why itself.
     Unmade,
     Aborted,
+    /// Its name has failed its trial, and its sends have been recalled.
+    SlowName,
     Stopped(Stop),
 }
 
@@ -82,15 +99,17 @@ impl From<StoreError> for Unfilled {
     }
 }
 
-/// One write of some cells, which has its turn on the link.
-struct Batch<'a> {
+/// One write of some cells.
+#[derive(Clone)]
+struct Batch {
     /// How many sends and bytes precede it.
     start: (usize, u64),
     cells: usize,
     payload: Payload,
-    place: SemaphorePermit<'a>,
-    turn: MutexGuard<'a, ()>,
 }
+
+/// A send's turn on the link, and its place among the uploads.
+type Turn<'a> = (MutexGuard<'a, ()>, SemaphorePermit<'a>);
 
 impl Uplink {
     pub fn new(invocation: &Invocation) -> Self {
@@ -107,6 +126,7 @@ impl Uplink {
             most_cells: most_cells.max(1) as usize,
             room_bytes: room,
             stores: invocation.stores.clone(),
+            best_byte_s: Default::default(),
         }
     }
 
@@ -116,6 +136,38 @@ impl Uplink {
         is_refused.then(|| Instant::now() + self.cell_time * MOST_AWAITED_CELLS)
     }
 
+    /// Runs an `upload` of so many `bytes`, and learns from its time.
+    pub async fn timed<T, E>(
+        &self,
+        bytes: u64,
+        upload: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let started = Instant::now();
+        let stored = upload.await?;
+        let byte_s = started.elapsed().as_secs_f64() / bytes.max(1) as f64;
+        let mut best = (self.best_byte_s.lock()).unwrap_or_else(PoisonError::into_inner);
+        *best = Some(best.map_or(byte_s, |it| it.min(byte_s)));
+        Ok(stored)
+    }
+
+    /// Returns once an upload of so many `bytes` that starts now has shown its name to be slow. It shows nothing if the
+    /// store refuses writes meanwhile, or if there is no other to compare it with.
+    async fn until_slow(&self, bytes: u64) {
+        let best = *(self.best_byte_s.lock()).unwrap_or_else(PoisonError::into_inner);
+        let refusals = self.stores.traffic().refused_writes;
+        if let Some(byte_s) = best {
+            sleep(Duration::from_secs_f64(SLOW_FACTOR * byte_s * bytes as f64) + TRIAL_SLACK).await;
+            if self.stores.traffic().refused_writes == refusals {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn turn(&self) -> Turn<'_> {
+        (self.turn.lock().await, self.place().await)
+    }
+
     /// Waits until one more upload may run.
     pub async fn place(&self) -> SemaphorePermit<'_> {
         self.places.acquire().await.expect("it is never closed")
@@ -123,14 +175,23 @@ impl Uplink {
 }
 
 impl Cells {
-    /// The next send, unless all have been taken.
-    async fn next<'a>(&mut self, uplink: &'a Uplink) -> Result<Option<Batch<'a>>, Unfilled> {
+    /// The next send, unless all have been taken or the upload has `failed`.
+    async fn next<'a>(
+        &mut self,
+        uplink: &'a Uplink,
+        failed: &CancellationToken,
+    ) -> Result<Option<(Batch, Turn<'a>)>, Unfilled> {
+        if let Some(batch) = self.recalled.pop_front() {
+            return Ok(Some((batch, uplink.turn().await)));
+        }
         let before = self.labels.len();
         if before == self.count {
             return Ok(None);
         }
-        let first = self.made.recv().await.ok_or(Unfilled::Unmade)?;
-        let (turn, place) = (uplink.turn.lock().await, uplink.place().await);
+        let Some(first) = failed.run_until_cancelled(self.made.recv()).await else {
+            return Ok(None);
+        };
+        let (first, turn) = (first.ok_or(Unfilled::Unmade)?, uplink.turn().await);
         // The copies of others' cells start at once, so the number of sends before those must be known.
         let most_cells = if self.are_last { uplink.most_cells } else { 1 };
         let (mut send, deadline) = (None, uplink.filling_deadline());
@@ -150,13 +211,12 @@ impl Cells {
         let (payload, sums) = send.ok_or(Unfilled::Stopped(Stop::Yield))?;
         let start = (self.sends, self.bytes);
         (self.sends, self.bytes) = (self.sends + 1, self.bytes + sums.bytes);
-        Ok(Some(Batch {
+        let batch = Batch {
             start,
             cells: self.labels.len() - before,
             payload,
-            place,
-            turn,
-        }))
+        };
+        Ok(Some((batch, turn)))
     }
 
     /// The next cell, if it has been made, or is by the `deadline`.
@@ -231,23 +291,43 @@ impl Invocation {
         };
 
         let number = own.start / pieces.per_file;
-        let name = self.name(Series::Parts, number);
-        self.note_written(name.clone());
-        let mut filled = Err(Unfilled::Aborted);
-        let fill = |upload| async {
-            filled = Box::pin(self.fill(upload, number, own.len(), cells, &others, uplink)).await;
-            let file = filled.as_ref().ok();
-            Ok(file.map(|(_, sent, end)| (sent.clone(), end.clone())))
+        let mut cells = Cells {
+            made: cells,
+            count: own.len(),
+            are_last: !others.iter().any(|it| it.label.has_records()),
+            labels: Vec::new(),
+            tails: Vec::new(),
+            sends: 0,
+            bytes: 0,
+            recalled: VecDeque::new(),
         };
-        let (context, halted) = (&self.task.context, self.halted.clone());
-        let written = Box::pin(stream_into(&self.output, context, &name, halted, fill)).await;
-        let written = written.map_err(store_stop)?.ok_or(Stop::Ended)?;
+        let mut name = self.name(Series::Parts, number);
+        let (written, filled) = loop {
+            self.note_written(name.clone());
+            let abandoned = self.halted.child_token();
+            let trial = Some(&abandoned).filter(|_| edition_of(&name) < MOST_TRIALS);
+            let mut filled = Err(Unfilled::Aborted);
+            let (cells, others, outcome) = (&mut cells, &others, &mut filled);
+            let fill = move |upload| async move {
+                *outcome = Box::pin(self.fill(upload, number, cells, others, uplink, trial)).await;
+                let file = outcome.as_ref().ok();
+                Ok(file.map(|(_, sent, end)| (sent.clone(), end.clone())))
+            };
+            let context = &self.task.context;
+            let written = stream_into(&self.output, context, &name, abandoned.clone(), fill);
+            let written = (Box::pin(written).await.map_err(store_stop)?).ok_or(Stop::Ended)?;
+            if !matches!(filled, Err(Unfilled::SlowName)) {
+                break (written, filled);
+            }
+            tracing::debug!(name, "a file leaves a slow name");
+            name = next_edition(&name);
+        };
         let url = self.output.url(&name);
         let aborted = || Stop::Retry(format!("the upload of {url} was aborted"));
         let (label, _, mut payload) = match filled {
             Ok(file) => file,
             Err(Unfilled::Unmade) => return Ok(None),
-            Err(Unfilled::Aborted) => return Err(aborted()),
+            Err(Unfilled::Aborted | Unfilled::SlowName) => return Err(aborted()),
             Err(Unfilled::Stopped(stop)) => return Err(stop),
         };
         let written = match written {
@@ -272,36 +352,28 @@ impl Invocation {
         Ok(None)
     }
 
-    /// Sends the `count` of cells of the file `number` that are `made` here, has the `others` copied, and stores the
-    /// label. Gives that label, the upload's pieces and the file's end.
+    /// Sends the `cells` of the file `number` that are made here, has the `others` copied, and stores the label.
+    /// Gives that label, the upload's pieces and the file's end. A name on `trial` comes with what abandons its upload.
     async fn fill(
         &self,
         upload: Pending<'_>,
         number: u32,
-        count: usize,
-        made: Made,
+        cells: &mut Cells,
         others: &[Stored],
         uplink: &Uplink,
+        trial: Option<&CancellationToken>,
     ) -> Result<(PieceLabel, Vec<SentPiece>, Payload), Unfilled> {
         let used = Vec::from_iter(others.iter().filter(|it| it.label.has_records()));
         let extents = Vec::from_iter(used.iter().map(|it| it.extent(false)));
         let has_footer = used.iter().any(|it| it.label.tail.bytes > 0);
-        let mut cells = Cells {
-            made,
-            count,
-            are_last: used.is_empty(),
-            labels: Vec::new(),
-            tails: Vec::new(),
-            sends: 0,
-            bytes: 0,
-        };
+        let count = cells.count;
         let (sent, copied) = futures::join!(
-            self.send_all(&upload, uplink, &mut cells),
+            self.send_all(&upload, uplink, cells, trial),
             upload.copy_all(count, &extents, 1, has_footer)
         );
         let (sent, copied) = (sent?, copied?);
 
-        let footer = join::footer_of(self, cells.tails, &used).await;
+        let footer = join::footer_of(self, std::mem::take(&mut cells.tails), &used).await;
         let footer = footer.map_err(Unfilled::Stopped)?;
         let labels = cells.labels.iter().chain(others.iter().map(|it| &it.label));
         let (summary, whole) = add_up(labels, checksums(&footer));
@@ -329,20 +401,48 @@ impl Invocation {
         upload: &Pending<'_>,
         uplink: &Uplink,
         cells: &mut Cells,
+        trial: Option<&CancellationToken>,
     ) -> Result<Vec<SentPiece>, Unfilled> {
         let failed = &CancellationToken::new();
+        // The sends so far, which keep their memory until the first has passed its trial.
+        let kept = &Mutex::new(trial.map(|_| VecDeque::new()));
+        let send = async |batch: Batch, turn| {
+            let (bytes, is_first) = (batch.payload.bytes(), batch.start.0 == 0);
+            let mut sent = std::pin::pin!(self.send(upload, uplink, batch, turn));
+            let Some(abandoned) = trial.filter(|_| is_first) else {
+                return sent.await;
+            };
+            tokio::select! {
+                biased;
+                sent = &mut sent => {
+                    kept.lock().await.take();
+                    sent
+                }
+                () = uplink.until_slow(bytes) => {
+                    abandoned.cancel();
+                    failed.cancel();
+                    let _ = sent.await;
+                    Err(Unfilled::SlowName)
+                }
+            }
+        };
         let (queue, mut queued) = mpsc::unbounded_channel();
-        let take = async move {
-            while let Some(next) = failed.run_until_cancelled(cells.next(uplink)).await
-                && let Some(send) = next?
-            {
-                let sent = self.send(upload, uplink, send);
-                let _ = queue.send(sent.inspect_err(|_| failed.cancel()).boxed());
+        let take = async {
+            let queue = queue;
+            while let Some((batch, turn)) = cells.next(uplink, failed).await? {
+                if let Some(kept) = &mut *kept.lock().await {
+                    kept.push_back(batch.clone());
+                }
+                let _ = queue.send(send(batch, turn).inspect_err(|_| failed.cancel()).boxed());
             }
             Ok::<_, Unfilled>(())
         };
         let sends = stream::poll_fn(|cx| queued.poll_recv(cx));
         let (taken, sent): (_, Vec<_>) = futures::join!(take, sends.buffered(usize::MAX).collect());
+        if let Some(kept) = kept.lock().await.take() {
+            self.report().streamed -= kept.iter().map(|it| it.cells as u64).sum::<u64>();
+            cells.recalled = kept;
+        }
         taken.and(sent.into_iter().collect())
     }
 
@@ -350,15 +450,14 @@ impl Invocation {
         &self,
         upload: &Pending<'_>,
         uplink: &Uplink,
-        send: Batch<'_>,
+        batch: Batch,
+        (turn, _place): Turn<'_>,
     ) -> Result<SentPiece, Unfilled> {
         let Batch {
             start,
             cells,
             payload,
-            place: _place,
-            turn,
-        } = send;
+        } = batch;
         // On average half of a send that is under way has gone.
         self.report().streamed += cells as u64 / 2;
         let end_turn = async {
@@ -368,7 +467,7 @@ impl Invocation {
         };
         let sent = tokio::select! {
             biased;
-            sent = upload.send_piece(start.0, start.1, &payload) => sent,
+            sent = uplink.timed(payload.bytes(), upload.send_piece(start.0, start.1, &payload)) => sent,
             never = end_turn => never,
         };
         self.report().streamed += (cells as u64).div_ceil(2);
