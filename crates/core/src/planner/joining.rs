@@ -26,12 +26,15 @@ const PIECE_FACTORS: [f64; 6] = [0.35, 0.5, 0.7, 1.0, 1.45, 2.1];
 const LONGEST_FILE_S: f64 = 16.0;
 /// Files are longer where opening and completing them would otherwise take over this share of OUTPUT's writes.
 const MOST_FILE_WRITE_USE: f64 = 0.1;
+/// So they are in a job so long that a file is at most this share of one worker's records.
+const MOST_FILE_SHARE: f64 = 0.02;
 
 /// The most records, in bytes, that the planner puts into a file of several pieces by itself.
 pub(super) fn most_unasked_bytes(problem: &Problem, platform: &Platform, workers: u32) -> u64 {
     let files_per_s = MOST_FILE_WRITE_USE * platform.writes_per_s / (PART_WRITES - 1.0);
     let seconds = LONGEST_FILE_S.max(f64::from(workers) / files_per_s);
-    (seconds * platform.link_bytes_per_s * problem.result.ratio) as u64
+    let small_share_bytes = MOST_FILE_SHARE * problem.bytes as f64 / f64::from(workers);
+    (seconds * platform.link_bytes_per_s * problem.result.ratio).max(small_share_bytes) as u64
 }
 
 /// The other ways than that of `choice` to make the files of plain records, if their size is left to the planner. Files
