@@ -125,14 +125,6 @@ struct Simulated<'a> {
 impl Simulate {
     /// Simulates the job, and prints what it took.
     pub fn run(self) -> anyhow::Result<()> {
-        if let Ok(seeds) = std::env::var("X_BILLED") {
-            for seed in seeds.split_whitespace() {
-                if let Err(failure) = skysort_sim::history::Family::ALL.into_iter().find(|it| std::env::var("X_FAMILY").as_deref().unwrap_or("billed") == it.0).unwrap().1.replay(seed.parse()?) {
-                    eprintln!("{failure}");
-                }
-            }
-            return Ok(());
-        }
         let layout = self.layout.layout()?;
         let table = self.table()?;
         let sorted = self.sorted_inputs(layout.unit(), table.is_some())?;

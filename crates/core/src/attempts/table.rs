@@ -454,17 +454,9 @@ impl AttemptTable {
 
     /// Closes every row, since the job has ended and the workers' records are about to be deleted.
     pub fn end_job(&mut self) {
-        let open = BTreeMap::from_iter(self.open.iter().map(|(t, it)| (*t, format!("{:?}/silent={}/unanswered={}/{:.1}", it.state, it.is_silent(), it.is_unanswered(), self.now.saturating_sub(it.heard).as_secs_f64()))));
         self.close_where(|_, _| true);
-        let unseen = BTreeSet::from_iter(self.closed.iter().filter(|it| it.1.frozen_s.is_none()).map(|it| *it.0));
         for (ticket, entry) in self.with_unseen_freezes() {
             self.close(ticket, entry);
-        }
-        if std::env::var_os("X_ROWS").is_some() {
-            eprintln!("XE {:?} missing {} replies {} {:?}", self.now, self.missing_replies, self.replies, self.accounts.values().map(|it| it.silences).collect::<Vec<_>>());
-            for (t, it) in &self.closed {
-                eprintln!("XT {t} {:.1} {:?} {:?} est={} unseen={} own={} owes={} frozen={:?} end={:.1} {}", it.billed_s, it.kind, it.fate, it.estimated, unseen.contains(t), t.session == self.session, it.owes_reply, it.frozen_s, it.end_s, open.get(t).map_or("closed", |it| it));
-            }
         }
     }
 

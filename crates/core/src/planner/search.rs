@@ -87,25 +87,6 @@ pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
     best_with(problem, platform, &[])
 }
 
-pub(super) fn show(problem: &Problem, platform: &Platform, plan: &Plan) {
-    if let Some(plan) = Some(plan).filter(|_| knob(7).is_some()) {
-        let forecast = Forecast::new(problem, platform, plan);
-        let dollars = Prices::lambda(platform.architecture).dollars(&forecast.usage);
-        eprintln!("{:.1} s ${dollars:.3} {:?} {:.0} rank {:.2} sort {} {}", forecast.seconds, forecast.usage.requests, forecast.usage.gb_seconds, rank(problem, platform, plan), plan.memory_bytes >> 20, plan.runs);
-        for it in &plan.merges {
-            eprintln!("   {} MiB, fan {} block {} cell {} file {:?} packed {}", it.memory_bytes.unwrap() >> 20, it.fan_in, it.blocks.bytes, it.cell_bytes / 1000000, it.file_bytes.map(|it| it / 1000000), it.holds_packed);
-        }
-        if knob(7) == Some(1.0) { std::process::exit(0); }
-    }
-}
-
-fn knob(number: usize) -> Option<f64> {
-    static KNOBS: std::sync::LazyLock<[Option<f64>; 8]> = std::sync::LazyLock::new(|| {
-        ["X_PF", "X_PART", "X_LAST", "X_MID", "X_SORT", "X_CF", "X_HOLD", "X_PLAN"].map(|it| std::env::var(it).ok()?.parse().ok())
-    });
-    KNOBS[number]
-}
-
 /// The best plan that merges these `ready` runs.
 pub(super) fn best_with(
     problem: &Problem,
@@ -421,18 +402,7 @@ impl Search<'_> {
     }
 
     fn plan(&self, choice: &Choice) -> Option<Plan> {
-        let mut choice = *choice;
-        choice.per_file = knob(0).map_or(choice.per_file, |it| it as u32);
-        choice.part_factor = knob(1).unwrap_or(choice.part_factor);
-        choice.last_memory = knob(2).map_or(choice.last_memory, |it| (it as u64) << 20);
-        choice.middle_memory = knob(3).map_or(choice.middle_memory, |it| (it as u64) << 20);
-        choice.sort_memory = knob(4).map_or(choice.sort_memory, |it| (it as u64) << 20);
-        choice.cell_factor = knob(5).unwrap_or(choice.cell_factor);
-        let mut plan = ready::plan(self.problem, self.platform, &choice, self.ready)?;
-        if let Some(holds) = knob(6) {
-            plan.merges.last_mut()?.holds_packed = holds > 0.0;
-        }
-        Some(plan)
+        ready::plan(self.problem, self.platform, choice, self.ready)
     }
 
     fn rank_choice(&self, choice: &Choice) -> f64 {

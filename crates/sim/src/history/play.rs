@@ -252,10 +252,6 @@ impl<'a> Play<'a> {
         foreseeable.gb_seconds -= self.unforeseeable_gb_seconds(reported, *at);
         let check = |what, untold: f64, figure: fn(&Usage) -> f64| {
             let (said, used) = (figure(&reported.usage), figure(&foreseeable));
-            if std::env::var_os("X_BILL").is_some() && what == "GB-seconds" {
-                let f = &self.script.faults;
-                eprintln!("XB {} {:.0} {:.4} {:.1} pause {} swallow {} cut {} kill {}", self.script.scenario.conditions.seed, at.as_secs_f64(), said / used, used, f.functions.pause, f.store.swallow_reply, f.store.cut_invoke, f.functions.kill);
-            }
             if said < (1.0 - BILL_TOLERANCE) * (used - untold)
                 || said > (1.0 + BILL_TOLERANCE) * used
             {

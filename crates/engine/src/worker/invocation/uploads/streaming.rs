@@ -156,8 +156,7 @@ impl Uplink {
         let best = *(self.best_byte_s.lock()).unwrap_or_else(PoisonError::into_inner);
         let refusals = self.stores.traffic().refused_writes;
         if let Some(byte_s) = best {
-            let factor = std::env::var("X_LATE").map_or(SLOW_FACTOR, |it| it.parse().unwrap());
-            sleep(Duration::from_secs_f64(factor * byte_s * bytes as f64) + TRIAL_SLACK * u32::from(factor > 1.0)).await;
+            sleep(Duration::from_secs_f64(SLOW_FACTOR * byte_s * bytes as f64) + TRIAL_SLACK).await;
             if self.stores.traffic().refused_writes == refusals {
                 return;
             }
@@ -321,7 +320,6 @@ impl Invocation {
                 break (written, filled);
             }
             tracing::debug!(name, "a file leaves a slow name");
-            if std::env::var_os("X_ACCOUNT").is_some() { eprintln!("XR Put true 0 moves"); }
             name = next_edition(&name);
         };
         let url = self.output.url(&name);
