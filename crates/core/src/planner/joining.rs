@@ -99,18 +99,22 @@ pub(super) fn at_once(
         merge.memory_bytes.unwrap_or(plan.memory_bytes),
     );
     let room = budget.send_bytes(merge.fan_in, merge.blocks.bytes) as f64;
-    let sends = |(making, held_ratio): (f64, f64)| {
+    let batch = |(making, held_ratio): (f64, f64)| {
         let most_cells = (held_ratio * room * cells / bytes)
             .floor()
             .clamp(1.0, per_file);
         let most_cells = per_file / (per_file / most_cells).ceil();
         // A merger gains on its link by this many cells for each that it sends, and sends all that it is ahead.
         let gain = making / speed.steady() - 1.0;
-        sends_of(span_cells - alone, gain, most_cells)
+        (1.0 + gain * span_cells / 2.0).min(most_cells)
     };
-    let packed = speed.holding.filter(|_| merge.holds_packed);
-    let batched = sends((speed.making, 1.0)).min(packed.map_or(f64::INFINITY, sends));
-    let sends = batched + alone - stored;
+    let batch = batch((speed.making, 1.0)).max(
+        speed
+            .holding
+            .filter(|_| merge.holds_packed)
+            .map_or(1.0, batch),
+    );
+    let sends = (span_cells - alone) / batch + alone - stored;
 
     let (piece_bytes, file_bytes) = (pass.stored_bytes / cells, pass.stored_bytes / files);
     let last_files = files.min(spans);
@@ -129,18 +133,6 @@ pub(super) fn at_once(
         writes_per_s: platform.writes_per_s,
         ..pass
     }
-}
-
-/// How many sends take so many `cells`, if each cell adds `gain` to the number that a send has, up to `most_cells`. The
-/// early ones are the smallest, and so count for most.
-fn sends_of(cells: f64, gain: f64, most_cells: f64) -> f64 {
-    let (mut left, mut sends, mut size) = (cells, 0.0, 1.0);
-    while size < most_cells && gain * left > 1.0 {
-        sends += 1.0 / gain / size;
-        left -= 1.0 / gain;
-        size += 1.0;
-    }
-    sends + left / size.min(most_cells)
 }
 
 /// The step that follows a last merge into pieces. If the mergers join at once, it has next to nothing to do.
