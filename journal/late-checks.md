@@ -23,7 +23,7 @@ A batch job needs a role and a report, and its time is not promised. The copy st
 2. **A range is copied again only once most ranges of its file have overtaken it,** and the worker waits. The ranges of a slow store are all slow together, so none is.
 3. **A file is read only once its copy has taken longer than the read would.** The worker reads a 32nd of it to know. A slow store thus gets 3% more, and one that copies slowly but serves quickly is still read. Meanwhile the worker's records say that it is jammed.
 4. **A default file takes at most 16 s on a link.** On links of 2.5 MiB/s one had taken 64 s, and a slow store held its worker for 400 s (measured). Files are longer only where OUTPUT would lack the writes (57 s on 10,000 workers), or up to a 50th of a worker's share.
-5. **A file's first send is a trial of its name.** If it takes three times the worker's best upload and a second more, the file begins again as its next edition, which lies elsewhere. It tries three names at most.
+5. **A file's first send is a trial of its name.** If it takes three times the worker's best upload, the time of the uploads ahead of it and a second more, the file begins again as its next edition, which lies elsewhere. It tries three names at most.
    The sends are kept until the first has passed, so nothing is merged again. A worker whose uploads are all slow has nothing better to compare with, and stays.
 
 ## Figures
@@ -46,7 +46,10 @@ Rule 5, on stores of uneven speed: `--size 200GB --concurrency 40 --servers 49`,
 | **streamed, leaving slow names** | | **219, 230, 271, 213** | 13 to 15 |
 
 Between 7 and 16 files of 296 moved. With 1 TB on 200 workers and 247 stores, streamed files took 252 s and $0.56, and files of one piece 477 s and $1.09 (one seed). So streaming stays the default.
-Before rule 5 it was no clear gain there: 294, 194 and 245 s against 483, 212 and 193. On an even store, one file of 8,000 moved at 10 TB.
+Before rule 5 it was no clear gain there: 294, 194 and 245 s against 483, 212 and 193.
+
+Those runs did not allow for the uploads ahead of a trial, and that was wrong on an even store. A merger that holds cells packed sends five at once, and the next file's first cell waited behind them. So 300 files of 1,200 moved, and 1 TB took 164.7 s for 158.7.
+A factor of 6 also ended that (`X_LATE=6`), but took 269, 260, 295 and 239 s in the table above.
 
 Rule 4 has no figure. On slow links and uneven stores, every plan of that build stopped on uploads that timed out.
 

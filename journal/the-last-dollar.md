@@ -33,7 +33,7 @@ The forecast uses the mean size of a send, but a merger gets ahead slowly, and i
 | 10 TB, at 53d34ef0 | 576 MiB | 165.3 | 4.54 |
 | the same with `X_LAST=512` | 512 | 165.6 | 4.48 |
 | the same with files of 16 pieces (`X_PF=16`) | 512 | 164.3 | 4.50 |
-| 10 TB with that forecast, and [larger runs and cells](a-year-of-clicks.md#dollars) | 512 | 168.5 | 4.41 |
+| 10 TB with that forecast, and the larger runs and cells of 25309dc4 | 512 | 168.5 | 4.41 |
 | 100 TB on 10,000 workers, forecast | 640 | | 44.57 |
 | the same with that forecast | 768 | | 47 to 50 |
 

@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::PoisonError;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -67,6 +68,8 @@ pub(super) struct Uplink {
     stores: Stores,
     /// The least time that any upload has taken for each byte, in seconds.
     best_byte_s: std::sync::Mutex<Option<f64>>,
+    /// The size of the uploads that are under way.
+    sending_bytes: AtomicU64,
 }
 
 /// A merger's cells of one file, and what it knows of those that it has taken for sends.
@@ -127,6 +130,7 @@ impl Uplink {
             room_bytes: room,
             stores: invocation.stores.clone(),
             best_byte_s: Default::default(),
+            sending_bytes: AtomicU64::new(0),
         }
     }
 
@@ -143,7 +147,10 @@ impl Uplink {
         upload: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
         let started = Instant::now();
-        let stored = upload.await?;
+        self.sending_bytes.fetch_add(bytes, Relaxed);
+        let stored = upload.await;
+        self.sending_bytes.fetch_sub(bytes, Relaxed);
+        let stored = stored?;
         let byte_s = started.elapsed().as_secs_f64() / bytes.max(1) as f64;
         let mut best = (self.best_byte_s.lock()).unwrap_or_else(PoisonError::into_inner);
         *best = Some(best.map_or(byte_s, |it| it.min(byte_s)));
@@ -152,11 +159,13 @@ impl Uplink {
 
     /// Returns once an upload of so many `bytes` that starts now has shown its name to be slow. It shows nothing if the
     /// store refuses writes meanwhile, or if there is no other to compare it with.
-    async fn until_slow(&self, bytes: u64) {
+    /// It shares the link with `earlier_bytes` of other uploads, which can be many times its size.
+    async fn until_slow(&self, bytes: u64, earlier_bytes: u64) {
         let best = *(self.best_byte_s.lock()).unwrap_or_else(PoisonError::into_inner);
         let refusals = self.stores.traffic().refused_writes;
         if let Some(byte_s) = best {
-            sleep(Duration::from_secs_f64(SLOW_FACTOR * byte_s * bytes as f64) + TRIAL_SLACK).await;
+            let allowed_s = byte_s * (SLOW_FACTOR * bytes as f64 + earlier_bytes as f64);
+            sleep(Duration::from_secs_f64(allowed_s) + TRIAL_SLACK).await;
             if self.stores.traffic().refused_writes == refusals {
                 return;
             }
@@ -408,6 +417,7 @@ impl Invocation {
         let kept = &Mutex::new(trial.map(|_| VecDeque::new()));
         let send = async |batch: Batch, turn| {
             let (bytes, is_first) = (batch.payload.bytes(), batch.start.0 == 0);
+            let earlier_bytes = uplink.sending_bytes.load(Relaxed);
             let mut sent = std::pin::pin!(self.send(upload, uplink, batch, turn));
             let Some(abandoned) = trial.filter(|_| is_first) else {
                 return sent.await;
@@ -418,7 +428,7 @@ impl Invocation {
                     kept.lock().await.take();
                     sent
                 }
-                () = uplink.until_slow(bytes) => {
+                () = uplink.until_slow(bytes, earlier_bytes) => {
                     abandoned.cancel();
                     failed.cancel();
                     let _ = sent.await;
