@@ -35,6 +35,18 @@ These are processor seconds, measured on an overloaded AMD EPYC in three alterna
 | `matching-parquet`, 1 GB | 3.73, 3.67, 3.51 | 3.37, 3.34, 3.28 |
 | `orders-csv-to-parquet`, 0.5 GB | 14.4, 13.8, 12.6 | 12.5, 11.7, 11.0 |
 
+**The goals were missed.** They were the best peer's time for filters, and 0.7 of it for CSV. These are the median seconds of three turns, with processor seconds in brackets, of the same build on the same overloaded machine. No quiet one was free, so only the ratios mean much.
+
+    benches/tables.py few-parquet matching-parquet orders-csv-to-parquet --gigabytes 0.5 --cores 8 --memory-gb 8 --engines skysort duckdb polars
+
+| case | skysort | DuckDB 2.0.1 | Polars 2.2.0 | times the best peer's |
+| --- | --- | --- | --- | --- |
+| `few-parquet` | 1.33 (1.5) | 1.07 (1.2) | 0.88 (1.1) | 1.5 |
+| `matching-parquet` | 1.54 (1.5) | 1.17 (1.4) | 0.61 (0.9) | 2.5 |
+| `orders-csv-to-parquet` | 7.87 (12.6) | 8.06 (10.1) | 7.62 (14.1) | 1.0 |
+
+Of 300 new seeds of `python -m benches.feeds` from 30000, none differed from 0.10.0. The model calls seed 30156 wrong in both builds: MySQL's `\N` is a null among zip codes that happen to be integers, which is the stated rule, and the model expects text.
+
 ## What stands in the way
 
 These are shares of the processor's samples, by `perf` on a loaded AMD EPYC, after the changes.

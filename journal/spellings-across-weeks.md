@@ -33,7 +33,7 @@ They cannot tell whether two rows came from different weeks, so a true duplicate
 
 ## Old against new
 
-These are measured against 0.9.1, with a development build of f18fb712's code. The revert of keys of `NULL` came later, and was not measured.
+These are measured against 0.9.1, with a development build of f18fb712's code. The revert of keys of `NULL` came later. With it, at 9ad3c149, seed 23335 gives the same result as 0.9.1.
 
 `python benches/merge_feeds.py OLD NEW --feeds 600` newly refuses 3 of 450 ordinary feeds, where it had been 10. With `--first 1000`, whose seeds were not used before, it refuses none of 450.
 
