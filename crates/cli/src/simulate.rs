@@ -175,7 +175,7 @@ impl Simulate {
                 figures: Figures {
                     records: run.records,
                     bytes: run.input_bytes,
-                    passes: plan.passes().max(run.passes.len()) - plan.idle_passes(),
+                    passes: (run.passes.iter().filter(|it| !it.starts_s.is_empty())).count(),
                     seconds,
                     bill,
                 },
@@ -288,6 +288,9 @@ fn timeline(
         [first, .., last] | [first @ last] => format!("from {first:.1} to {last:.1} s"),
         [] => "unseen".to_owned(),
     };
+    if starts_s.is_empty() {
+        return "left out, since the runs hardly overlap".to_owned();
+    }
     let invocations = human::count(starts_s.len(), "invocation");
     format!(
         "{invocations} ({repeats} repeated), started {}, finished {}",

@@ -14,6 +14,7 @@ use std::ops::Range;
 pub use self::ranked::{
     Known, Lead, PROBED_SHARE, Seek, Stretch, place as place_ranked, stretches,
 };
+use crate::band::Run;
 use crate::formats::digest::Digest;
 use crate::formats::frame::Fingerprint;
 use crate::formats::index::Index;
@@ -32,6 +33,8 @@ pub struct Cut {
     /// If the merge has ready runs, the cut is [a rank](place_ranked) and has no point. Its straddles may then have
     /// several blocks.
     pub lead: Option<Lead>,
+    /// If the merge is of a [band](crate::band), the runs that are this cut's sources.
+    pub runs: Vec<Run>,
 }
 
 /// The indexes of consecutive objects of one source.
@@ -149,6 +152,7 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
             straddles,
             fingerprints,
             lead: None,
+            runs: Vec::new(),
         });
     }
     cuts

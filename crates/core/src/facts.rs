@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::census::{Census, Doubt, Example, Spread};
 pub use self::sifted::{REJECTED, Rejected, Sifted};
+use crate::band::KeyBounds;
 use crate::formats::Damage;
 use crate::input::{Evidence, Intake};
 use crate::names::{JobId, Series};
@@ -47,6 +48,9 @@ pub struct SplitFacts {
     /// How small some of its rows became in a file of the result, if it tried. It is stored with `sifted`.
     #[serde(skip)]
     pub specimen: Option<Specimen>,
+    /// Bounds on its keys, if it has any. They are stored last.
+    #[serde(skip)]
+    pub keys: Option<KeyBounds>,
 }
 
 /// Some sorted rows that were encoded as the result will be, to see how large its files come out.
@@ -164,7 +168,7 @@ impl SplitFacts {
         let bytes = postcard::ser_flavors::Flavor::finalize(serializer.output);
         let mut bytes = bytes.expect("a vector has room");
         let has_census = self.is_census_apart || !self.census.is_empty();
-        let has_more = !self.sifted.is_empty() || self.specimen.is_some();
+        let has_more = !self.sifted.is_empty() || self.specimen.is_some() || self.keys.is_some();
         if has_census || has_more {
             let rest = (self.rows.has_notes, self.is_census_apart, &self.census);
             bytes.extend(postcard::to_stdvec(&rest).expect("a census serializes"));
@@ -175,6 +179,9 @@ impl SplitFacts {
             bytes.extend(
                 postcard::to_stdvec(&(self.sifted, self.specimen)).expect("numbers serialize"),
             );
+        }
+        if let Some(keys) = &self.keys {
+            bytes.extend(postcard::to_stdvec(keys).expect("keys serialize"));
         }
         hex::encode(bytes)
     }
@@ -193,8 +200,11 @@ impl SplitFacts {
                     last,
                 ) = postcard::take_from_bytes(rest).map_err(Damage::new)?;
                 if !last.is_empty() {
-                    (facts.sifted, facts.specimen) =
-                        postcard::from_bytes(last).map_err(Damage::new)?;
+                    let keys;
+                    ((facts.sifted, facts.specimen), keys) =
+                        postcard::take_from_bytes(last).map_err(Damage::new)?;
+                    let keys = (!keys.is_empty()).then(|| postcard::from_bytes(keys));
+                    facts.keys = keys.transpose().map_err(Damage::new)?;
                 }
             }
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::band::{Band, Run, Split};
 use crate::names::{GroupId, JobId, Series};
 use crate::plan::Blocks;
 use crate::records::{Layout, Reach, Ties, Totals};
@@ -79,6 +80,16 @@ pub enum Sources {
     },
     /// The groups of the pass before that have these numbers.
     Groups(Vec<u32>),
+    /// All the runs of the first pass, of which each cell draws on a few.
+    Band {
+        /// How many those are.
+        band: Band,
+        /// For a worker that places cuts, the splits around those.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        splits: Vec<Split>,
+    },
+    /// The runs of a band that one worker needs. No stage or task has these.
+    Listed(Vec<Run>),
 }
 
 /// How a merge stands to the job's [ready runs](crate::input::ReadyRun).
@@ -121,7 +132,7 @@ pub(crate) fn is_zero(number: &u64) -> bool {
 }
 
 impl Sources {
-    /// How many there are.
+    /// How many there are, or of a band, how many one worker can have.
     pub fn count(&self) -> u32 {
         match self {
             Self::Runs {
@@ -132,6 +143,8 @@ impl Sources {
                 spilled.fold(cells.len() as u32, u32::saturating_add)
             }
             Self::Groups(numbers) => numbers.len() as u32,
+            Self::Band { band, .. } => band.fan_in,
+            Self::Listed(runs) => runs.len() as u32,
         }
     }
 
@@ -139,8 +152,8 @@ impl Sources {
     /// digest, and for a window of its indexes.
     pub fn reads_per_shard(&self) -> u32 {
         match self {
-            Self::Runs { .. } => self.count(),
             Self::Groups(_) => 2 * self.count(),
+            _ => self.count(),
         }
     }
 }
@@ -238,6 +251,14 @@ impl Group {
 
     /// The series and cell of an object, and which of the cell's spills it is, if it is one.
     fn locate(&self, source: u32, object: u32) -> (Series, u32, Option<u32>) {
+        if let Sources::Listed(runs) = &self.sources {
+            let Run { batch, cell, spill } = runs[source as usize];
+            return (
+                Series::Runs(batch),
+                cell,
+                Some(spill).filter(|&it| it != Run::LAST),
+            );
+        }
         let Sources::Runs {
             batch,
             cells,

@@ -50,6 +50,10 @@ pub struct Plan {
     /// How far into a file lines are counted for bad rows, if time allows less than [`MAX_COUNTED_BYTES`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counted_bytes: Option<u64>,
+    /// How many streams a worker may hold, if the middle passes are to be left out when the runs form a [band](crate::band).
+    /// All drivers must agree on that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub band_streams: Option<u32>,
 }
 
 /// A stretch that starts further into a file than this gives its bad rows no number of a line, since all

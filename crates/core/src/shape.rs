@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use crate::band::Split;
 use crate::budget::Budget;
 use crate::facts::{Census, SplitFacts};
 use crate::formats::Damage;
@@ -66,6 +67,8 @@ pub struct Shape {
     spans: BTreeMap<GroupId, Spans>,
     /// The series that this driver has seen complete.
     complete: BTreeSet<Series>,
+    /// The splits that have records, if the last merge is of a band.
+    band: Vec<Split>,
 }
 
 /// The steps that a later merge needs of a group.
@@ -92,6 +95,7 @@ impl Shape {
             merged: BTreeMap::new(),
             spans: BTreeMap::new(),
             complete: BTreeSet::new(),
+            band: Vec::new(),
         };
         for (ready_before, weights) in plan.ready.gaps(shape.input.weight()) {
             shape.add_batches(ready_before, weights);
@@ -187,6 +191,16 @@ impl Shape {
         step < self.batches.len() && !self.is_planned() && self.stage_of_batch(step).is_none()
     }
 
+    /// Whether the runs are left to a [band](crate::band), once a batch has a stage.
+    pub fn has_band(&self) -> Option<bool> {
+        Some(self.stages.values().next()?.groups.is_empty())
+    }
+
+    /// How many batches the first pass has.
+    pub fn batch_count(&self) -> usize {
+        self.batches.len()
+    }
+
     /// Whether the steps reach all the way to the result.
     pub fn is_planned(&self) -> bool {
         self.batches.is_empty() || self.plan.merges.is_empty() || self.last_stage().is_some()
@@ -255,6 +269,7 @@ impl Shape {
         let merges = self.plan.merges.iter().zip(1..).map(|(merge, pass)| {
             let (bytes, opens) = match pass == self.plan.merges.len() {
                 true => (bytes, merge.fan_in + ready.runs.len() as u32),
+                false if self.has_band() == Some(true) => (0, 0),
                 false => (bytes.saturating_sub(ready.bytes()), merge.fan_in),
             };
             PassOutlook {
@@ -269,7 +284,17 @@ impl Shape {
     /// What a worker must be told to do `span`, of a job whose input is in `folder`.
     pub fn work(&self, folder: &str, span: &Span) -> Work {
         let Some(batch) = self.batches.get(span.step) else {
-            return self.with_stored(self.merge_work[span.step - self.batches.len()].clone());
+            let mut work =
+                self.with_stored(self.merge_work[span.step - self.batches.len()].clone());
+            if let Work::Cut { group, .. } = &mut work
+                && let Some(&band) = group.band()
+            {
+                let cuts =
+                    group.cuts_in(span.cells.start).start..group.cuts_in(span.cells.end - 1).end;
+                let splits = group.splits_around(&self.band, cuts).to_vec();
+                group.sources = Sources::Band { band, splits };
+            }
+            return work;
         };
         let splits = batch.start + span.cells.start..batch.start + span.cells.end;
         let settled = splits.filter_map(|split| self.settled_facts(split));
@@ -425,6 +450,10 @@ impl Shape {
                 let mut sources = group.source_groups();
                 group.id.pass > 1 && sources.all(|id| self.merged.contains_key(&id))
             }
+            Sources::Band { .. } => {
+                self.has_band() == Some(true) && self.stages.len() == self.batches.len()
+            }
+            Sources::Listed(_) => false,
         };
         let is_sized = |group: &Group| {
             group.fan_in() > 0
@@ -435,7 +464,12 @@ impl Shape {
                 && (group.pieces).is_none_or(|it| group.cells.is_multiple_of(it.per_file))
                 && group.block_bytes > 0
         };
-        !stage.groups.is_empty()
+        let is_in_band = self.plan.band_streams.is_some() && splits == Some(stage.splits.len());
+        let may_be_first = self
+            .has_band()
+            .is_none_or(|it| it == stage.groups.is_empty());
+        (stage.id.pass > 1 || may_be_first)
+            && (is_in_band || !stage.groups.is_empty())
             && stage
                 .groups
                 .iter()
@@ -491,10 +525,14 @@ impl Shape {
     }
 
     fn add_group(&mut self, stage: &Stage, group: &Group) {
-        let fan_in = group.fan_in();
+        let fan_in = group.band().map_or(group.fan_in(), |it| it.opens);
         // The steps that the cuts are placed from, and those whose records are merged.
         let (indexed, sorted): (Vec<_>, Vec<_>) = match group.sources {
             Sources::Runs { batch, .. } => (vec![batch as StepId], vec![batch as StepId]),
+            Sources::Band { .. } | Sources::Listed(_) => {
+                self.band = Split::all(self.stages.values().map(|it| &it.splits[..]));
+                (0..self.batches.len()).map(|batch| (batch, batch)).unzip()
+            }
             Sources::Groups(_) => (group.source_groups())
                 .map(|id| (self.merged[&id].digest, self.merged[&id].merge))
                 .unzip(),
@@ -505,7 +543,7 @@ impl Shape {
             memory_bytes: Some(stage.memory_bytes),
             ..Step::new(kind, cells, (bytes / u64::from(cells)).max(1))
         };
-        let is_first = matches!(group.sources, Sources::Runs { .. });
+        let is_first = !matches!(group.sources, Sources::Groups(_));
         let ready = match group.has_ready_runs() {
             true => self.plan.ready.clone(),
             false => Ready::default(),
@@ -517,14 +555,23 @@ impl Shape {
             group.block_bytes,
         );
         // Every shard reads the indexes of runs whole, or the digests of merged groups.
+        let shard_reads = match group.band() {
+            Some(band) => self.band.len() as u32 / group.shards() + band.width,
+            None => group.sources.reads_per_shard(),
+        };
+        let indexes = if is_first {
+            shard_reads
+        } else {
+            group.sources.count()
+        };
         let common_bytes = u64::from(group.shards())
-            * (u64::from(group.sources.count()) * group.source_index_bytes + pin_bytes(&ready));
-        let divided_bytes = u64::from(group.cells) * CutTable::new(fan_in).row_bytes()
+            * (u64::from(indexes) * group.source_index_bytes + pin_bytes(&ready));
+        let divided_bytes = u64::from(group.cells) * CutTable::of(group).row_bytes()
             + if is_first { 0 } else { index_bytes };
         let shard_bytes = (common_bytes + divided_bytes) / u64::from(group.shards());
         let placing_s = shard_bytes as f64 / 1e9 * PLACE_S;
         let cut = Step {
-            opens: group.sources.reads_per_shard() + runs,
+            opens: shard_reads + runs,
             memory_bytes: Some(self.plan.most_memory_bytes()),
             // The whole merge waits for this, so it gets enough of a processor to be quick.
             processor_bytes: (PROCESSOR_BYTES as f64 * placing_s / PLACING_TIME_S) as u64,
@@ -562,11 +609,13 @@ impl Shape {
         };
         let budget = Budget::new(self.layout, stage.memory_bytes);
         let summary_bytes = budget.summary_bytes(group.target.blocks.map_or(KEY_BYTES, |_| 0));
-        let cut_bytes = CutTable::new(fan_in).row_bytes();
+        let cut_bytes = CutTable::new(group.fan_in()).row_bytes();
         let merge = merge.spanning(budget.span_cells(summary_bytes, cut_bytes));
+        let merge = merge.spanning(group.band().map_or(u32::MAX, |it| it.span_cells));
         let merge = self.push(merge, Work::Merge(group.clone()));
 
-        let runs = is_first.then(|| group.source_object(0, 0).0);
+        // One worker could not look at all the runs of a band. Their few readers report any that is lost.
+        let runs = (is_first && group.band().is_none()).then(|| group.source_object(0, 0).0);
         let merged = [Series::Merged(group.id), Series::Digest(group.id)];
         let own = (runs.into_iter().chain([Series::Cuts(group.id)]))
             .chain(merged.into_iter().filter(|_| group.target.blocks.is_some()));

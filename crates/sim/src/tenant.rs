@@ -40,6 +40,8 @@ pub struct Tenant {
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
+    /// The splits that each shard of a band's cuts was placed among. Real mergers learn them from the cuts.
+    pub bands: Mutex<BTreeMap<String, Vec<skysort_core::band::Split>>>,
     /// Its drivers in functions, and the events that are queued for them.
     pub drivers: TaskTracker,
     commands: AtomicUsize,
@@ -110,6 +112,7 @@ impl Tenant {
             bill: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),
+            bands: Mutex::default(),
             drivers: TaskTracker::new(),
             commands: AtomicUsize::new(0),
             log: keeps_log.then(Mutex::default),

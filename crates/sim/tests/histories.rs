@@ -41,6 +41,11 @@ fn the_promises_hold_for_merges_of_earlier_results() {
     assert_all_pass(Family::Merged);
 }
 
+#[test]
+fn the_promises_hold_for_input_that_is_in_order() {
+    assert_all_pass(Family::Ordered);
+}
+
 /// A cut finds a merged cell lost, and the only slot is needed to make that again.
 #[test]
 fn a_cut_waits_for_the_repair_of_a_merged_cell() {

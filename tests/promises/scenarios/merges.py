@@ -110,3 +110,17 @@ def merge_refuses_exchanged_equal_keys(trial: Trial) -> None:
     job.protect({key: sound})
     job.finish(job.start("sort", "--restart"))
     _was_merged(trial, job)
+
+
+@scenario(repeats=4, needs="band")
+def merge_of_a_band_outlasts_its_workers_and_driver(trial: Trial) -> None:
+    """The input is a log in which some records are late, and workers are so small that three passes are planned."""
+    trial.start_cloud(f"{KILLS} --memory 32MiB")
+    source, count = np.random.default_rng(trial.seed), 3_000_000
+    rows = source.integers(0, 256, (count, STANDARD.record_size), np.uint8)
+    times = (np.arange(count) + source.integers(0, trial.rng.choice((1, 40_000)), count)) // 70
+    rows[:, :2], rows[:, 2:10] = 0, times.astype(">u8").view(np.uint8).reshape(-1, 8)
+    files = {f"{number}": part.tobytes() for number, part in enumerate(np.array_split(rows, 7))}
+    job = trial.job(Dataset(STANDARD, files, "a log"), "--workers 4")
+    _outlast(trial, job)
+    trial.struck["band"] += any("nearly in order" in sort.stderr for sort in job.record.sorts)

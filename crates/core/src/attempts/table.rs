@@ -486,6 +486,16 @@ impl AttemptTable {
         self.passes() - usize::from(!self.tickets(|it| it.per_file > 0).is_empty())
     }
 
+    /// How many passes before the last have moved no records, since the runs form a [band](crate::band).
+    pub fn skipped_passes(&self) -> usize {
+        let moves = |pass| {
+            !(self.tickets(|it| it.kind.is_bulk() && usize::from(it.pass) == pass)).is_empty()
+        };
+        (1..self.full_passes())
+            .filter(|&pass| moves(0) && !moves(pass))
+            .count()
+    }
+
     /// How many workers are running in `pass`.
     pub fn running_in(&self, pass: usize) -> u32 {
         let is_in = |it: &&Attempt| usize::from(it.launch.pass) == pass;

@@ -88,6 +88,7 @@ pub fn place(sources: &[Known<'_>], ranks: impl Iterator<Item = u64>, beyond: u6
         let own = (ends.clone().zip(sources)).filter(|(_, it)| matches!(it, Known::Own(_)));
         Cut {
             point: None,
+            runs: Vec::new(),
             straddles: ends.map(|(a, b)| a.extent.start..b.extent.end).collect(),
             fingerprints: sources.iter().map(fingerprint).collect(),
             lead: Some(Lead {

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use super::Damage;
 use super::frame::{Fingerprint, Framer, HEADER_BYTES};
+use crate::band::Run;
 use crate::cuts::{Cut, Lead};
 use crate::group::Group;
 use crate::input::Intake;
@@ -18,10 +19,13 @@ pub struct CutTable {
     sources: usize,
     /// Whether each row ends with a [`Lead`].
     has_leads: bool,
+    /// Whether it ends with the [runs](Cut::runs) instead, and their number. It may then have fewer sources than it has room for.
+    has_runs: bool,
 }
 
 /// What a row has of each source: two places and a fingerprint.
 const SOURCE_WORDS: usize = 5;
+const RUN_WORDS: usize = 3;
 /// In place of a source's number: the cut has no point.
 const NO_POINT: u32 = u32::MAX;
 
@@ -31,6 +35,7 @@ impl CutTable {
         Self {
             sources: sources as usize,
             has_leads: false,
+            has_runs: false,
         }
     }
 
@@ -38,14 +43,16 @@ impl CutTable {
     pub fn of(group: &Group) -> Self {
         Self {
             has_leads: group.has_ready_runs(),
-            ..Self::new(group.fan_in())
+            has_runs: group.band().is_some(),
+            ..Self::new(group.band().map_or(group.fan_in(), |it| it.width))
         }
     }
 
     /// Bytes in each row.
     pub fn row_bytes(self) -> u64 {
-        (HEADER_BYTES + 4 + 4 * SOURCE_WORDS * self.sources + 16 * usize::from(self.has_leads))
-            as u64
+        let lead_words = 4 * usize::from(self.has_leads);
+        let run_words = (1 + RUN_WORDS * self.sources) * usize::from(self.has_runs);
+        (HEADER_BYTES + 4 * (1 + SOURCE_WORDS * self.sources + lead_words + run_words)) as u64
     }
 
     /// A whole shard.
@@ -66,6 +73,21 @@ impl CutTable {
             }
             let lead = cut.lead.iter().flat_map(|it| [it.bytes, it.own_bytes]);
             row.extend(lead.flat_map(u64::to_le_bytes));
+            if self.has_runs {
+                assert!(
+                    cut.runs.len() <= self.sources,
+                    "a band is as wide as its cuts"
+                );
+                row.resize(4 * (1 + SOURCE_WORDS * self.sources), 0);
+                let runs = cut.runs.iter().flat_map(|it| [it.batch, it.cell, it.spill]);
+                row.extend(
+                    [cut.runs.len() as u32]
+                        .into_iter()
+                        .chain(runs)
+                        .flat_map(u32::to_le_bytes),
+                );
+                row.resize(self.row_bytes() as usize - HEADER_BYTES, 0);
+            }
             framer.put_bytes(&row, &mut shard);
         }
         framer.put(&intake, &mut shard);
@@ -86,12 +108,21 @@ impl CutTable {
             .map(|word| u32::from_le_bytes(*word))
             .collect();
         let place = |object, offset| Place { object, offset };
-        let (of_sources, rest) = words[1..].as_chunks::<SOURCE_WORDS>();
+        let (of_sources, rest) = words[1..].split_at(SOURCE_WORDS * self.sources);
+        let (mut of_sources, mut runs) = (of_sources.as_chunks::<SOURCE_WORDS>().0, Vec::new());
+        if self.has_runs {
+            let listed = rest[1..].as_chunks().0.iter().take(rest[0] as usize);
+            runs.extend(listed.map(|&[batch, cell, spill]| Run { batch, cell, spill }));
+            of_sources = &of_sources[..runs.len()];
+        }
         let long = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
-        let lead = rest.first_chunk().map(|&[a, b, c, d]| Lead {
-            bytes: long(a, b),
-            own_bytes: long(c, d),
-        });
+        let lead = rest
+            .first_chunk()
+            .filter(|_| self.has_leads)
+            .map(|&[a, b, c, d]| Lead {
+                bytes: long(a, b),
+                own_bytes: long(c, d),
+            });
         let (straddles, fingerprints): (Vec<_>, _) = (of_sources.iter())
             .map(|&[a, b, c, d, fingerprint]| (place(a, b)..place(c, d), Fingerprint(fingerprint)))
             .unzip();
@@ -112,6 +143,7 @@ impl CutTable {
             straddles,
             fingerprints,
             lead,
+            runs,
         })
     }
 }

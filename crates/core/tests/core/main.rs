@@ -1,6 +1,7 @@
 //! Properties of the core, each checked against a plain model. Every run draws the same cases; set
 //! `PROPTEST_CASES` for more.
 
+mod band;
 mod cuts;
 mod damage;
 mod data;

@@ -91,6 +91,7 @@ pub fn job() -> Job {
             edges: Vec::new(),
             processor_bytes: Vec::new(),
             counted_bytes: None,
+            band_streams: None,
             lanes: Default::default(),
             contour: Default::default(),
             run_bytes: None,

@@ -394,7 +394,8 @@ impl Client {
                     manifest_path: output.store.url(MANIFEST),
                     manifest: manifest?.ok_or_else(|| output.removed())?,
                     passes: job.plan.passes().max(ledger.table.full_passes())
-                        - job.plan.idle_passes(),
+                        - job.plan.idle_passes()
+                        - ledger.table.skipped_passes(),
                     seconds,
                     bill: ledger.bill(),
                     already,

@@ -49,6 +49,9 @@ pub(super) struct Stages<'a> {
     reread_earlier: Vec<u32>,
     /// The batches whose cells are all stored, and that have no stage yet.
     sorted: BTreeSet<StepId>,
+    /// Those of them that may be part of a band, and whether there is one, once that is known.
+    in_order: BTreeSet<StepId>,
+    has_band: Option<bool>,
     /// Stages that are being stored.
     offered: BTreeSet<StageId>,
     requests: FuturesUnordered<BoxFuture<'static, Result<Answer, Stop>>>,
@@ -81,6 +84,8 @@ impl<'a> Stages<'a> {
             reread: BTreeSet::new(),
             reread_earlier: Vec::new(),
             sorted: BTreeSet::new(),
+            in_order: BTreeSet::new(),
+            has_band: None,
             offered: BTreeSet::new(),
             requests: FuturesUnordered::new(),
             changes: VecDeque::new(),
@@ -201,7 +206,7 @@ impl<'a> Stages<'a> {
 
     /// The stage that `decide` makes. The result's files take as many rows as the splits' specimens show them
     /// to hold, if there are any.
-    fn plan(&self, decide: impl FnOnce(StagePlanner<'_>) -> Stage) -> Stage {
+    fn plan<T>(&self, decide: impl FnOnce(StagePlanner<'_>) -> T) -> T {
         let planner = self.shape.planner(self.streams);
         let Some(wanted_bytes) = self.job.form.table().and_then(|it| it.file_bytes) else {
             return decide(planner);
@@ -223,16 +228,17 @@ impl<'a> Stages<'a> {
 
     /// Offers each stage whose facts are now known, and has misread splits read again.
     fn decide(&mut self) {
+        let mut settled = Vec::new();
         for batch in self.sorted.clone() {
             let splits = self.shape.batch(batch).expect("only batches are sorted");
+            if self.in_order.contains(&batch) {
+                settled.push(batch);
+                continue;
+            }
             let evidence = |split| self.facts_of(split).map(|facts| facts.evidence);
             match Evidence::verdict(evidence, splits.clone(), self.shape.split_count()) {
                 Verdict::Waiting(_) => {}
-                Verdict::Settled => {
-                    let facts: Vec<_> = splits.map(|split| self.facts[&split].clone()).collect();
-                    self.sorted.remove(&batch);
-                    self.offer(self.plan(|planner| planner.after_batch(batch as u32, &facts)));
-                }
+                Verdict::Settled => settled.push(batch),
                 Verdict::ReadAgain(suspects) => {
                     for split in self.rest_of_round(suspects) {
                         let files = self
@@ -246,24 +252,64 @@ impl<'a> Stages<'a> {
                 }
             }
         }
-        if let Some(earlier) = self.shape.decided_pass() {
-            let next = StageId {
-                pass: earlier[0].id.pass + 1,
-                batch: 0,
-            };
-            if !self.offered.contains(&next) {
-                let profiles = earlier.iter().flat_map(|stage| stage.profiles.clone());
-                let mut census = Vec::new();
-                for stage in &earlier {
-                    Census::merge(&mut census, stage.census.clone());
-                }
-                let stage = Stage {
-                    profiles: profiles.collect(),
-                    census,
-                    ..self.plan(|planner| planner.after_pass(&earlier))
-                };
-                self.offer(stage);
+        self.offer_batches(settled);
+        if let Some(earlier) = self.shape.decided_pass()
+            && self.offered.iter().all(|it| it.pass <= earlier[0].id.pass)
+        {
+            let profiles = earlier.iter().flat_map(|stage| stage.profiles.clone());
+            let mut census = Vec::new();
+            for stage in &earlier {
+                Census::merge(&mut census, stage.census.clone());
             }
+            let stage = Stage {
+                profiles: profiles.collect(),
+                census,
+                ..self.plan(|planner| planner.after_pass(&earlier))
+            };
+            self.offer(stage);
+        }
+    }
+
+    /// Offers the stages of the `settled` batches. While all the runs may form a band, none is offered until that is known.
+    fn offer_batches(&mut self, mut settled: Vec<StepId>) {
+        // Reading a split again can take a neighbour's batch back.
+        settled.retain(|it| self.sorted.contains(it));
+        let facts = |batch| {
+            let splits = self.shape.batch(batch).expect("it is a batch");
+            Vec::from_iter(splits.filter_map(|split| self.facts_of(split).cloned()))
+        };
+        let mut has_band = self.has_band.or(self.shape.has_band());
+        if has_band.is_none() {
+            let planner = self.shape.planner(self.streams);
+            let mut unjudged = settled.iter().filter(|it| !self.in_order.contains(it));
+            if unjudged.any(|&it| !planner.may_be_in_band(&facts(it))) {
+                has_band = Some(false);
+            } else if settled.len() == self.shape.batch_count() && !settled.is_empty() {
+                let all = Vec::from_iter(settled.iter().map(|&it| facts(it)));
+                let all = Vec::from_iter(all.iter().map(Vec::as_slice));
+                has_band = Some(self.plan(|planner| planner.of_band(&all)).is_some());
+            }
+        }
+        let Some(has_band) = has_band else {
+            return self.in_order.extend(settled);
+        };
+        let stages = Vec::from_iter(settled.iter().map(|&batch| {
+            match has_band {
+                true => self
+                    .shape
+                    .planner(self.streams)
+                    .in_band(batch as u32, &facts(batch)),
+                false => self.plan(|planner| planner.after_batch(batch as u32, &facts(batch))),
+            }
+        }));
+        if self.has_band.replace(has_band).is_none() && has_band {
+            let notice =
+                "the input is nearly in order, so its runs are merged straight into the result";
+            self.changes.push_back(Change::Notice(notice.to_owned()));
+        }
+        for (batch, stage) in settled.into_iter().zip(stages) {
+            self.sorted.remove(&batch);
+            self.offer(stage);
         }
     }
 
@@ -389,6 +435,7 @@ impl<'a> Stages<'a> {
         self.facts.remove(&split);
         self.reread.insert(split);
         self.sorted.remove(&step);
+        self.in_order.remove(&step);
         self.changes.push_back(Change::Redo {
             step,
             cell,

@@ -1,6 +1,8 @@
 //! The step before a merge: placing its cuts, from its sources' indexes. It runs on workers because
 //! the indexes of a large job would take a minute over a laptop's link.
 
+mod band;
+
 use std::convert::identity;
 use std::ops::Range;
 
@@ -42,6 +44,23 @@ pub(super) async fn run(
     };
     let (ready, ready_totals) = pins_of_job(invocation, group).await?;
     for shard in invocation.task.cells.clone() {
+        let framer = Framer::new(&invocation.name(Series::Cuts(group.id), shard));
+        let send = |object: Vec<u8>| {
+            outbox.send(Cell {
+                number: shard,
+                object: Some(object.into()),
+                summary: None,
+            })
+        };
+        if let Sources::Band { splits, .. } = &group.sources {
+            // Each split is held to the facts that these are the sums of.
+            let (totals, residue) = (group.totals, group.residue);
+            let intake = Intake { totals, residue };
+            prove(group, intake)?;
+            let cuts = band::place(invocation, group, splits, shard).await?;
+            send(CutTable::of(group).encode(framer, &cuts, intake))?;
+            continue;
+        }
         let own = group.cuts_in(shard);
         // The pins that follow a shard reach to the next one's first cut.
         let numbers = own.start..(own.end + u32::from(group.has_ready_runs())).min(group.cells + 1);
@@ -65,16 +84,11 @@ pub(super) async fn run(
             true => place_ranked(group, &windows, &ready, numbers.map(rank)),
             false => cuts::place(&windows, numbers.map(rank)),
         };
-        let framer = Framer::new(&invocation.name(Series::Cuts(group.id), shard));
         let mut object = CutTable::of(group).encode(framer, &cuts[..own.len()], intake);
         if group.has_ready_runs() {
             (ready.between(&cuts[0], &cuts[cuts.len() - 1])).put(framer, &mut object);
         }
-        outbox.send(Cell {
-            number: shard,
-            object: Some(object.into()),
-            summary: None,
-        })?;
+        send(object)?;
     }
     Ok(())
 }
@@ -159,18 +173,23 @@ async fn check_splits(
     let stage: Stage = stage.map_err(store_stop)?;
     let runs: Vec<_> = runs.iter().zip(indexes).collect();
     for split in runs.chunk_by(|a, b| a.0.cell == b.0.cell) {
-        let Intermediate { name, series, cell } = split[0].0;
+        let cell = split[0].0.cell;
         let stored: Intake = split.iter().map(|(_, index)| index.intake).sum();
-        if stage.splits.get(*cell as usize).map(|facts| facts.intake()) != Some(stored) {
-            let url = invocation.output.url(name);
-            return Err(Stop::Repair {
-                series: *series,
-                cell: *cell,
-                error: format!("the split of {url} was stored by a worker that misread the input"),
-            });
+        if stage.splits.get(cell as usize).map(|facts| facts.intake()) != Some(stored) {
+            return Err(misread(invocation, split[0].0));
         }
     }
     Ok(())
+}
+
+/// Asks for the repair of the split that `run` is of.
+fn misread(invocation: &Invocation, run: &Intermediate) -> Stop {
+    let url = invocation.output.url(&run.name);
+    Stop::Repair {
+        series: run.series,
+        cell: run.cell,
+        error: format!("the split of {url} was stored by a worker that misread the input"),
+    }
 }
 
 /// The indexes that it takes to place cuts from rank `first` to rank `last` among merged groups and

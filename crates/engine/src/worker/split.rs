@@ -1,5 +1,6 @@
 //! Storing the runs of each split, and the facts about it.
 
+use skysort_core::band::KeyBounds;
 use skysort_core::facts::{Bundle, Census, RowFacts, Sifted, Specimen, SplitFacts};
 use skysort_core::formats::frame::{Codec, frame_bytes};
 use skysort_core::formats::sealed::seal;
@@ -131,6 +132,11 @@ impl SplitWriter {
         }
     }
 
+    /// Notes that the split which is being written has these `keys`. An index shows those of fixed-width records.
+    pub fn note_keys(&mut self, keys: Option<KeyBounds>) {
+        KeyBounds::widen(&mut self.facts.keys, keys);
+    }
+
     /// Notes the `specimen` of the split whose last run is stored next.
     pub fn set_specimen(&mut self, specimen: Option<Specimen>) {
         self.facts.specimen = specimen;
@@ -163,6 +169,7 @@ impl SplitWriter {
             && let Some(spill) = stored.find(cell, &name, run.totals)?
         {
             self.count(run, spill.stored_bytes, spill.rows.index_bytes);
+            self.note_keys(spill.keys);
             return Ok(());
         }
         let intake = Intake {
@@ -178,10 +185,16 @@ impl SplitWriter {
         )?;
         let index_bytes = frame_bytes(&index) as u32;
         self.count(run, object.bytes(), index_bytes);
+        self.note_keys(
+            index
+                .last_key()
+                .map(|last| KeyBounds::new(index.first_key(), last)),
+        );
         let Some(evidence) = evidence else {
             let spill = SplitFacts {
                 totals: run.totals,
                 stored_bytes: object.bytes(),
+                keys: self.facts.keys.clone(),
                 rows: RowFacts {
                     index_bytes,
                     ..RowFacts::default()

@@ -8,9 +8,10 @@ mod results;
 use std::ops::Range;
 
 use bytes::Bytes;
+use skysort_core::band::KeyBounds;
 use skysort_core::cuts::rank;
 use skysort_core::input::{Piece, Sample};
-use skysort_core::records::{Generator, Layout};
+use skysort_core::records::{Generator, Keys, Layout};
 use skysort_core::table::Compression;
 use skysort_tables::Compressor;
 
@@ -149,6 +150,23 @@ impl Data {
         };
         generator.fill(layout, first_record, &mut records);
         Bytes::from(records).slice((range.start - start) as usize..(range.end - start) as usize)
+    }
+
+    /// Bounds on the keys of a split with these `pieces`. Sorted keys stand in the order of their places in the input, and
+    /// any others are taken to be shuffled.
+    pub fn key_bounds(&self, pieces: &[Piece]) -> Option<KeyBounds> {
+        if self.generator.keys != Keys::Sorted || self.hourly_folders || self.table.is_some() {
+            return Some(KeyBounds::new(&[0; 10], &[u8::MAX; 10]));
+        }
+        let key = |piece: &Piece, offset: u64| {
+            let number = &piece.path.as_bytes()[piece.path.len() - "00000000.dat".len()..];
+            [number, &offset.to_be_bytes()].concat()
+        };
+        let (first, last) = pieces.first().zip(pieces.last())?;
+        Some(KeyBounds::new(
+            &key(first, first.range.start),
+            &key(last, last.range.end),
+        ))
     }
 
     /// The size of the records that the reader of `piece` gets.

@@ -204,9 +204,9 @@ impl Script {
         script
     }
 
-    /// One of the other scripts, in whose input some or all of the records are in earlier results.
-    pub fn draw_merged(seed: u64) -> Self {
-        let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(24)));
+    /// A plain, misread, dead or relayed script, and dice to change it with.
+    fn draw_any(seed: u64) -> (Self, Dice) {
+        let mut dice = Dice(SmallRng::seed_from_u64(seed.rotate_left(24)));
         let relayed = |seed| Self::draw(seed).relayed(seed);
         let draws = [
             Self::draw,
@@ -215,7 +215,22 @@ impl Script {
             Self::draw_dead,
             relayed,
         ];
-        let mut script = dice.pick(draws)(seed);
+        (dice.pick(draws)(seed), dice)
+    }
+
+    /// One of the other scripts, whose input is in order, and whose workers are so small that it is planned in three passes.
+    pub fn draw_ordered(seed: u64) -> Self {
+        let (mut script, mut dice) = Self::draw_any(seed);
+        let scenario = &mut script.scenario;
+        (scenario.keys, scenario.passes, scenario.bytes) = (Keys::Sorted, None, 400_000_000);
+        scenario.file_bytes = dice.pick([None, None, Some(20_000_000)]);
+        scenario.conditions.functions.memory_bytes = 34 << 20;
+        script
+    }
+
+    /// One of the other scripts, in whose input some or all of the records are in earlier results.
+    pub fn draw_merged(seed: u64) -> Self {
+        let (mut script, mut dice) = Self::draw_any(seed);
         let scenario = &mut script.scenario;
         scenario.bytes = scenario.bytes.max(60_000_000);
         scenario.file_bytes = dice.pick([None, None, Some(70_000_000)]);

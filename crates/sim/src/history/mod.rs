@@ -74,13 +74,15 @@ pub enum Family {
     Slow,
     /// A plain, misread, dead or relayed history whose input has earlier results, first, last or in the middle.
     Merged,
+    /// A plain, misread, dead or relayed history whose input is in order, so that its middle pass is left out.
+    Ordered,
     /// A plain history in which some names wait at one overloaded server, many requests hang, or both.
     Busy,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 16] = [
+    pub const ALL: [(&str, Self); 17] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -96,6 +98,7 @@ impl Family {
         ("streamed", Self::Streamed),
         ("slow", Self::Slow),
         ("merged", Self::Merged),
+        ("ordered", Self::Ordered),
         ("busy", Self::Busy),
     ];
 
@@ -106,6 +109,7 @@ impl Family {
             Self::Table | Self::Queued => 100,
             Self::Misread | Self::Scattered | Self::Garbled | Self::Dead | Self::Split => 400,
             Self::Merged => 400,
+            Self::Ordered => 100,
             Self::Billed => 40,
             Self::Relayed | Self::Joined | Self::Slow | Self::Busy => 200,
             Self::Streamed => 60,
@@ -131,6 +135,7 @@ impl Family {
             Self::Streamed => Script::draw_streamed(seed),
             Self::Slow => Script::draw_slow(seed).relayed(seed),
             Self::Merged => Script::draw_merged(seed),
+            Self::Ordered => Script::draw_ordered(seed),
             Self::Busy => Script::draw_busy(seed),
         };
         play(seed, script)

@@ -114,8 +114,8 @@ impl LastMerge<'_> {
     async fn keeps_a_record(&self, parts: Range<u32>) -> Result<bool> {
         let cells = self.group.cells_of(parts);
         let (start, end) = tokio::try_join!(self.cut(cells.start), self.cut(cells.end))?;
-        // A cut at a rank shows no key. But the clean-up, which alone deletes blanks, deletes the cuts too.
-        if self.group.has_ready_runs() {
+        // A cut at a rank, or of a band, shows no key here. But the clean-up, which alone deletes blanks, deletes the cuts too.
+        if self.group.has_ready_runs() || self.group.band().is_some() {
             return Ok(start.is_some());
         }
         let Some((start, end)) = start.zip(end).filter(|(a, b)| a.point != b.point) else {
@@ -203,7 +203,7 @@ impl LastMerge<'_> {
 
     /// The key of the first record after `cut`.
     async fn key_at(&self, cut: &Cut) -> Result<Option<Vec<u8>>> {
-        let Some(point) = cut.point else {
+        let Some(point) = cut.point.filter(|_| self.group.band().is_none()) else {
             return Ok(None);
         };
         let index = self.index_at(cut, point.source).await?;

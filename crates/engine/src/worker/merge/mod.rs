@@ -89,10 +89,15 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     let cuts = fetch::cuts(&invocation.output, job, group, cells.start..last_cut + 1);
     let pins = pins::pins_of_cuts(invocation, group, cells.start..=last_cut);
     let (cuts, mut packer, pins) = futures::try_join!(cuts, packer, pins)?;
+    let narrowed = group.band().map(|_| group.narrowed(&cuts));
+    let (group, cuts) = match &narrowed {
+        Some((group, cuts)) => (group, cuts),
+        None => (group, &cuts),
+    };
     let unpacking =
         (packed.map(Unpacking::Later)).or_else(|| Some(Unpacking::Now(packer.take()?.into())));
     let expander = unpacking.map(Expander::of_packed).unwrap_or_default();
-    let reading = pins.map(|pins| Reading::plan(invocation, pins, group, &cuts));
+    let reading = pins.map(|pins| Reading::plan(invocation, pins, group, cuts));
     let reading = Box::pin(OptionFuture::from(reading)).await.transpose()?;
 
     let pool_bytes = invocation.budget.merge(group).pool_bytes;

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use skysort_core::band::KeyBounds;
 use skysort_core::input::{Evidence, Selection};
 use skysort_core::records::{Block, Layout, Merger, Place, Row, Sorter, Totals};
 use skysort_core::table::Format;
@@ -59,7 +60,7 @@ pub(in crate::worker) async fn sort(
                 {
                     run.write(&mut writer, cell, None)?;
                 }
-                run.add(chunk);
+                writer.note_keys(run.add(chunk));
                 Ok(())
             })?;
             if makes_parquet {
@@ -111,7 +112,9 @@ impl Run {
         self.key_weight / self.block_bytes
     }
 
-    fn add(&mut self, chunk: &[u8]) {
+    /// Gives the bounds on the keys of `chunk`.
+    fn add(&mut self, chunk: &[u8]) -> Option<KeyBounds> {
+        let mut ends = None;
         let start = self.facts.bytes as usize;
         let mut room = &mut self.memory.room()[start..];
         for record in self.sorter.sort(chunk) {
@@ -119,12 +122,14 @@ impl Run {
             slot.copy_from_slice(record);
             room = rest;
             let row = Row::at(record);
+            ends.get_or_insert((row.key, row.key)).1 = row.key;
             self.facts.totals += Totals::of(row.payload);
             self.key_weight += row.key.len() as u64 * self.block_bytes.min(record.len() as u64);
             self.facts.longest_bytes = self.facts.longest_bytes.max(record.len() as u32);
         }
         self.chunks.push(start..start + chunk.len());
         self.facts.bytes += chunk.len() as u64;
+        ends.map(|(first, last)| KeyBounds::new(first, last))
     }
 
     /// Merges the chunks into a run of the split `cell`, and leaves room for the next.

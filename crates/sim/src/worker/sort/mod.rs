@@ -10,6 +10,7 @@ use futures::channel::mpsc;
 use futures::future::{try_join, try_join3};
 use rand::Rng;
 use serde_json::value::RawValue;
+use skysort_core::band::KeyBounds;
 use skysort_core::facts::{Bundle, SplitFacts};
 use skysort_core::formats::sealed::unseal;
 use skysort_core::group::Target;
@@ -52,6 +53,8 @@ struct Run {
     ready_at: Instant,
     /// Only the last run of a split has this.
     evidence: Option<Evidence>,
+    /// Those of its split, if the input is in order.
+    keys: Option<KeyBounds>,
 }
 
 /// What the two tracks of a sort share.
@@ -198,6 +201,7 @@ impl Worker<'_> {
                 spills: all.runs - 1,
                 evidence,
                 rows: self.describe_rows(run.cell)?,
+                keys: run.keys,
                 bundles: Bundle::gather(&std::mem::take(&mut written)),
                 ..SplitFacts::default()
             };
@@ -290,6 +294,7 @@ impl Intake<'_> {
                 bytes,
                 flaws,
                 memory,
+                keys: worker.data().key_bounds(pieces),
                 ready_at: self.book_finish(bytes, runs.peek().is_none()),
                 evidence: runs
                     .peek()
