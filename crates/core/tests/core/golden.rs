@@ -127,8 +127,8 @@ fn a_later_format_is_refused_by_its_number() {
             4,
         ),
         (
-            Manifest::decode(later("manifest.json", 10).as_bytes()).unwrap_err(),
-            9,
+            Manifest::decode(later("manifest.json", 11).as_bytes()).unwrap_err(),
+            10,
         ),
         (parsers::index(&index).unwrap_err(), 2),
     ];
