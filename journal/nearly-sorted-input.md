@@ -5,6 +5,14 @@ Now that pass is left out when each run overlaps only its neighbours. [The desig
 
 ## What it gains
 
+**Measured** by `benches/sorted_input.py --case log --gigabytes 2.5` on a quiet machine: 32 workers of 40 MiB with links of 10 MiB/s, `--kill 5% --slow 1%`.
+05704c7d and "Leave out the middle pass when runs hardly overlap" took turns on three seeds, and `verify --input` passed every result. The later build has a few other changes too.
+
+| build | passes | seconds | cents, median | GB stored |
+| --- | --- | --- | --- | --- |
+| before | 3 | 27.5, 28.8, 28.9 | 3.15 | 7.6 |
+| with bands | 2 | 21.3, 18.6, 21.5 | 2.32 | 5.1 |
+
 **Simulated** with `--size 10TB --keys sorted --kill 1% --slow 1%` and one seed. The target was 150 s.
 
 | build | seconds | dollars | first pass ends | last pass |

@@ -2,7 +2,7 @@
 
 A weekly job sorted last week's result again, with the new rows: 168 s and $5.53 for 9 TB and 1 TB of clicks (simulated).
 Now an INPUT that is a result in the job's own order is a *ready run*. It skips the first passes, and is one more source of the last merge.
-That is built for fixed-width records and text, plain or compressed. [The manual](../docs/reference/input.md) says which INPUTs qualify.
+That is built for fixed-width records, text and Parquet, with or without partitions. [The manual](../docs/reference/input.md) says which INPUTs qualify.
 
 ## What it gains
 
@@ -17,6 +17,15 @@ One pass takes at least 11.9 s there. The target was 0.6 of the time, and the ol
 | | after | 20.8, 20.1, 18.5 | 1.60 | 1.07 to 1.10 | 4.0 |
 
 The medians' ratios are 0.58 and 0.53. The first is narrow: one of its three pairs has 0.61. The later build also has the other changes since 6d13babc, so this is not the merge's gain alone.
+
+Parquet was measured in the same way, with `--case parquet --gigabytes 2`: a result of 0.8 GB, and a tenth of new JSON. 05704c7d took turns with a build that had 90be86f1 and a few later changes.
+
+| | seconds | cents, median | reads of the old bytes | GB stored, median |
+| --- | --- | --- | --- | --- |
+| sorted again | 19.1, 14.8, 15.2 | 2.22 | 1.02 to 1.06, and again as runs | 2.4 |
+| merged | 12.8, 11.5, 12.3 | 1.24 | 1.39 to 1.69 | 1.2 |
+
+The medians' ratio is 0.81 in seconds and 0.56 in cents. Parquet is read more than once because a merger must start at a row group and read the file's footer, and because a killed worker's cells are read again. I have not counted each cause.
 
 Text gains less where the processor is the limit. A tester (a model) measured 398 MB of CSV and 30 MB of new rows on three local workers, twice each: 2.4 processor seconds against 3.2 for sorting again, and in gzip 5.5 against 5.7.
 
@@ -86,17 +95,56 @@ So each stretch is held to its CRC before its last chunk is merged. A merger tha
 If the commit's proof still fails, the last pass is made again by workers that prove the old bytes first. That tells a misreading from damage, and names the file.
 One such round was too few in 4 of 400 fault histories, so there are up to three.
 
-A file whose bytes are proved and whose rows this job cannot read is not called damaged. That happens when an earlier sort had `:number` or `--quote`, and this one has not.
+
 
 Testers (models) compared 650 random merges of fixed-width records and 500 of text with independent sorts, and found no other wrong answer.
 
+## One rule for rows
+
+In 0.10.0 a merge of text failed in its last pass if it read an old row more strictly than the sort that wrote it, as when `:number` or `--quote` was left out. And a key that was only guessed to be text was sorted again, since the guess is judged on every row.
+Both have one cause: the last merge is too late to refuse a row or to learn from it. So **a result is ready only if this job reads it as its own sort did**, and its manifest, of format 10, has all that a first pass would find: the census of each guessed key, and which columns have no values.
+
+A column without values decides the result's type, so Parquet needs that before any merger starts.
+
+| where it comes from | verdict |
+| --- | --- |
+| the survey reads every old footer | Reasoned. That is 10,000 more reads before the plan. |
+| each merger reports it with its parts | Reasoned. It is exact, but changes labels and the commit of every job. |
+| **the old sort's profile of its input** | **Built.** A column that only `--where`, `--unique` or `--type` emptied is missed, and keeps its type. |
+
+A Parquet row's checksum is of its converted values, which change when a column widens. So a merger also computes the checksum that the old manifest counted, and the commit's proof is as before.
+
+What went wrong on the way:
+
+- The planner first found it quicker to sort the Parquet again. It sized the old files by what the new text expands to, which differed tenfold. It now sizes a result by its rows.
+- The checker and a tester (a model) both found merges that failed late with "rows are too long": the plan had not taken the decoders' memory from the merger's.
+- 0.10.0 hung when it merged five or more results of text. Each decoder held one of five blocking threads.
+- A feed with `--type ts=epoch_ms` never merged, since the old timestamps were converted to the type that they had. A tester (a model) found it.
+
+## Where the missed seconds go
+
+Both simulated targets are still missed. These are 0.10.0's seconds, with one seed.
+
+| | 9 TB and 1 TB | ten results |
+| --- | --- | --- |
+| before the last pass | 19.9: the new rows are sorted by 16.9 and merged by 18.8 | 3.0 |
+| uploads | 63.6 | 63.6 |
+| the last pass's start and tail, as in any job | 7.8 | about 8 |
+| probes and leads, in one bucket | none | about 20 |
+| all | 91.3 | 94.9 |
+
+The first job costs $2.79: $1.52 for 91,200 GB-seconds, $1.05 for 210,000 writes and $0.21 for 518,000 reads. By arithmetic the new rows' passes cannot take under 12 s, so 82 s would need those and the last pass both at their floors.
+In the second, a round of reads takes 3.6 s of the bucket's rate, and with no probe the leads would take 17 s. Each round leaves 0.55 of that. The target of 75 s is what is left with neither.
+
+| option | verdict |
+| --- | --- |
+| closer keys in the manifest | Reasoned: about 80 s, by arithmetic. A manifest of 10 TB would have 53 MB, and every sort would pay for it in its labels and its commit. An index beside the manifest, which each merger writes for its own files, would avoid the first cost. |
+| guess each place from the keys around it, and let the merge check the guess | Reasoned. In clicks some 8,400 users each fill over 5% of a stretch, and hold half of the rows, so guesses would often miss. The simulator's keys are smooth, and would show a gain that is not there. |
+
 ## What is left
 
-- **Parquet** results are sorted again. Their checksums are of converted rows, which change when a column widens or text joins them, and a decoder needs each file's profile.
-- So are **partitioned** results, and text whose key was only guessed to be text, as with `--by user_id` of hashes.
-- `--max-bad-rows` cannot set aside an old row that this job reads more strictly: the job fails.
-- **`compact`** still rewrites whole partitions. It could merge only the files that late rows fall in.
-- A file in which no other source has a key could be **copied by the store**. In logs by time that is nearly every file.
+- A result is sorted again if the job has `--where`, drops or retypes one of its columns, or writes to an Iceberg table. So is Parquet in Spark's legacy calendar, and once, a result of format 9 that is Parquet or has a guessed text key.
+- A file in which no other source has a key could be **copied by the store**. In logs by time that is nearly every file. Cells would have to end at those files' edges, where they now end at even ranks.
 - The repair of one new part proves each old file that it touches whole, where its stretches would do.
 - Ready runs have no **middle pass**: those past half of a merger's streams are sorted.
-- The simulator has sorted input only of fixed-width records.
+- The simulator has sorted input only of fixed-width records, so merges of rows are tested under faults only by the checker.
