@@ -157,3 +157,18 @@ def test_a_guessed_key_is_judged_with_the_rows_that_are_not_read(place, to):
     assert IS_MERGED in place.run("sort", "long", "in/long.jsonl", "alike", *options)
     for output, other in [("beside_text", "in/short.jsonl"), ("beside_a_result", "short")]:
         assert "k:text" in place.run("sort", "long", other, output, *options, status=1)
+
+
+@pytest.mark.parametrize("by", ["id", "ts"])
+@pytest.mark.parametrize("given", ["epoch_s", "epoch_ms", "epoch_ns", "epoch_ns[us]", "timestamp[us]"])
+def test_a_type_that_is_given_every_week_leaves_the_old_rows_alone(place, given, by):
+    def ts(number):
+        return f"2026-01-02T03:04:{number % 60:02}.123456789Z" if "stamp" in given else 1_700_000_000 + number * 7919
+
+    for number, rows in enumerate([6000, 100]):
+        place.put(f"{number}.jsonl", [{"id": it * 31 % 997, "ts": ts(it % 500), "week": number} for it in range(rows)])
+    options = f"--by {by} --type ts={given}"
+    seen(place, ["in/0.jsonl"], "old", options)
+    said, *merged = seen(place, ["old", "in/1.jsonl"], "out", options)
+    assert IS_MERGED in said, said
+    assert merged == list(seen(place, ["in"], "again", options)[1:])

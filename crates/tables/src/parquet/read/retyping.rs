@@ -51,10 +51,20 @@ pub(super) fn is_retyped(table: &Table, schema: &Schema, field: &Type, given: Co
                 && is_utc(field) == is_local(table, field.name())
         }
         (Some(own), _) if own == given => false,
+        _ if is_stored_as(table, field, given) => false,
+
         (Some(ColumnType::Json), _) => true,
         (Some(ColumnType::Text), _) => logical(field) == Some(LogicalType::String),
         // An Iceberg table widens them to its own type.
         (Some(own), _) => has_text && !(table.target.is_some() && own.widen(given) == Some(given)),
+    }
+}
+
+/// Whether `field` holds instants just as the `given` type stores them, like a result that was sorted with that type.
+pub(super) fn is_stored_as(table: &Table, field: &Type, given: ColumnType) -> bool {
+    given.is_instant() && {
+        let made = Typed::given(given, field.name(), !is_local(table, field.name())).field;
+        column_type(field).is_some() && logical(field) == logical(&made)
     }
 }
 
