@@ -25,7 +25,7 @@ Parquet was measured in the same way, with `--case parquet --gigabytes 2`: a res
 | sorted again | 19.1, 14.8, 15.2 | 2.22 | 1.02 to 1.06, and again as runs | 2.4 |
 | merged | 12.8, 11.5, 12.3 | 1.24 | 1.39 to 1.69 | 1.2 |
 
-The medians' ratio is 0.81 in seconds and 0.56 in cents. Parquet is read more than once because a merger must start at a row group and read the file's footer, and because a killed worker's cells are read again. I have not counted each cause.
+The medians' ratio is 0.81 in seconds and 0.56 in cents. The old Parquet is read about one and a half times. A merger starts at a row group and reads the footer, and a killed worker's cells are read again, but I have not counted each cause.
 
 Text gains less where the processor is the limit. A tester (a model) measured 398 MB of CSV and 30 MB of new rows on three local workers, twice each: 2.4 processor seconds against 3.2 for sorting again, and in gzip 5.5 against 5.7.
 
@@ -117,7 +117,7 @@ A Parquet row's checksum is of its converted values, which change when a column 
 What went wrong on the way:
 
 - The planner first found it quicker to sort the Parquet again. It sized the old files by what the new text expands to, which differed tenfold. It now sizes a result by its rows.
-- The checker and a tester (a model) both found merges that failed late with "rows are too long": the plan had not taken the decoders' memory from the merger's.
+- The checker and a tester (a model) both found merges that failed late with "rows are too long": the plan forgot that the encoder takes its share of all a merger's memory, whatever the decoders hold.
 - 0.10.0 hung when it merged five or more results of text. Each decoder held one of five blocking threads.
 - A feed with `--type ts=epoch_ms` never merged, since the old timestamps were converted to the type that they had. A tester (a model) found it.
 
