@@ -1,9 +1,9 @@
 //! A Parquet result that is merged as it is, and so is read by no first pass.
 
-use parquet::schema::types::TypePtr;
+use parquet::schema::types::{Type, TypePtr};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Profile, Table, key};
+use skysort_core::table::{ColumnType, Format, Profile, Table, key};
 
 use super::footer::Footer;
 use super::layout::Layout;
@@ -13,6 +13,7 @@ use crate::parquet::fault::Result;
 use crate::parquet::folders::Missing;
 use crate::parquet::hints::Hints;
 use crate::parquet::keys::KeyColumn;
+use crate::parquet::meaning::{column_type, logical};
 use crate::parquet::notes::{has_legacy_calendar, worth_keeping};
 use crate::parquet::profile::Seen;
 use crate::parquet::projection::check_parents;
@@ -39,7 +40,16 @@ pub fn profile_of_result(table: &Table, path: &str, manifest: &Manifest) -> Opti
     let hints = of_columns(&hints, whole.columns(), stored.columns());
     let width = stored.columns().len();
     let (missing, own) = Missing::new(&table.folders, stored, &[]).ok()?;
+    // A partition's values are read from its folders' names, and another type could give them other keys.
+    let was_as_typed = |field: &TypePtr| {
+        let old = whole.find(&[field.name().to_owned()]);
+        old.is_none_or(|it| is_same_type(it.field, field))
+    };
+    if !own.columns()[width..].iter().all(was_as_typed) {
+        return None;
+    }
     // The other files of a partition's column have other values.
+
     let added = own.columns()[width..]
         .iter()
         .zip(missing.datums(path).ok()?);
@@ -63,6 +73,12 @@ pub fn profile_of_result(table: &Table, path: &str, manifest: &Manifest) -> Opti
         && !has_legacy_calendar(&whole.notes);
     let schema = layout.kept.to_text().ok().filter(|_| is_kept)?;
     Some(Seen::of_schemas(vec![(schema, layout.hints(&hints))]).into_profile())
+}
+
+/// Whether a text has the same value in both columns, if it fits them.
+fn is_same_type(a: &Type, b: &Type) -> bool {
+    column_type(a) == column_type(b)
+        && (column_type(a) == Some(ColumnType::Int64) || logical(a) == logical(b))
 }
 
 /// The `hints` of the `whole` columns, for those of them that are `kept`.
