@@ -2,8 +2,8 @@
 """Times a sort whose INPUTs hold earlier results, on workers whose links are the limit and some of which die.
 
 `week` adds a tenth of new clicks to one result. `ten` joins ten results in which one key has 30% of the records.
-`parquet` adds a tenth of new JSON to a result of Parquet. `log` has no result, but input that is in order, on workers so
-small that three passes are planned.
+`parquet` adds a tenth of new JSON to a result of Parquet. `log` has no result, but input that is in order, on workers
+so small that three passes are planned.
 """
 
 import argparse
