@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs benchmarks on real processes, each on fresh data, and verifies every result. It prints a line for each.
 
-A 10 GB benchmark needs 30 GB in --dir. `duckdb`, `cat-*` and `worker-*` need the packages in benches/requirements.txt.
+A 10 GB benchmark needs 30 GB in --dir. `duckdb`, `cat-*`, `uneven-*` and `worker-*` need benches/requirements.txt.
 """
 
 import argparse
@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from rig import download, files, four_workers, links, one_worker
+from rig import download, files, four_workers, links, one_worker, uneven
 from rig.product import Json, Skysort
 
 KEYS = ["uniform", "zipf", "hot", "equal", "few", "sorted", "reversed", "clickstream"]
@@ -58,6 +58,8 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
         "four-slow-processors": partial(
             four_workers.sort, gigabytes=gigabytes, keys="clickstream", cloud="--cpu-speed 50%"
         ),
+        "uneven-crowd": partial(uneven.sort, job=uneven.CROWD),
+        "uneven-few": partial(uneven.sort, job=uneven.FEW),
         "duckdb": files.against_duckdb,
         "cat-small": partial(download.against_boto3, size="200MB", file_size="1MB"),
         "cat-large": partial(download.against_boto3, size="2GB", file_size="64MB"),
