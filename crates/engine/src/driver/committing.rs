@@ -14,6 +14,7 @@
 
 mod dividing;
 mod inspecting;
+mod rechecking;
 mod rereading;
 mod setting_aside;
 mod tallying;
@@ -27,7 +28,7 @@ use skysort_core::formats::manifest::{Expected, Overview};
 use skysort_core::input::Waivers;
 use skysort_core::names::Series;
 use skysort_core::step::Step;
-use skysort_core::task::Stop;
+use skysort_core::task::{Pieces, Stop};
 use tokio::time::Instant;
 
 use self::dividing::are_too_many_for_a_driver;
@@ -39,7 +40,7 @@ use super::ledger::Ledger;
 use super::opening::OpenJob;
 use super::output::{Output, StoredJob, Whole, load, not_empty};
 use super::recall;
-use super::run::Run;
+use super::run::{Run, RunResults};
 use super::sessions::ReadAhead;
 use super::stages::Stages;
 use super::workflow::Workflow;
@@ -109,6 +110,8 @@ pub(super) struct Committer<'a> {
     passes: usize,
     /// About how large a part is at most, once the stages are known.
     part_bytes: u64,
+    /// The joins that can check large files, until they have.
+    large_joins: Option<(Step, Pieces)>,
     /// The cells whose parts were read by others than their makers, whose records lack those receipts.
     inspected: BTreeSet<u32>,
     /// Its files of bad rows, once the stages are known.
@@ -186,6 +189,7 @@ impl<'a> Committer<'a> {
             inherits_findings: !open.is_new,
             rereadings: 0,
             part_bytes: 0,
+            large_joins: None,
             inspected: BTreeSet::new(),
             bad_rows: Counted::default(),
             repairs: BTreeMap::new(),
@@ -568,13 +572,16 @@ impl<'a> Committer<'a> {
         self.ledger.end_run();
         self.inspected.extend(workflow.into_cells());
         self.expect_result_of(&stages)?;
-        Ok(results.map(|results| {
-            for (cell, receipt) in results.receipts {
-                self.parts.accept(cell, receipt);
-            }
-            self.parts
-                .note_recorded(results.recorded.into_iter().flatten());
-        }))
+        self.large_joins = rechecking::large_joins(stages.shape()).filter(|_| !is_committed);
+        Ok(results.map(|results| self.accept(results)))
+    }
+
+    /// Keeps the receipts in the `results` of a run that makes parts.
+    fn accept(&mut self, results: RunResults) {
+        for (cell, receipt) in results.receipts {
+            self.parts.accept(cell, receipt);
+        }
+        (self.parts).note_recorded(results.recorded.into_iter().flatten());
     }
 
     /// The job's stages, before those that have been decided are loaded.

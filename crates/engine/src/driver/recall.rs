@@ -27,8 +27,8 @@ use crate::store::{Store, Stores};
 const MOST_LISTED_BY_SUCCESSOR: u32 = 2000;
 /// Any other driver lists this many, in 70 MB. Its job may have stood for long enough to lose them.
 const MOST_LISTED: u32 = 200_000;
-/// A driver in a function has one read in flight for so many workers, and so reads a record of each in a second.
-const WORKERS_PER_READ: u32 = 32;
+/// A driver in a function has one read in flight for so many workers, and so reads a record of each in a second or two.
+const WORKERS_PER_READ: u32 = 16;
 /// The fewest and the most such reads. A function has 1,024 descriptors.
 const READS_IN_FLIGHT: (usize, usize) = (32, 256);
 

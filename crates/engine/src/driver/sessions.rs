@@ -40,6 +40,11 @@ pub(super) const RECORDS_AT_ONCE: usize = 32;
 const RECORD_ROUNDS: usize = 8;
 const MOST_RECORDS_AT_ONCE: usize = 192;
 
+/// How many of so many `records` to read at once.
+pub(super) fn records_at_once(records: usize) -> usize {
+    (records / RECORD_ROUNDS).clamp(RECORDS_AT_ONCE, MOST_RECORDS_AT_ONCE)
+}
+
 /// A record that can be [read ahead](ReadAhead).
 trait Record: DeserializeOwned + Clone + Send + 'static {}
 
@@ -343,7 +348,7 @@ impl Sessions {
             async move { (ticket, this.read_briefly(&object).await, object) }
         };
         let reads = Vec::from_iter(wanted.map(read));
-        let at_once = (reads.len() / RECORD_ROUNDS).clamp(RECORDS_AT_ONCE, MOST_RECORDS_AT_ONCE);
+        let at_once = records_at_once(reads.len());
         let found: Vec<_> = stream::iter(reads)
             .buffer_unordered(at_once)
             .collect()

@@ -14,7 +14,7 @@ use super::dividing::{Round, are_too_many_for_a_driver, unless_given_up};
 use super::{Committer, MAX_REPAIRS};
 use crate::commit::{Draft, Indexed, Keep, Tally};
 use crate::driver::run::{Run, RunResults};
-use crate::driver::sessions::RECORDS_AT_ONCE;
+use crate::driver::sessions::{RECORDS_AT_ONCE, records_at_once};
 use crate::error::{ErrorKind, Result};
 
 /// How much of the parts a driver downloads for one check. Records stay off its link, but a blank or
@@ -122,7 +122,7 @@ impl Committer<'_> {
                 tickets.filter(|it| it.session != table.session() && !sessions.is_barren(*it));
             let records = Vec::from_iter(earlier.map(|ticket| ticket.to_string()));
             self.parts
-                .load_records(&records, RECORDS_AT_ONCE, keep)
+                .load_records(&records, records_at_once(records.len()), keep)
                 .await;
         }
         self.parts.doubt(remade.iter().copied());
@@ -143,7 +143,9 @@ impl Committer<'_> {
         let sessions = self.ledger.recorder.sessions();
         tickets.retain(|it| it.session != table.session() && !sessions.is_barren(*it));
         let records = Vec::from_iter(tickets.iter().map(ToString::to_string));
-        let mut found = self.parts.read_records(&records, RECORDS_AT_ONCE);
+        let mut found = self
+            .parts
+            .read_records(&records, records_at_once(records.len()));
         while let Some((at, (cell, receipt))) = found.next().await {
             if remade.contains(&cell) && remakes.can_vouch(tickets[at], cell) {
                 self.parts.accept(cell, receipt);
@@ -167,6 +169,9 @@ impl Committer<'_> {
             return Ok(None);
         }
         self.load_earlier_receipts().await?;
+        if may_tally {
+            Box::pin(self.recheck_joined()).await?;
+        }
         let mut unread = self.parts.unread();
         let earlier = self.earlier_damage(&unread).await;
         if let Some(damaged) = self.take_in(earlier) {

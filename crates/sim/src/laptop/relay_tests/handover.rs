@@ -123,3 +123,22 @@ fn the_status_of_a_job_of_thousands_of_invocations_takes_a_laptop_under_three_se
         assert!((dollars[0] / dollars[1] - 1.0).abs() < 0.002, "{dollars:?}");
     });
 }
+
+#[test]
+fn a_handover_in_the_last_pass_has_no_large_file_read_back_before_the_commit() {
+    let cloud = "--concurrency 43 --timeout 300s --kill 20% --slow 10%";
+    let scenario = Scenario {
+        driver: Some(Driver::Cloud),
+        file_bytes: Some(2_000_000_000),
+        passes: Some(2),
+        ..Scenario::new(
+            450_000_000_000,
+            from_arguments(cloud.split_whitespace()).unwrap(),
+        )
+    };
+    let figures = simulate(&scenario).unwrap();
+    let ends_s = figures.passes.last().unwrap().ends_s.iter().copied();
+    let commit_s = figures.seconds - ends_s.fold(0.0, f64::max);
+    // A file takes a worker's link 25 s.
+    assert!(commit_s < 20.0, "{commit_s} s of {}", figures.seconds);
+}
