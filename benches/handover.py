@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures what a change of cloud drivers costs a job on real processes, which has too many cells to list.
 
-Drivers hand over every 20 s, and in the second case the first is killed. Each run makes new data, and verifies its
-result. It prints how long no worker was started at each change, as long as work was waiting.
+The first driver is killed after 10 s, and the others hand over every 15 s. Each run makes new data, and verifies its
+result. It prints how long no sorter was started at each change, and so first at the kill.
 """
 
 import argparse
@@ -14,10 +14,9 @@ from pathlib import Path
 
 from rig.product import DRIVER_SLOTS, Json, Skysort, is_driver
 
-QUICKLY = "--local --workers 16 --memory 512MiB"
+QUICKLY = "--local --workers 4 --memory 512MiB"
 LINK = "128KiB"
-KILLED_AFTER_S = 20
-CASES = {"planned": "", "killed": f"--kill-first-drivers 1 --strike-drivers-after {KILLED_AFTER_S}s"}
+DRIVERS = "--timeout 30s --kill-first-drivers 1 --strike-drivers-after 10s"
 
 
 def gaps_s(invocations: list[Json]) -> list[float]:
@@ -27,15 +26,15 @@ def gaps_s(invocations: list[Json]) -> list[float]:
     return [round(later - earlier, 1) for (earlier, one), (later, other) in pairwise(starts) if one != other]
 
 
-def measure(skysort: Skysort, args: argparse.Namespace, case: str) -> Json:
+def measure(skysort: Skysort, args: argparse.Namespace) -> Json:
     seed = secrets.randbelow(1 << 31)
     with skysort.cloud("") as client:
         client.run(f"gen s3://bench/in/ --size {args.size} --file-size 5MB --keys zipf --seed {seed} {QUICKLY}")
     log = skysort.scratch / "invocations.jsonl"
     log.unlink(missing_ok=True)
     # Workers that die keep slots falling free at any moment.
-    cloud = f"--concurrency {args.workers + DRIVER_SLOTS} --memory 64MiB --link {LINK} --timeout 40s --kill 10%"
-    with skysort.cloud(f"{cloud} --seed {seed} {CASES[case]}") as client:
+    cloud = f"--concurrency {args.workers + DRIVER_SLOTS} --memory 64MiB --link {LINK} --kill 10%"
+    with skysort.cloud(f"{cloud} --seed {seed} {DRIVERS}") as client:
         job = client.run(f"sort s3://bench/in/ s3://bench/out/ --worker-link {LINK} --driver cloud")
     invocations = [json.loads(line) for line in log.read_text().splitlines()]
     with skysort.cloud("") as client:
@@ -53,14 +52,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
-    parser.add_argument("--size", default="4GB")
-    parser.add_argument("--workers", type=int, default=600)
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--size", default="2GB")
+    parser.add_argument("--workers", type=int, default=300)
     args = parser.parse_args()
 
-    for case in args.cases:
-        with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
-            print(case, json.dumps(measure(Skysort(args.binary.resolve(), Path(scratch)), args, case)), flush=True)
+    with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
+        print(json.dumps(measure(Skysort(args.binary.resolve(), Path(scratch)), args)))
 
 
 if __name__ == "__main__":
