@@ -22,7 +22,7 @@ DRIVERS = "--timeout 30s --kill-first-drivers 1 --strike-drivers-after 10s"
 def gaps_s(invocations: list[Json]) -> list[float]:
     """The time from one driver's last sorter to the next one's first."""
     sorters = [it for it in invocations if not is_driver(it) and "sort" in it["request"]["work"]]
-    starts = sorted((it["start"], it["request"]["heartbeat"]["name"].rsplit("-", 1)[0]) for it in sorters)
+    starts = sorted((it["start"], it["request"]["lease"]["name"].rsplit("-", 1)[0]) for it in sorters)
     return [round(later - earlier, 1) for (earlier, one), (later, other) in pairwise(starts) if one != other]
 
 
@@ -52,8 +52,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
-    parser.add_argument("--size", default="2GB")
-    parser.add_argument("--workers", type=int, default=300)
+    parser.add_argument("--size", default="900MB")
+    parser.add_argument("--workers", type=int, default=150)
     args = parser.parse_args()
 
     with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
