@@ -110,6 +110,12 @@ impl Conditions {
                 .any(|name| name == bucket)
     }
 
+    /// Which of the scratch buckets `bucket` is, if it is one.
+    pub fn scratch_number(&self, bucket: &str) -> Option<u32> {
+        let number = bucket.strip_prefix(SCRATCH_PREFIX)?.parse().ok();
+        number.filter(|&it| it < self.scratch_buckets)
+    }
+
     /// The names of the scratch buckets.
     pub fn scratch_bucket_names(&self) -> Vec<String> {
         (0..self.scratch_buckets)

@@ -150,10 +150,8 @@ impl StoreFaults {
         key: Option<&str>,
         elapsed: impl FnOnce() -> Duration,
     ) -> Option<&'static str> {
-        let is_dead_bucket = self.dead_buckets > 0
-            && (conditions.scratch_bucket_names().iter())
-                .take(self.dead_buckets as usize)
-                .any(|name| name == bucket);
+        let is_dead_bucket =
+            (conditions.scratch_number(bucket)).is_some_and(|it| it < self.dead_buckets);
         let is_dead_name = |key: &str| {
             let seed = XxHash3_64::oneshot_with_seed(conditions.seed, bucket.as_bytes());
             let hash = XxHash3_64::oneshot_with_seed(seed, key.as_bytes());
