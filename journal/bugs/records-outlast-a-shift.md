@@ -13,6 +13,8 @@ That takes 15 s of reading under the default time limit, so a usual job stores n
 | Mark a dead worker's row as final. | A frozen worker can still write, and the sessions would still grow. |
 | Hand on the table of attempts. | It would need a stored form and rules to merge it. A copy under its ETag changes no meaning. |
 
+Since 0.11.0 no copies are stored: [the standby reads the records ahead](../a-handover-from-the-table.md), and the same test holds.
+
 **Test.** `drivers_get_past_records_that_take_a_whole_shift_to_read`.
 
 **Limits.** The copies stop at 32 MiB, and go with their relay. A successor that tallies still reads the records of the last pass's finished workers itself.

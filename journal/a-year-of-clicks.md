@@ -1,0 +1,49 @@
+# A year of clicks
+
+The job is 520 TB of clicks with `--kill 1% --slow 1%` and the laptop shut. The aim was 1,620 s and $220 on 10,000 workers, whose links need 1,508 s, and 7,900 s on 2,000.
+Figures are simulated unless they say otherwise. [Handovers](a-handover-from-the-table.md) have their own page.
+
+## Dollars
+
+The first forecast was $564. Packed records and streamed files, which were built for the main job, had brought it to $247 with 256 scratch buckets before any of this.
+
+| forecast | workers (MiB) | writes | on 10,000 workers | on 2,000 |
+| --- | --- | --- | --- | --- |
+| before | 640, 768, 768 | 7.0 million | $247 | $224 |
+| cells and runs sized by the memory that they take, 25309dc4 | 576, 768, 640 | 6.1 million | $217 | $210 |
+
+The planner had made room for two plain cells in a merger that holds them packed, and let a sorter's runs overlap only within the margin for drift.
+
+Two savings were reasoned, not built, since the aim was met without them: a merger's blocks keep their plain size while packed, and a sorter holds a plain run twice.
+
+## Seconds
+
+- **A sorter's span was limited to 10 GB,** for the sake of tasks that name many tiny files. A span of 127 s used 96.6% of its link. Spans of large files now pass the limit, and use 98.6% (d3c166ee).
+- **OUTPUT is one bucket.** A merger sent each cell as it was ready, and 10,000 of them kept OUTPUT refusing 95% of all writes for 70 s of a 100 TB job. A merger that is refused now fills its sends (c801cac1).
+- **The driver's records share that bucket.** When all the mergers ended together, a live driver's bulletin was refused for 17 s, and its standby replaced it. That cost 46 s of the 401 s.
+  Backing off is wrong for this one write: a throttled store serves a share of whoever asks. It is now sent again every 75 ms while the store refuses.
+
+RESULTS
+
+## The simulator
+
+The profile is flat, but for these. Each is measured, and none changes a result.
+
+| change | gain |
+| --- | --- |
+| Combine a piece's checksum by a cached operator, 4888a684 | 15% of the processor time |
+| Build no packer's tables for workers that pack no bytes, 47ff5904 | memory and time for each merger |
+| Tell a dead bucket without naming all 256 | half the time of a job with `--dead-buckets` |
+| Huge pages, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 98.5 to 79 s for 5 TB |
+
+Together with fewer requests, 26 TB on 500 workers takes 93 s of a processor, from 146.
+Memory was feared and is no trouble. Time is: the scheduler's estimates over 10,000 slots are a quarter of it at a pass's end, and the rest is the model of some 60 million requests.
+
+## What keeps up, and what does not
+
+- `status` reads one small record, in which the leader keeps the sum of the sessions (67785f5c). A test holds it to 3 s from a laptop, for thousands of invocations.
+- The clean-up holds only names (79bc23ce).
+- **A look-up misses its 3 s.** A result of plain records has a checksum only for each piece of 155 MB, so `cat --key` reads a whole piece, which is a minute at 20 Mbit/s. Finer checksums would be a new format.
+- `cancel`, `resume`, `verify` and `report` were not timed at this size. By arithmetic, a `cancel` that the laptop must drive lists for 8 minutes or more.
+- The job's input is one record, not pages.
+- A merger with 880 streams from 256 buckets has not been tried against a function's 1,024 descriptors.
