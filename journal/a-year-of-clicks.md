@@ -31,8 +31,8 @@ The profile is flat, but for these. Each is measured, and none changes a result.
 
 | change | gain |
 | --- | --- |
-| Combine a piece's checksum by a cached operator, 4888a684 | 15% of the processor time |
-| Build no packer's tables for workers that pack no bytes, 47ff5904 | memory and time for each merger |
+| Shift a piece's checksum with `crc32fast`, not by squaring matrices, 4888a684 | 15% of the processor time |
+| Build no packer's tables for workers that pack no bytes, 47ff5904 | not measured apart |
 | Tell a dead bucket without naming all 256 | half the time of a job with `--dead-buckets` |
 | Huge pages, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 98.5 to 79 s for 5 TB |
 
