@@ -70,8 +70,14 @@ impl Course {
 
 #[test]
 fn a_planned_handover_leaves_no_slot_idle_for_two_seconds() {
-    // No worker dies here. One that a new driver has adopted is known to be dead only from its silence.
     let (idle_s, at_s) = course("--timeout 80s").longest_idle_s();
+    assert!(idle_s < 2.0, "{idle_s} s from {at_s} s");
+}
+
+#[test]
+#[ignore = "fails: an adopted worker's death shows only as silence. See journal/a-handover-from-the-table.md"]
+fn a_planned_handover_leaves_no_slot_idle_for_two_seconds_while_workers_die() {
+    let (idle_s, at_s) = course("--timeout 80s --kill 20%").longest_idle_s();
     assert!(idle_s < 2.0, "{idle_s} s from {at_s} s");
 }
 
