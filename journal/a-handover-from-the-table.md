@@ -46,4 +46,5 @@ REAL
 ## What is left
 
 An adopted worker's death shows only as silence. With a fifth of the workers killed, a slot stood idle for 12.8 s after a planned handover (simulated).
-So the aim of 2 s is missed for the slot of a worker that dies, and `a_planned_handover_leaves_no_slot_idle_for_two_seconds_while_workers_die` fails, and is marked as ignored.
+So the aim of 2 s is missed for the slot of a worker that dies, and `a_planned_handover_leaves_no_slot_idle_for_two_seconds_while_workers_die` is expected to fail.
+Reasoned, not built: to notice a death within 2 s, every adopted worker would have to store a record each second.

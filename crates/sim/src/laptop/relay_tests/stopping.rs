@@ -531,8 +531,9 @@ fn such_a_ctrl_c_cancels_no_job_that_is_stored_just_then() {
     assert!(jobs > 0);
 }
 
-/// What refused sorts leave, if from some moment on a standby's requests take `stall` more.
-fn remains_of_refusals(stall: &str) -> Vec<String> {
+/// What refused sorts leave, if from some moment on a standby's requests take `stall` more. A deletion that is as late
+/// as the write can hide it.
+fn remains_of_refusals(stall: &str, spares_deletions: bool) -> Vec<String> {
     let (mut late_records, mut remains) = (0, Vec::new());
     for (latency, tenths) in (200..600)
         .step_by(50)
@@ -548,9 +549,8 @@ fn remains_of_refusals(stall: &str) -> Vec<String> {
                 sleep(tenths * SECOND / 10).await;
                 let faults = format!("--stall 100% --stall-time {stall} --fault-keys .standby");
                 set_faults(&job, &format!("{latency} {faults}"));
-                // A deletion that was as late as the write would hide it.
                 job.world.set_faults(Faults {
-                    spares_deletions: true,
+                    spares_deletions,
                     ..Faults::clone(&job.world.faults())
                 });
             };
@@ -569,12 +569,15 @@ fn remains_of_refusals(stall: &str) -> Vec<String> {
 
 #[test]
 fn a_standby_whose_first_record_lands_after_a_refusal_removes_it() {
-    assert_eq!(["1500ms", "3s"].map(remains_of_refusals).concat(), [""; 0]);
+    for spares_deletions in [false, true] {
+        let remains = ["1500ms", "3s"].map(|it| remains_of_refusals(it, spares_deletions));
+        assert_eq!(remains.concat(), [""; 0], "spared: {spares_deletions}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn so_it_does_however_late_that_lands() {
-    let remains = remains_of_refusals("9s");
+    let remains = remains_of_refusals("9s", true);
     assert!(remains.is_empty(), "known issue: {remains:?}");
 }
