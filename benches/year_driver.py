@@ -53,7 +53,8 @@ def main() -> None:
                 for lot in ([it for it in files if it not in running], sorted(running)):
                     for done in [pool.submit(upload, client, args.dump, it) for it in (lot[at::16] for at in range(16))]:
                         done.result()
-        with skysort.cloud(cloud) as client:
+        # The stand-in logs a function's memory once it has ended.
+        with skysort.cloud(f"{cloud} --kill-first-drivers 1 --strike-drivers-after {args.seconds}s") as client:
             env = client.env
             functions = boto3.client(
                 "lambda",
@@ -72,7 +73,7 @@ def main() -> None:
             began = time.time()
             payload = json.dumps({"drive": summons})
             functions.invoke(FunctionName="skysort-driver", InvocationType="Event", Payload=payload)
-            time.sleep(args.seconds)
+            time.sleep(args.seconds + 5)
             s3 = client.s3()
             pages = s3.list_objects_v2(Bucket="bucket", Prefix="output-0/_job/relay-")["Contents"]
             keys = [it["Key"] for it in pages if ".log-" in it["Key"]]

@@ -11,7 +11,7 @@ On 10,000 real workers it started none for 8 to 27 s, and at 1 PB it began no cu
 | --- | --- |
 | A checkpoint of the scheduler's state, rewritten every few seconds | Reasoned, not built. It is a second stored account of what is done, with its own rules for staleness, and megabytes of writes to the bucket that is busiest. |
 | A bitmap of stored cells in each stage's record | Reasoned, not built. Stages are written once, and a bitmap does not say who is running, which was most of the wait. |
-| **The table of attempts, which the sessions already store** | Built, 0fc1afb6. A row names an attempt's span and how many of its cells are done, so 30,000 rows describe millions of objects. No record was added. |
+| **The table of attempts, which the sessions already store** | Built, 0fc1afb6. A row names an attempt's span and how many of its cells are done, so 70,000 rows describe millions of objects. No record was added. |
 
 The table is a hint. A cell that it lacks is made again, and one that it wrongly holds is found missing by its reader, as any lost object is. The store is asked only about the cell at which a worker ended early.
 Parts are always listed, so the commit rests on what it did before.
@@ -41,7 +41,10 @@ Each of these showed only once the listing was gone.
 
 The second column of the 26 TB job also has [smaller workers](a-year-of-clicks.md). The simulator's tests hold a planned handover to 2 s of idleness, and a kill to 10 s.
 
-REAL
+**A real driver** took over the records of the simulated year at 350 s, as if after a kill: 404,000 cells in its first pass, and 9,975 running workers (`benches/year_driver.py`, one run, under a load of 200 on 32 cores).
+It took the duty after 7.9 s, had adopted the workers at 9.1 s, first invoked at 9.2 s, and held 392 MB at most. The later passes have ten times the cells, and were not measured.
+
+**A planned handover on real processes is not shown to be faster.** One pair of runs of `benches/handover.py`, under a load of 260, had gaps of 2 to 50 s with either build, and both results verified. It needs a quiet machine.
 
 ## What is left
 

@@ -21,9 +21,15 @@ Two savings were reasoned, not built, since the aim was met without them: a merg
 - **A sorter's span was limited to 10 GB,** for the sake of tasks that name many tiny files. A span of 127 s used 96.6% of its link. Spans of large files now pass the limit, and use 98.6% (d3c166ee).
 - **OUTPUT is one bucket.** A merger sent each cell as it was ready, and 10,000 of them kept OUTPUT refusing 95% of all writes for 70 s of a 100 TB job. A merger that is refused now fills its sends (c801cac1).
 - **The driver's records share that bucket.** When all the mergers ended together, a live driver's bulletin was refused for 17 s, and its standby replaced it. That cost 46 s of the 401 s.
-  Backing off is wrong for this one write: a throttled store serves a share of whoever asks. It is now sent again every 75 ms while the store refuses.
+  **That is not mended.** A throttled store serves a share of whoever asks, so the branch `unfinished/year` sends that write again every 75 ms while it is refused, and awaits the try that won.
+  Its test refuses 97% of the requests for the bulletin, reads too, and still sees the driver replaced once in 200 s. The cause is not known. The reads after a conflict back off as ever, and are the first suspect.
 
-RESULTS
+## The runs
+
+No run had ended when this was written. The forecast on 10,000 workers is 1,662 s, so the aim of 1,620 s will be missed.
+
+In the run on 10,000, the first two passes overlap and keep the links 98% busy. Slots empty from 865 s, the last merger ends at 900 s, and the last pass starts at 915 s, after its cuts. That barrier idles the fleet for about 35 s.
+The planned handover at 853 s had a silence of 0.2 s.
 
 ## The simulator
 
@@ -37,7 +43,7 @@ The profile is flat, but for these. Each is measured, and none changes a result.
 | Huge pages, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 98.5 to 79 s for 5 TB |
 
 Together with fewer requests, 26 TB on 500 workers takes 93 s of a processor, from 146.
-Memory was feared and is no trouble. Time is: the scheduler's estimates over 10,000 slots are a quarter of it at a pass's end, and the rest is the model of some 60 million requests.
+The year takes about 6 GB. **It misses its 30 minutes:** on a machine under a load of 200, its first 900 s took that long. The openings of merges and cuts are the slowest part, and allocation is the largest item in their profile.
 
 ## What keeps up, and what does not
 
