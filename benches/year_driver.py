@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Has a real driver take over the records that a simulated job had at some moment, as if their driver had been killed.
 
-The folder comes from `X_DUMP=SECONDS:FOLDER skysort simulate`, with "Experiment: dump a simulated job's records" applied.
+The folder comes from `X_DUMP=SECONDS:FOLDER skysort simulate`, with the experiment bfda2ba9 applied.
 It prints when the driver took the duty, followed the workers and first invoked one, and the most memory that it had.
 """
 
@@ -47,12 +47,12 @@ def main() -> None:
         skysort = Skysort(args.binary.resolve(), Path(scratch))
         # The workers that it starts find no records to merge, so few are allowed.
         cloud = f"--bucket bucket {args.cloud} --scale-up 2 --timeout {10 * args.seconds}s"
-        with skysort.cloud(f"{cloud} --latency 0ms --writes-per-second 1000000") as client:
-            with ProcessPoolExecutor(4) as pool:
-                # The running workers' records come last, so that they are young.
-                for lot in ([it for it in files if it not in running], sorted(running)):
-                    for done in [pool.submit(upload, client, args.dump, it) for it in (lot[at::16] for at in range(16))]:
-                        done.result()
+        quick = f"{cloud} --latency 0ms --writes-per-second 1000000"
+        with skysort.cloud(quick) as client, ProcessPoolExecutor(4) as pool:
+            # The running workers' records come last, so that they are young.
+            for lot in ([it for it in files if it not in running], sorted(running)):
+                for done in [pool.submit(upload, client, args.dump, lot[at::16]) for at in range(16)]:
+                    done.result()
         # The stand-in logs a function's memory once it has ended.
         with skysort.cloud(f"{cloud} --kill-first-drivers 1 --strike-drivers-after {args.seconds}s") as client:
             env = client.env

@@ -22,7 +22,7 @@ Two savings were reasoned, not built, since the aim was met without them: a merg
 - **OUTPUT is one bucket.** A merger sent each cell as it was ready, and 10,000 of them kept OUTPUT refusing 95% of all writes for 70 s of a 100 TB job. A merger that is refused now fills its sends (c801cac1).
 - **The driver's records share that bucket.** When all the mergers ended together, a live driver's bulletin was refused for 17 s, and its standby replaced it. That cost 46 s of the 401 s.
   **That is not mended.** A throttled store serves a share of whoever asks, so the branch `unfinished/year` sends that write again every 75 ms while it is refused, and awaits the try that won.
-  Its test refuses 97% of the requests for the bulletin, reads too, and still sees the driver replaced once in 200 s. The cause is not known. The reads after a conflict back off as ever, and are the first suspect.
+  Its test refuses 97% of the requests for the bulletin, reads too, and fails: it counts two `DutyBegan` events. The cause is not known. The same faults under `simulate` replaced no driver in three seeds, so the event may also come from a driver that summons a standby.
 
 ## The runs
 
