@@ -26,7 +26,7 @@ Iceberg says that a file is in a sort order, and never that several are in it to
 | **the job in the parts' names** | It is the only evidence that outlives expiry and the rewriting of manifests. |
 
 So the resolver reads names, once, and `compact`, `cat`, `verify` and `status` take runs from it. Disjoint bounds could chain runs further.
-That was left out, since `compact` would then stop joining the small files of hourly appends. It belongs with a `compact` that rewrites only the files that late rows fall in.
+That was left out, since `compact` would then stop joining the small files of hourly appends. [Splices](splicing-late-rows.md) go by names too.
 
 ## `cat` of a table
 
@@ -46,4 +46,4 @@ A table is looked for only after a folder has shown no job, so a lookup in a res
 
 A job's input is still a `Roster`, pinned as `Files`, with `Results` beside it. Those are stored formats that every worker reads, and a listing's files have no keys, so a `Dataset` would add nothing to them today.
 A sorted INPUT stays among them, [with marks](sorted-input.md#old-files-are-pinned-as-any-others).
-A file names one delete file that may apply, which is enough to refuse it. Applying deletes needs all of them.
+Delete files are [an index beside the runs](removing-rows.md#delete-files).

@@ -207,6 +207,28 @@ def test_after_both_commands_no_file_holds_the_value(request, tmp_path, place, h
     assert lake.expire()["bytes"] == 0 and lake.append(by="user")["records"] == 0
 
 
+def test_a_partitions_name_is_left_only_in_the_manifests(lake):
+    fill(lake, "--partition-by=user", weeks=1)
+    lake.expire()
+    lake.delete(f"user = '{SECRET}'")
+    lake.expire()
+    assert all(it.endswith(".avro") for it in holders(lake)) and not list(Path(lake.location).rglob(f"*{SECRET}*"))
+    assert outcome(lake.start("verify", *lake.table))["unchecked_files"] == 0
+
+
+def test_a_sort_that_has_failed_or_been_cancelled_goes_with_the_next_expiry(lake, skysort):
+    lake.put("0.csv", f"id,user,n\n0,a,{2**53 + 1}\n")
+    lake.append(by="user")
+    said = lake.compact("--type=n=double", fails=True)
+    assert "cannot hold" in said and "--to" not in said
+    lake.put("1.csv", f"id,user,n\n1,{SECRET},1\n" + "2,b,x,y\n" * 2)
+    lake.refusal("--max-bad-rows=1", by="user")
+    (stopped,) = lake.expire()["kept"]["open_jobs"]
+    skysort(lake.env, "cancel", stopped)
+    assert lake.expire()["kept"]["open_jobs"] == [] == holders(lake)
+    assert lake.append("--max-bad-rows=2", by="user")["records"] == 1
+
+
 def test_bad_rows_stay_and_are_counted_until_they_are_asked_for(lake):
     lake.put("1.csv", f"id,user\n1,a\n2,{SECRET},x\n")
     lake.append("--max-bad-rows=1")

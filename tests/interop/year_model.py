@@ -27,9 +27,9 @@ SORT_KILLS = {9: r"PUT .*/runs-", 33: r"(PUT|POST) .*/part-"}
 
 
 class Year:
-    def __init__(self, seed, lake, readers=()):
-        """Each of the other `readers` gives the id and the revenue of every row."""
-        self.rng, self.lake, self.readers = random.Random(seed), lake, readers
+    def __init__(self, seed, lake, spark=None):
+        """If there is a `spark`, it takes DuckDB's place, and gives the id and the revenue of every row."""
+        self.rng, self.lake, self.spark = random.Random(seed), lake, spark
         self.rows, self.ids, self.week, self.has_equality_deletes = [], 0, 0, False
         self.done = {}
 
@@ -44,8 +44,10 @@ class Year:
                 print(self.week, step.__name__)
                 step()
                 self.check()
-            if self.week % 4 == 3:
-                self.check_other_readers()
+            if self.spark:
+                assert sorted(self.spark(), key=lambda it: it[0]) == [(it[0], it[3]) for it in self.plain(self.rows)]
+            elif self.week % 4 == 3:
+                assert self.plain(self.lake.rows_of_duckdb()) == self.plain(self.rows)
 
     def others(self):
         return [self.insert, self.delete_by_position, self.delete_by_equality]
@@ -71,11 +73,6 @@ class Year:
         # pyiceberg refuses deletes by equality.
         if not self.has_equality_deletes:
             assert self.plain(self.lake.load().scan().to_arrow().to_pylist()) == expected
-
-    def check_other_readers(self):
-        assert self.plain(self.lake.rows_of_duckdb()) == self.plain(self.rows)
-        for read in self.readers:
-            assert sorted(read(), key=lambda it: it[0]) == [(it[0], it[3]) for it in self.plain(self.rows)]
 
     def run(self, command, *options, change=lambda rows: rows):
         """Runs a command that makes this `change` of the rows, beside a rival or after a kill if the seed says so."""

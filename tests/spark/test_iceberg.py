@@ -9,8 +9,10 @@ import subprocess
 from datetime import date, timedelta
 
 import pytest
+from lakes import Lake
 from pyspark.sql import SparkSession
 from table_model import History
+from year_model import Year
 
 
 @pytest.fixture(scope="module")
@@ -187,6 +189,11 @@ class Writer:
 @pytest.mark.parametrize("seed", range(6))
 def test_scans_agree_with_a_model_throughout(spark, warehouse, tmp_path, seed):
     History(seed, Writer(spark, f"lake.web.t{seed}"), warehouse / f"web/t{seed}", tmp_path).play(40)
+
+
+def test_spark_reads_a_year_that_skysort_and_pyiceberg_have_written(spark, warehouse):
+    lake = Lake({"PATH": os.environ["PATH"]}, warehouse / "year")
+    Year(2, lake, lambda: spark("SELECT id, revenue FROM lake.year.web.clicks")).play()
 
 
 def test_cat_names_the_days_of_the_legacy_calendar_as_spark_does(spark, tmp_path):

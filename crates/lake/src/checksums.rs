@@ -9,6 +9,7 @@ use skysort_core::formats::sealed::{seal, unseal};
 use skysort_engine::Result;
 use skysort_engine::result::{MANIFEST, Manifest};
 use skysort_engine::store::{END, Store, StoreError};
+use skysort_engine::taken::fingerprint;
 
 use crate::objects::create;
 
@@ -16,8 +17,9 @@ pub const CHECKSUMS: &str = "_checksums.json";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checksums {
-    /// The CRC-32 of each file, by its path under the sort's OUTPUT.
-    pub crc32: BTreeMap<String, u32>,
+    /// The CRC-32 of each file, by the fingerprint of its path under the sort's OUTPUT. That path has the values of
+    /// its partition.
+    crc32: BTreeMap<String, u32>,
     pub rejected: u64,
 }
 
@@ -27,7 +29,7 @@ impl Checksums {
         let of_manifest = |manifest: Manifest| Self {
             rejected: manifest.rejected.unwrap_or_default().records,
             crc32: (manifest.files.into_iter())
-                .filter_map(|it| Some((it.path, it.crc32?)))
+                .filter_map(|it| Some((fingerprint(it.path.as_bytes()), it.crc32?)))
                 .collect(),
         };
         let is_lost =
@@ -40,6 +42,11 @@ impl Checksums {
             Err(error) if is_lost(&error) => Ok(Self::default()),
             found => Ok(found?),
         }
+    }
+
+    /// The CRC-32 of the file at `path` under the sort's OUTPUT.
+    pub fn of(&self, path: &str) -> Option<u32> {
+        self.crc32.get(&fingerprint(path.as_bytes())).copied()
     }
 
     /// Stores those of the sort in `output`, so that they outlast its manifest.

@@ -22,7 +22,7 @@ use uuid::Uuid;
 
 use self::garbage::{Evidence, Garbage, Kind};
 use self::retention::Retention;
-use crate::batch::RECORDS;
+use crate::batch::{RECORDS, is_id};
 use crate::catalog::Version;
 use crate::checksums::Checksums;
 use crate::objects::create;
@@ -163,6 +163,7 @@ impl Lake<'_> {
                 Ok(Some(next.remove_snapshots(&ids)))
             };
             session.amend(remove).await?;
+            session.abandon_ended().await?;
             session.clear_away().await?;
         }
 
@@ -308,7 +309,16 @@ async fn collect(
         .await?;
     for ((_, listing), objects) in &garbage.objects {
         let names = Vec::from_iter(objects.iter().map(|it| it.0.clone()));
-        listings[*listing].0.delete(&names).await?;
+        let store = &listings[*listing].0;
+        store.delete(&names).await?;
+        // A folder's name has the values of its partition. Nobody writes in that of a sort that has ended.
+        let of_sorts = names
+            .iter()
+            .filter(|it| store.is_local() && it.split('/').next().is_some_and(is_id));
+        for folder in of_sorts.flat_map(|it| it.rmatch_indices('/').map(|(slash, _)| &it[..slash]))
+        {
+            let _ = std::fs::remove_dir(store.url(folder));
+        }
     }
     Ok(())
 }

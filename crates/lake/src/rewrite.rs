@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use skysort_core::dataset::Dataset;
 use skysort_core::table::Compression;
 use skysort_engine::spec::{JobSpec, KeyRequest};
-use skysort_engine::{ErrorKind, Result, SortOptions};
+use skysort_engine::{Error, ErrorKind, Result, SortOptions};
 
 use crate::addition::Room;
 use crate::batch::Batch;
@@ -116,7 +116,7 @@ impl Session<'_> {
         if done.as_ref().is_err_and(|it| it.kind() == ErrorKind::Input) {
             self.tidy().await;
         }
-        done
+        done.map_err(without_options)
     }
 
     /// Adds the snapshot in which the files of `room` take the place of those of `batch`.
@@ -200,8 +200,24 @@ impl Session<'_> {
     }
 }
 
+/// `error`, without a sort's advice to pass options that a rewrite lacks. No row of a table may be set aside.
+fn without_options(error: Error) -> Error {
+    const OF_SORTS: [&str; 3] = ["--max-bad-rows", "--to parquet", "pass --type"];
+    let message = error.to_string();
+    let sentences = Vec::from_iter(message.split(". "));
+    match sentences
+        .iter()
+        .position(|it| OF_SORTS.iter().any(|option| it.contains(option)))
+    {
+        Some(advice @ 1..) => error
+            .kind()
+            .error(sentences[..advice].join(". ") + ". Nothing was replaced"),
+        _ => error,
+    }
+}
+
 /// The error of a replacement that has lost to what another writer has `done`.
-pub fn changed(done: String) -> skysort_engine::Error {
+pub fn changed(done: String) -> Error {
     ErrorKind::Input.error(format!(
         "another writer {done}, so nothing was replaced; run the command again"
     ))

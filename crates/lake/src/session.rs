@@ -250,8 +250,8 @@ impl<'a> Session<'a> {
             self.has_seen_taken = true;
             return Ok(());
         }
-        // So may a rival that has found it futile.
-        if sorted.is_err() && batch.unread.is_some() && self.batches.is_lost(batch).await? {
+        // So may a rival that has found it futile, or has replaced the files that it reads.
+        if sorted.is_err() && batch.is_rewrite() && self.batches.is_lost(batch).await? {
             return Ok(());
         }
         let commit = async {

@@ -152,18 +152,25 @@ impl Scan<'_> {
 
     /// Finds each file of `dataset` in the store, and its delete files. Fails if one is not as the table lists it, or cannot be read.
     async fn pin(&self, dataset: &mut Dataset) -> Result<()> {
-        let (mut folders, mut seen) = (BTreeSet::new(), HashSet::new());
+        let mut urls = HashSet::new();
         for url in dataset.files().map(|it| dataset.url(it)) {
-            if !seen.insert(url.clone()) {
+            check_readable(self.objects, self.table, self.entries[&url]).await?;
+            if let Some(url) = urls.replace(url) {
                 return Err(Refusal::NamedTwice(url).into());
             }
-            check_readable(self.objects, self.table, self.entries[&url]).await?;
-            folders.insert(url.trim_end_matches(|it| it != '/').to_owned());
         }
         let mut deletes = self.deletes_of(dataset)?;
-        folders.extend(deletes.files.iter().map(|it| it.folder.clone()));
-        let list = async |folder: String| {
-            let found = self.objects.folder(&folder)?.list("").await?.into_iter();
+        urls.extend(deletes.files.iter().map(DeleteFile::url));
+        // Each folder is listed by the start that the wanted names share, since a key needs one of its thousands.
+        let mut folders = HashMap::<_, &str>::new();
+        for url in &urls {
+            let (folder, name) = url.split_at(url.rfind('/').map_or(0, |it| it + 1));
+            let start = folders.entry(folder).or_insert(name);
+            let shared = start.chars().zip(name.chars()).take_while(|(a, b)| a == b);
+            *start = &name[..shared.map(|it| it.0.len_utf8()).sum()];
+        }
+        let list = async |(folder, start): (&str, &str)| {
+            let found = self.objects.folder(folder)?.list(start).await?.into_iter();
             Ok::<_, Error>(Vec::from_iter(
                 found.map(|file| (format!("{folder}{}", file.path), file)),
             ))
@@ -247,20 +254,17 @@ impl Scan<'_> {
         let outputs =
             BTreeSet::from_iter(dataset.files().filter_map(|it| output_of(dataset.url(it))));
         let read = async |output: String| {
-            let listed = Checksums::read(&self.objects.folder(&output)?).await?.crc32;
-            let crcs = listed
-                .into_iter()
-                .map(|(path, crc)| (format!("{output}{path}"), crc));
-            Ok::<_, Error>(Vec::from_iter(crcs))
+            let checksums = Checksums::read(&self.objects.folder(&output)?).await?;
+            Ok::<_, Error>((output, checksums))
         };
         let reads = stream::iter(outputs)
             .map(read)
             .buffer_unordered(MANIFESTS_AT_ONCE);
-        let crcs = HashMap::<_, _>::from_iter(reads.try_concat().await?);
+        let by_output: HashMap<_, _> = reads.try_collect().await?;
         for file in dataset.runs.iter_mut().flat_map(|it| &mut it.files) {
-            file.crc32 = crcs
-                .get(&format!("{}{}", dataset.folder, file.pin.path))
-                .copied();
+            let url = format!("{}{}", dataset.folder, file.pin.path);
+            file.crc32 = output_of(url.clone())
+                .and_then(|output| by_output[&output].of(&url[output.len()..]));
             file.pin.proof = file.crc32.map(|it| Proof::Crc32(it).into());
         }
         Ok(())

@@ -172,7 +172,9 @@ fn print_expired(expired: &Expired, is_preview: bool) {
         );
     }
     for output in &kept.open_jobs {
-        println!("The sort in {output} may yet be committed, so its rows stay.");
+        println!(
+            "The sort in {output} may yet be committed, so its rows stay. To end it, run `skysort cancel` on it, and expire again."
+        );
     }
     if kept.old_versions {
         println!(

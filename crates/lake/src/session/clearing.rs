@@ -5,6 +5,7 @@
 //! is its record deleted, and only a marked folder with no record is, unless a snapshot lists it.
 
 use skysort_engine::Result;
+use skysort_engine::job::Outcome;
 
 use super::Session;
 use crate::batch::{Batch, RECORDS};
@@ -42,6 +43,26 @@ impl Session<'_> {
             } else {
                 Box::pin(self.client.job(&self.batches.output(&id)?).discard()).await?;
                 self.batches.delete_files(&id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives up the open batches whose jobs have failed or been cancelled. Such a job never has a result, so no offer of
+    /// it is on its way.
+    pub async fn abandon_ended(&self) -> Result<()> {
+        for batch in self.open_batches().await? {
+            let status = Box::pin(self.client.job(&self.batches.output(&batch.id)?).status()).await;
+            if status.is_ok_and(|it| {
+                it.manifest.is_none()
+                    && it
+                        .outcome
+                        .is_some_and(|it| !matches!(it, Outcome::Committed { .. }))
+            }) {
+                self.batches
+                    .mark_lost(&batch, self.version.metadata.uuid())
+                    .await?;
+                self.batches.close(&batch).await?;
             }
         }
         Ok(())

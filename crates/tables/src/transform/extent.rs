@@ -56,8 +56,8 @@ impl Predicate {
 
     /// The SQL that holds of just those rows that `sql` does not hold of, nulls included. `sql` must parse by itself.
     pub fn complement(sql: &str) -> String {
-        // It may end with a comment.
-        format!("({sql}\n) IS NOT TRUE")
+        let end_of_comment = if sql.contains("--") { "\n" } else { "" };
+        format!("({sql}{end_of_comment}) IS NOT TRUE")
     }
 
     /// How many rows satisfy it, among rows whose [`columns`](Self::columns) have these `extents`.
