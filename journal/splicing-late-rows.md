@@ -30,6 +30,11 @@ Its files have that place and then their own numbers, so places compare as strin
 
 The commit checks that the files which stay are those that the plan saw. I first thought that needless, since removing a neighbour harms nothing. But a rollback can bring back a file where a gap now lies.
 
+## `delete` uses the same folders
+
+It first sorted the touched files into one new run. A tester (a model) showed that this moves old rows behind newer ones of the same key, so a later `--unique-by` kept the wrong one.
+Now the level's value is the place of the row's own file, and the new files keep that file's sequence number. A partition has the runs that it had. Each delete can cut a file in two, so `compact` rewrites a run once most of its files have been replaced four times.
+
 ## Limits
 
 - Bounds are of the first key alone. A block of files that has one value there cannot stay, and nor can a file with nulls there.

@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 from pyiceberg import manifest
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io.pyarrow import PyArrowFileIO
+from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile, ToOutputFile
 from pyiceberg.table import CommitTableResponse, Table
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
@@ -45,6 +46,11 @@ def other(lake):
 class DeletesWriter(manifest.ManifestWriterV2):
     def content(self):
         return manifest.ManifestContent.DELETES
+
+    def _with_partition(self, format_version):
+        """pyiceberg has longs for the ids of a delete by equality, and Spark reads only the specification's ints."""
+        schema = super()._with_partition(format_version).model_dump_json()
+        return Schema.model_validate_json(schema.replace('136,"element":"long"', '136,"element":"int"'))
 
     @property
     def _meta(self):

@@ -125,6 +125,27 @@ def test_delete_reads_only_the_files_that_can_hold_the_key_and_a_repeat_commits_
     assert lake.append()["records"] == 0
 
 
+@pytest.mark.parametrize("partitions", [[], ["--partition-by=p"]])
+def test_a_delete_keeps_the_order_of_equal_keys_and_the_runs(lake, partitions):
+    rng, rows = random.Random(1), []
+    for week, keys in enumerate([[1, 2], [rng.randrange(40) for _ in range(4000)], [1], [0, 1, 30], [30, 1]]):
+        new = [{"id": id, "k": k, "p": 1, "pad": rng.randbytes(12).hex()} for id, k in enumerate(keys, len(rows))]
+        lake.put(f"{week}.jsonl", new)
+        lake.append("--file-size=8kB", *partitions, by="k")
+        rows += new
+    for condition, is_kept in [
+        ("k = 2", lambda it: it["k"] != 2),
+        ("k = 0 OR id = 77", lambda it: it["k"] and it["id"] != 77),
+    ]:
+        (output,) = lake.delete(condition)["outputs"]
+        outcome(lake.start("verify", output))
+        rows = sorted(filter(is_kept, rows), key=lambda it: it["k"])
+        assert lake.cat() == rows
+    assert outcome(lake.start("verify", *lake.table))["sorted_runs"] == 5
+    lake.compact("--unique-by=k")
+    assert lake.cat() == [next(same) for _, same in itertools.groupby(rows, lambda it: it["k"])]
+
+
 def test_whole_partitions_go_unread_by_their_name_or_their_column(lake):
     lake.put("1.jsonl", [{"id": it, "ts": f"2026-03-0{1 + it // 2}T0{it}:00:00Z"} for it in range(8)])
     lake.append("--partition-by=dt=day(ts)")

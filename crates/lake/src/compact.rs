@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use iceberg::spec::{SortOrder, TableMetadata, TableMetadataBuilder};
 use skysort_core::dataset::Run;
-use skysort_core::table::is_same_name;
+use skysort_core::table::{Place, is_same_name};
 use skysort_engine::spec::{GivenType, JobSpec, KeyRequest};
 use skysort_engine::{ErrorKind, Result, SortOptions};
 
@@ -16,6 +16,9 @@ use crate::rewrite::{Rewriting, changed};
 use crate::runs::Scan;
 use crate::session::{Changed, Planned, Session};
 use crate::{Lake, layout, snapshot, splicing, unfit};
+
+/// Each replacement of a file can cut it, so a run is rewritten once most of its files have been replaced more often.
+const MOST_DEPTH: usize = 3;
 
 /// How a table is to be compacted.
 #[derive(Clone, Debug, Default)]
@@ -211,8 +214,15 @@ async fn next_batch(
     let reads_all = due.removes_duplicates || retyped.is_some();
     let newest = if reads_all { i64::MAX } else { due.last_number };
     let mut dataset = scan.dataset(Some(&asked.order.by), how.condition.as_deref(), newest)?;
+    let is_frayed = |run: &Run| {
+        let places = run
+            .files
+            .iter()
+            .filter_map(|it| Place::of(&dataset.url(it)));
+        2 * places.filter(|it| it.depth() > MOST_DEPTH).count() > run.files.len()
+    };
     let is_done = |runs: &[Run]| match runs {
-        [run] if run.is_sorted && !reads_all => run.files.iter().all(|file| {
+        [run] if run.is_sorted && !reads_all && !is_frayed(run) => run.files.iter().all(|file| {
             let entry = scan.entries[&dataset.url(file)];
             entry.spec_id == table.default_partition_spec_id() && !scan.has_deletes(entry)
         }),
@@ -235,7 +245,7 @@ async fn next_batch(
     let outgoing = Vec::from_iter(dataset.files().map(|it| scan.entries[&dataset.url(it)]));
     let neighbours = (!splices.is_empty()).then(|| splicing::neighbours(&contents, &outgoing));
     let complete = |job: &mut JobSpec| {
-        splicing::write_into(job, splices);
+        splicing::write_into(job, |it| it.splices = splices);
         for target in job.sink.target.iter_mut() {
             target.new_ids = retypings.iter().map(|it| it.ids).collect();
             // Delete files know the columns of files without ids by the old ones.

@@ -1,7 +1,8 @@
 //! `delete`: removing the rows that satisfy a condition, by rewriting the files that can hold any.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
+use skysort_core::table::{InPlace, Place};
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result, SortOptions};
 use skysort_tables::{Matching, Predicate};
@@ -12,7 +13,7 @@ use crate::rewrite::{Rewriting, Unread};
 use crate::runs::Scan;
 use crate::selection::Selector;
 use crate::session::{Changed, Planned, Session};
-use crate::snapshot;
+use crate::{snapshot, splicing};
 
 impl Lake<'_> {
     /// Commits a snapshot without the rows that satisfy `condition`, which is SQL. It deletes no file.
@@ -98,11 +99,30 @@ async fn next_batch(
         false => how.asked(table)?,
     };
     asked.transform.condition = Some(Predicate::complement(condition));
-    let mut files = scan.dataset(None, None, i64::MAX)?;
+    let mut files = scan.dataset(Some(&asked.order.by), None, i64::MAX)?;
     let folder = files.folder.clone();
     files.retain(|it| to_read.contains(&format!("{folder}{}", it.pin.path)));
+    // A run keeps its files' places only if all that are read of it are as the job writes them.
+    let mut runs = BTreeMap::<_, bool>::new();
+    for (run, file) in files
+        .runs
+        .iter()
+        .flat_map(|run| run.files.iter().map(move |it| (run, it)))
+    {
+        let url = files.url(file);
+        let is_fit =
+            run.is_sorted && scan.entries[&url].spec_id == table.default_partition_spec_id();
+        if let Some(place) = Place::of(&url) {
+            *runs.entry(place.run().to_owned()).or_insert(true) &= is_fit;
+        }
+    }
+    let in_place = InPlace {
+        runs: runs.into_iter().filter(|it| it.1).map(|it| it.0).collect(),
+        salt: table.last_sequence_number(),
+    };
+    let complete = |job: &mut JobSpec| splicing::write_into(job, |it| it.in_place = Some(in_place));
     let fresh = session
-        .rewrite_of((&scan, files), table, &asked, |_| ())
+        .rewrite_of((&scan, files), table, &asked, complete)
         .await?;
     Ok(Some((session.choose(fresh.removing(unread)).await?, asked)))
 }

@@ -260,7 +260,7 @@ impl Layout {
     pub fn of(spec: &JobSpec, job: &Table, schema: &Schema, json_ids: &[i32]) -> Result<Self> {
         let field = |key: &Key| column(schema, &job.path(&key.name).join("."));
         let mut partitions = UnboundPartitionSpec::builder();
-        let has_splices = job.target.iter().any(|it| !it.splices.is_empty());
+        let has_splices = job.target.iter().any(|it| it.has_places());
         let levels = &job.partitions[..job.partitions.len() - usize::from(has_splices)];
         for (Partition { name, period, .. }, key) in levels.iter().zip(&job.keys) {
             let source = field(key).ok_or_else(|| {

@@ -5,12 +5,12 @@
 //! just the ones that the job applied. So no row comes back that another writer has deleted, and none goes that a rollback
 //! has restored.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use iceberg::spec::{Operation, TableMetadata, TableMetadataBuilder};
 use serde::{Deserialize, Serialize};
 use skysort_core::dataset::Dataset;
-use skysort_core::table::Compression;
+use skysort_core::table::{Compression, Place};
 use skysort_engine::spec::{JobSpec, KeyRequest};
 use skysort_engine::{Error, ErrorKind, Result, SortOptions};
 
@@ -148,7 +148,31 @@ impl Session<'_> {
         let age = deletes
             .map(|it| it.sequence_number)
             .fold(batch.sequence_number, i64::max);
-        draft.add(room.spec_id, room.files, Some(age)).await?;
+        // Rows that take one file's place in its partition keep its very age. Any delete that reaches them has been applied.
+        let (mut ages, mut by_age) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
+        if let Some(in_place) =
+            (batch.spec.sink.target.as_ref()).and_then(|it| it.in_place.as_ref())
+        {
+            for ((url, _), old) in urls(&batch.roster).zip(&outgoing) {
+                let own = if old.spec_id == room.spec_id {
+                    old.sequence_number
+                } else {
+                    age
+                };
+                let known = ages.entry(in_place.place(&url).0).or_insert(own);
+                *known = own.max(*known);
+            }
+        }
+        for file in room.files {
+            let own = Place::replaced_by(file.file_path()).and_then(|it| ages.get(it));
+            by_age
+                .entry(own.copied().unwrap_or(age))
+                .or_default()
+                .push(file);
+        }
+        for (age, files) in by_age {
+            draft.add(room.spec_id, files, Some(age)).await?;
+        }
         let kept = draft.keep_all_but(&contents, &outgoing).await?;
         if batch.retypes()
             && let Some(late) = kept.first()

@@ -6,7 +6,6 @@
 
 mod deletes;
 pub mod partitions;
-mod place;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
@@ -19,13 +18,12 @@ use skysort_core::form::Form;
 use skysort_core::input::{InputFile, Roster};
 use skysort_core::records::{RowEstimate, Ties};
 use skysort_core::table::{
-    Column, ColumnType, Evidence, Format, Key, KeyRequest, NULL_FOLDER, Table, key,
+    Column, ColumnType, Evidence, Format, Key, KeyRequest, NULL_FOLDER, Place, Table, key,
 };
 use skysort_engine::Result;
 use skysort_tables::Bound;
 
 pub use self::deletes::DeleteIndex;
-pub use self::place::Place;
 use crate::batch::Batch;
 use crate::manifest::Entry;
 use crate::objects::Objects;

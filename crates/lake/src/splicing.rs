@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::records::Row;
-use skysort_core::table::{KeyRequest, KeyType, Partition, PartitionRequest, Splice};
+use skysort_core::table::{
+    KeyRequest, KeyType, Partition, PartitionRequest, Place, Splice, Target,
+};
 use skysort_engine::Result;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::taken::fingerprint;
@@ -20,7 +22,7 @@ use skysort_tables::{Decoder, File, Rows};
 use tokio::task::spawn_blocking;
 
 use crate::manifest::Entry;
-use crate::runs::{Place, Scan};
+use crate::runs::Scan;
 use crate::snapshot::{self, Listed};
 use crate::unfit;
 
@@ -33,8 +35,6 @@ const DECODER_BYTES: u64 = 1 << 30;
 const CHUNK_BYTES: usize = 64 << 10;
 /// Every task carries the splices, so a batch has at most this many. The other partitions wait for the next.
 const MOST_SPLICES: usize = 1000;
-/// A folder's name has room for a place of this length.
-const MOST_PLACE_BYTES: usize = 200;
 /// A partition is rewritten whole unless one part in so many of its bytes can stay. That evens out its files' sizes.
 const LEAST_SHARE: u64 = 4;
 /// A key that is greater than any other.
@@ -87,12 +87,13 @@ pub async fn spare(
     Ok(splices)
 }
 
-/// Has `job` write its rows into these `splices`.
-pub fn write_into(job: &mut JobSpec, splices: Vec<Splice>) {
-    let Some(target) = job.sink.target.as_mut().filter(|_| !splices.is_empty()) else {
+/// Has `job` write its rows into the places that `describe` gives its target, if it gives any.
+pub fn write_into(job: &mut JobSpec, describe: impl FnOnce(&mut Target)) {
+    let target = job.sink.target.as_mut().expect("a rewrite has a target");
+    describe(target);
+    if !target.has_places() {
         return;
-    };
-    target.splices = splices;
+    }
     let name = Splice::LEVEL.to_owned();
     job.sink.keeps_partition_columns = true;
     job.sink.partition_by.push(PartitionRequest {
@@ -274,8 +275,7 @@ fn gaps(dataset: &Dataset, base: &Run, blocks: &[Range<usize>]) -> Option<Vec<Sp
     let starts = [0].into_iter().chain(blocks.iter().map(|it| it.end));
     let ends = blocks.iter().map(|it| it.start).chain([files.len()]);
     let splice = |(start, end): (usize, usize)| {
-        let place =
-            Place::of(&dataset.url(&files[start])).filter(|it| it.0.len() <= MOST_PLACE_BYTES)?;
+        let place = Place::of(&dataset.url(&files[start])).filter(Place::fits_folder)?;
         Some(Splice {
             partition: values(base),
             from: files[..start]

@@ -80,6 +80,7 @@ impl Partitioner {
         rows: &mut Rows<'_>,
         decode: impl FnOnce(&mut Rows<'_>) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        self.splices.iter_mut().for_each(|it| it.begin_file(name));
         if let Some(table) = &self.trimmed {
             let stray = || Error::Input(format!("{name} is in no partition's folder"));
             let mut rest = table.key_of_folder(name).ok_or_else(stray)?;

@@ -34,7 +34,7 @@ pub use self::folders::FolderColumn;
 pub use self::kind::ValueKind;
 pub use self::partition::{Clock, NULL_FOLDER, Partition, PartitionRequest, Period};
 pub use self::schema::{Evidence, Pin, Schema, Source};
-pub use self::splice::Splice;
+pub use self::splice::{InPlace, Place, Splice};
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -251,6 +251,9 @@ pub struct Target {
     /// The gaps that the result is to fill between its files that stay.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub splices: Vec<Splice>,
+    /// How the rows of each file take its place instead, if they do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_place: Option<InPlace>,
     /// The columns that it has been fed without before. Their names are not misspelt, so the input may lack them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped: Vec<String>,

@@ -1,9 +1,14 @@
 //! Rows that take the place of some files in the middle of an Iceberg table's sorted run.
 //!
 //! A file must not have rows from both sides of the files that stay. So such a job has one more level of partitions, which
-//! is no column. Its value is the place of the splice that the row lies in, or null if that is none.
+//! is no column. Its value is the place that the row takes, by its key or by its file, or null if that is none.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+
+use super::{NULL_FOLDER, Target};
+use crate::names::JobId;
 
 /// One gap between the files that stay, in one partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,4 +28,71 @@ pub struct Splice {
 impl Splice {
     /// The name of that level.
     pub const LEVEL: &str = "skysort-place";
+}
+
+/// Where a file stands in the run that one sort began, as its URL tells.
+///
+/// It is that sort's job, and then the file's number. A file that has replaced others has the place of the first of
+/// those, and then its own number. Places compare as their files' rows do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place(pub String);
+
+const JOB_BYTES: usize = 12;
+
+impl Place {
+    /// That of the file at `url`, if it is the part of a sort.
+    pub fn of(url: &str) -> Option<Self> {
+        let (job, number) = JobId::of_part(url.rsplit('/').next()?)?;
+        let start = Self::replaced_by(url).map_or(job.to_string(), str::to_owned);
+        Some(Self(format!("{start}-{number:08}")))
+    }
+
+    /// The place that the file at `url` has taken, if its folder names one.
+    pub fn replaced_by(url: &str) -> Option<&str> {
+        let value = url.rsplit('/').nth(1)?.strip_prefix(Splice::LEVEL)?;
+        (value.strip_prefix('=')).filter(|it| *it != NULL_FOLDER && it.is_char_boundary(JOB_BYTES))
+    }
+
+    /// The job that began its run.
+    pub fn run(&self) -> &str {
+        &self.0[..JOB_BYTES]
+    }
+
+    /// How often the file in this place has been replaced.
+    pub fn depth(&self) -> usize {
+        self.0.matches('-').count().saturating_sub(1)
+    }
+
+    /// Whether a folder's name has room for it.
+    pub fn fits_folder(&self) -> bool {
+        self.0.len() <= 200
+    }
+}
+
+/// Says that the rows of each input file are to take that file's place, so that equal keys keep their order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InPlace {
+    /// The runs that have the job's order and partitions. The rows of any other file become a run of their own.
+    pub runs: BTreeSet<String>,
+    /// What tells the names of those new runs from any other job's.
+    pub salt: i64,
+}
+
+impl InPlace {
+    /// The place that the rows of the file at `url` take.
+    pub fn place(&self, url: &str) -> Place {
+        let own = Place::of(url).filter(|it| self.runs.contains(it.run()) && it.fits_folder());
+        own.unwrap_or_else(|| {
+            let name = format!("{} {url}", self.salt);
+            let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes());
+            Place(format!("{:0JOB_BYTES$x}", crc >> (64 - 4 * JOB_BYTES)))
+        })
+    }
+}
+
+impl Target {
+    /// Whether the job has the [level](Splice::LEVEL) of places.
+    pub fn has_places(&self) -> bool {
+        self.in_place.is_some() || !self.splices.is_empty()
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use skysort_core::table::{Key, Splice, Table, key};
+use skysort_core::table::{InPlace, Key, Place, Splice, Table, key};
 
 /// The splices of a job.
 pub(super) struct Splices {
@@ -10,16 +10,17 @@ pub(super) struct Splices {
     by_partition: HashMap<Vec<u8>, Vec<(Splice, Vec<u8>)>>,
     /// The first column to sort by.
     first: Key,
-    null: Vec<u8>,
+    /// The key of the place of a row that lies in no splice.
+    elsewhere: Vec<u8>,
+    in_place: Option<InPlace>,
+    is_result: bool,
 }
 
 impl Splices {
     /// Those of `table`, if it has any. They give the value of its last level of partitions.
     pub fn of(table: &Table) -> Option<Self> {
-        let splices = table.target.as_ref().map(|it| &it.splices);
-        let (splices, (_, levels)) = splices
-            .filter(|it| !it.is_empty())
-            .zip(table.partitions.split_last())?;
+        let target = table.target.as_ref().filter(|it| it.has_places())?;
+        let (splices, (_, levels)) = (&target.splices, table.partitions.split_last()?);
         let (mut by_partition, mut null) = (HashMap::<_, Vec<_>>::new(), Vec::new());
         for splice in splices {
             let values = levels.iter().zip(&splice.partition);
@@ -41,18 +42,36 @@ impl Splices {
         key::null(&mut null);
         Some(Self {
             by_partition,
-            first: table.sort_keys().first()?.clone(),
-            null,
+            first: (table.sort_keys().first().or(table.keys.last()))?.clone(),
+            elsewhere: null,
+            in_place: target.in_place.clone(),
+            is_result: table.is_result,
         })
+    }
+
+    /// Takes in that the next rows are those of the file at `url`.
+    pub fn begin_file(&mut self, url: &str) {
+        let Some(in_place) = &self.in_place else {
+            return;
+        };
+        let place = match Place::replaced_by(url).filter(|_| self.is_result) {
+            Some(place) => place.to_owned(),
+            None => in_place.place(url).0,
+        };
+        self.elsewhere.clear();
+        key::text(place.as_bytes(), false, &mut self.elsewhere);
     }
 
     /// The key of the place of a row that has this `partition`, and these `keys` to sort by.
     pub fn place(&self, partition: &[u8], keys: &[u8]) -> &[u8] {
+        if self.in_place.is_some() {
+            return &self.elsewhere;
+        }
         let value = &keys[..key::first_column_bytes(&self.first, keys)];
         let splices = self.by_partition.get(partition).map_or(&[][..], |it| it);
         let begun = splices.partition_point(|it| *it.0.from <= *value);
         let last = splices[..begun].last();
         let holding = last.filter(|(it, _)| it.through.is_empty() || *value <= *it.through);
-        holding.map_or(&self.null, |it| &it.1)
+        holding.map_or(&self.elsewhere, |it| &it.1)
     }
 }

@@ -110,7 +110,7 @@ impl Known {
         let wanted = all(request)?;
         let mut others =
             parquet::paths_in_target(request.target.as_deref()).map_err(|it| it.to_string())?;
-        let has_splices = request.target.iter().any(|it| !it.splices.is_empty());
+        let has_splices = request.target.iter().any(|it| it.has_places());
         others.extend(has_splices.then(|| vec![skysort_core::table::Splice::LEVEL.to_owned()]));
         if let Some(table) = &listing.beside {
             let named = table
