@@ -7,6 +7,7 @@ import pytest
 from lakes import Lake, before_first_commit, outcome
 from other_writer import POSITIONS, add_delete_file, other, with_ids
 from pyiceberg.typedef import Record
+from pyiceberg.types import LongType
 
 ROWS = 12_000
 KEYS = {"long": lambda it: it, "string": lambda it: f"user-{it:07}", "long string": lambda it: "x" * 300 + f"{it:07}"}
@@ -95,6 +96,20 @@ def test_rows_that_follow_the_run_deletes_and_another_writers_rows_are_spliced_i
     rows = [{"id": len(feed.rows) + at, "k": k, "t": 0} for at, k in enumerate([9000, 3000])]
     other(lake).append(pa.Table.from_pylist(rows))
     feed.rows += rows
+    assert lake.compact()["records"] < ROWS / 2
+    feed.check()
+
+
+@pytest.mark.parametrize("step", ["compact", "delete"])
+def test_files_that_lack_a_newer_column_are_replaced_in_place(isolated, tmp_path, step):
+    feed = Feed(lake := Lake(isolated, tmp_path))
+    feed.append(range(ROWS))
+    other(lake).update_schema().add_column("later", LongType()).commit()
+    if step == "delete":
+        lake.delete("k = 5000")
+        feed.rows[5000]["id"] = None
+    else:
+        feed.append([5000])
     assert lake.compact()["records"] < ROWS / 2
     feed.check()
 

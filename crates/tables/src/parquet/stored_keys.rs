@@ -23,11 +23,14 @@ impl StoredKeys {
         let columns = KeyColumn::all(&table.of_result(), result)
             .into_iter()
             .enumerate();
+        let has_places = table.target.iter().any(|it| it.has_places());
         let columns = Vec::from_iter(columns.map(|(index, column)| {
             let id = result
                 .find(table.path(&column.key.name))
                 .and_then(|it| field_id(it.field));
             let is_checked = match table.partitions.get(index) {
+                // The level of places is no column.
+                Some(_) if has_places && index + 1 == table.partitions.len() => false,
                 Some(partition) => partition.period.is_none(),
                 // A table claims no order for its strings of JSON.
                 None => id.is_none_or(|id| !json_ids(result).contains(&id)),
