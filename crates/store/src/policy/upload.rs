@@ -44,6 +44,7 @@ impl Policy {
     ) -> Result<String> {
         let attempt = |after, progress| upload.send(self, after, progress).boxed();
         let race = Race::new(self, Op::Put, Some(upload), attempt);
+        let _under_way = (upload.payload.bytes() > SMALL_BYTES).then(|| self.uploads.clone());
         let started = Instant::now();
         let etag = (self.finish(race, Backoff::new(self).doubting(doubt), url)).await?;
         let bytes = upload.payload.bytes();
@@ -72,7 +73,7 @@ impl Upload<'_> {
         let is_create = matches!(self.condition, Condition::Absent) && bytes > 0;
         let looks = match after {
             After::Nothing => false,
-            After::Silence => bytes > SMALL_BYTES,
+            After::Silence => bytes > SMALL_BYTES && !policy.hedging.expects_many_stalls(),
             After::Break => bytes > SMALL_BYTES || is_create,
         };
         if looks {
@@ -127,7 +128,16 @@ impl Upload<'_> {
         let moved_bytes = traffic.read_bytes.max(traffic.written_bytes) as f64;
         // The link is at least as fast as this, and is shared by a few uploads.
         let mean = moved_bytes / policy.started.elapsed().as_secs_f64();
-        let shared = mean.max(policy.fastest_upload.load(Relaxed) as f64) / UPLOADS_AT_ONCE as f64;
+        let uploads = match super::x("X_DRAIN", 1.0) > 0.0 {
+            true => (std::sync::Arc::strong_count(&policy.uploads) - 1).max(1),
+            false => UPLOADS_AT_ONCE,
+        };
+        let mut link = mean.max(policy.fastest_upload.load(Relaxed) as f64);
+        // Stalls lower both. The peak of the reads is too high only if the link is slower upwards.
+        if policy.hedging.expects_many_stalls() {
+            link = link.max(policy.meter.peak_read_rate() * super::x("X_PEAK", 1.0));
+        }
+        let shared = link / uploads as f64;
         let own = sent.0.saturating_sub(MOST_BUFFERED_BYTES) as f64 / sent.1.as_secs_f64();
         let bytes_per_s = shared.max(own).max(SLOWEST_BYTES_PER_S as f64);
         let draining = self.payload.bytes().min(BUFFERED_BYTES) as f64 / bytes_per_s;
