@@ -21,6 +21,9 @@ const BUSY_LINK_FACTOR: u32 = 4;
 /// So it may while more than this many streams are silent together. Stalls strike streams one by
 /// one, and what holds up a crowd would hold up their new streams too.
 const CROWD: usize = 16;
+/// A new stream with no more than this to give must give it all to win. Short objects are records, which are
+/// rewritten, so each change of stream may join two versions.
+const SHORT_BYTES: u64 = 16 << 10;
 
 /// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets
 /// some fall silent. This reopens them.
@@ -117,7 +120,9 @@ impl Reader {
             if self.remaining() < sink.room() {
                 return Err(StoreError::too_short(self.store.url(&self.name)));
             }
+            let before = self.store.policy().begin_wait();
             let bytes = self.receive(&mut sink).await?;
+            (self.store.policy()).end_wait(before, || self.store.url(&self.name))?;
             self.store.policy().meter.add_read(bytes);
             self.position += bytes;
             sink.advance(bytes);
@@ -131,7 +136,7 @@ impl Reader {
         let mut limit = policy.harmless_pause();
         let mut backoff: Option<Backoff<'_>> = None;
         // Set while the present stream is silent: since when, and after what wait.
-        let mut stalled = None;
+        let mut stalled: Option<(Instant, Duration)> = None;
         loop {
             limit = limit.min(policy.time_limit());
             if let Some(backoff) = &backoff {
@@ -142,6 +147,7 @@ impl Reader {
                 None => self.listen(sink, limit).await,
                 Some(stalled) => Box::pin(self.race(sink, limit, stalled)).await?,
             };
+            let took = started.elapsed().min(limit);
             let cause = match wait {
                 Wait::Received(bytes) => return Ok(bytes),
                 Wait::Moving => {
@@ -163,7 +169,6 @@ impl Reader {
                 // A stream that was giving bytes until now is reopened at once.
                 None => backoff = Some(Backoff::new(&policy)),
                 Some(backoff) => {
-                    let took = started.elapsed().min(limit);
                     backoff.after(Fault::Transient(cause), took, url).await?;
                 }
             }
@@ -210,10 +215,34 @@ impl Reader {
                 .store
                 .get(&self.name, rest, self.etag.as_deref())
                 .await?;
-            let mut byte = [0];
-            let first = download.body.read(&mut byte);
-            let first = until_stalled(policy, &download.arrivals, limit, first).await;
-            Ok(matches!(first, Some((Ok(1), _))).then_some((download, byte[0])))
+            let left = download.end.saturating_sub(self.position);
+            let mut first = vec![
+                0;
+                if left <= SHORT_BYTES {
+                    left as usize
+                } else {
+                    1
+                }
+            ];
+            let fill = async {
+                let mut filled = 0;
+                while filled < first.len() {
+                    let read = download.body.read(&mut first[filled..]).await;
+                    filled += read.ok().filter(|&bytes| bytes > 0)?;
+                }
+                Some(())
+            };
+            let filled = until_stalled(policy, &download.arrivals, limit, fill).await;
+            let Some(&byte) = first
+                .first()
+                .filter(|_| matches!(filled, Some((Some(()), _))))
+            else {
+                return Ok(None);
+            };
+            if first.len() > 1 {
+                download.body = Box::new(ReadBody(io::Cursor::new(first.split_off(1))));
+            }
+            Ok(Some((download, byte)))
         };
         let Download { body, arrivals, .. } = &mut self.download;
         let rival: Result<_> = tokio::select! {
@@ -229,7 +258,7 @@ impl Reader {
             return Ok(Wait::Silent);
         };
         self.download = download;
-        policy.hedging.note_win(Op::Get, 0);
+        policy.hedging.note_win(Op::Get, 0, false);
         if let Sink::Buffer(buffer) = sink {
             buffer[0] = byte;
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use skysort_core::report::Silence;
 use tokio::time::Instant;
 
-use super::{Op, lock, x};
+use super::{Op, lock};
 
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST`.
 const FACTOR: u32 = 5;
@@ -48,16 +48,19 @@ struct Seen {
     samples: u32,
     tries: u64,
     wins: u64,
-    /// The store limits reads and writes separately. And reads are many, so they would use up a shared budget.
+    /// Of a write and of a read, which the store limits separately.
+    last_refusals: [Option<Instant>; 2],
+    /// Reads are many, so they would use up a shared budget.
     reads: Budget,
     writes: Budget,
+    /// Nor may the steps of uploads use up that of a worker's record.
+    steps: Budget,
 }
 
 #[derive(Debug, Default)]
 struct Budget {
     /// How many hedges have not won.
     hedges: u64,
-    last_refusal: Option<Instant>,
 }
 
 /// What the store's silences have turned out to be.
@@ -84,7 +87,7 @@ impl Hedging {
         let mut seen = lock(&self.seen);
         seen.tries += 1;
         if was_refused {
-            seen.budget(op).last_refusal = Some(Instant::now());
+            seen.last_refusals[usize::from(is_read(op))] = Some(Instant::now());
         }
     }
 
@@ -117,9 +120,10 @@ impl Hedging {
     }
 
     /// Takes in that a later try has been answered before an earlier one, which took so many `hedges`.
-    pub fn note_win(&self, op: Op, hedges: u32) {
+    /// That shows a stall, unless the later one has only found that the earlier `took_effect`.
+    pub fn note_win(&self, op: Op, hedges: u32, took_effect: bool) {
         let mut seen = lock(&self.seen);
-        seen.wins += 1;
+        seen.wins += u64::from(!took_effect);
         let budget = seen.budget(op);
         budget.hedges = budget.hedges.saturating_sub(u64::from(hedges) + 1);
         lock(&self.signs).last_win = Some(Instant::now());
@@ -158,7 +162,7 @@ impl Hedging {
     pub fn rumour(&self) -> Option<Silence> {
         let findings = lock(&self.signs).findings;
         let [stalls, queue] = findings.map(|(share, at)| share * f64::from(is_recent(at)));
-        match stalls > x("X_STALLS", STALLED_SHARE).max(queue) {
+        match stalls > STALLED_SHARE.max(queue) {
             true => Some(Silence::Stalls),
             false => (queue > QUEUED_SHARE).then_some(Silence::Queue),
         }
@@ -196,13 +200,18 @@ impl Hedging {
         let is_queued = self.expects_queue();
         let mut seen = lock(&self.seen);
         let most = FIRST_HEDGES + seen.tries / TRIES_PER_HEDGE;
+        let last_refusal = seen.last_refusals[usize::from(is_read(op))];
         let budget = seen.budget(op);
-        let may = (budget.last_refusal).is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)
+        let may = last_refusal.is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)
             && !is_queued
             && budget.hedges < most;
         budget.hedges += u64::from(may);
         may
     }
+}
+
+fn is_read(op: Op) -> bool {
+    matches!(op, Op::Get | Op::List)
 }
 
 fn is_recent(moment: Option<Instant>) -> bool {
@@ -213,6 +222,7 @@ impl Seen {
     fn budget(&mut self, op: Op) -> &mut Budget {
         match op {
             Op::Get | Op::List => &mut self.reads,
+            Op::Post { .. } | Op::Copy { .. } => &mut self.steps,
             _ => &mut self.writes,
         }
     }

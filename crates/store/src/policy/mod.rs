@@ -4,6 +4,7 @@
 //! silent one if [`hedging`] allows, and [`window`] slows reads while the store refuses them. [`doubt`] ends a
 //! request early if only its own home is failing.
 
+mod arrears;
 mod backoff;
 mod doubt;
 mod hedging;
@@ -21,6 +22,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use arrears::Arrears;
 pub(super) use backoff::Backoff;
 pub(super) use doubt::{Doubt, Proof};
 use futures::FutureExt;
@@ -66,7 +68,7 @@ const AFTER_QUEUE: Duration = Duration::from_secs(20);
 const COPY_RATE: f64 = 40e6;
 const JOIN_RATE: f64 = 1e9;
 /// The same for either on the slower stores of a fleet (`journal/where-the-time-goes.md`).
-const SLOW_WORK_RATE: f64 = 20e6;
+const SLOW_WORK_RATE: Range<f64> = 0.5e6..20e6;
 /// A request that takes longer is logged.
 const SLOW_REQUEST: Duration = Duration::from_secs(8);
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
@@ -94,36 +96,13 @@ pub(super) enum Op {
     Chore,
 }
 
-impl Op {
-    /// How long a slow store may work at it.
-    fn work_time(self) -> Duration {
-        match self {
-            Self::Post { bytes } | Self::Copy { bytes } => {
-                Duration::from_secs_f64(bytes as f64 / x("X_WORK", SLOW_WORK_RATE))
-            }
-            _ => Duration::ZERO,
-        }
-    }
-}
-
-/// An experiment's setting.
-pub(crate) fn x(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        let all = std::env::vars().filter(|it| it.0.starts_with("X_"));
-        all.filter_map(|it| Some((it.0, it.1.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter()
-        .find(|it| it.0 == name)
-        .map_or(default, |it| it.1)
-}
-
 /// Tells the user why nothing is happening.
 pub type Notify = Box<dyn Fn(String) + Send + Sync>;
 
 /// The policy, and what it has seen. One serves all the stores of a command or an invocation.
 pub(super) struct Policy {
     pub meter: Meter,
+    pub arrears: Arrears,
     pub download_silence: SilenceLimit,
     /// Each download that has been silent for a while holds a reference.
     pub silent_downloads: Arc<()>,
@@ -149,6 +128,8 @@ pub(super) struct Policy {
     started: Instant,
     /// The most bytes a second at which an upload has been stored.
     fastest_upload: AtomicU64,
+    /// The fewest, of the large ones.
+    slowest_upload: AtomicU64,
     random: Mutex<SmallRng>,
 }
 
@@ -156,6 +137,7 @@ impl Policy {
     pub fn new(patience: Duration, notify: Notify, seed: u64) -> Self {
         Self {
             meter: Meter::default(),
+            arrears: Arrears::default(),
             download_silence: SilenceLimit::new(),
             silent_downloads: Arc::default(),
             uploads: Arc::default(),
@@ -172,6 +154,7 @@ impl Policy {
             hedges_creates: true,
             started: Instant::now(),
             fastest_upload: AtomicU64::new(0),
+            slowest_upload: AtomicU64::new(u64::MAX),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
     }
@@ -299,6 +282,15 @@ impl Policy {
         }
     }
 
+    /// How long a slow store may work at `op`. One that has been slow to take bytes is as slow to join them.
+    fn work_time(&self, op: Op) -> Duration {
+        let (Op::Post { bytes } | Op::Copy { bytes }) = op else {
+            return Duration::ZERO;
+        };
+        let rate = self.slowest_upload.load(Relaxed) as f64;
+        Duration::from_secs_f64(bytes as f64 / rate.clamp(SLOW_WORK_RATE.start, SLOW_WORK_RATE.end))
+    }
+
     /// How long a download may be silent before it is opened again.
     pub fn harmless_pause(&self) -> Duration {
         (self.download_silence).get(self.hedging.hastened(DOWNLOAD_SILENCE, 2))
@@ -348,7 +340,7 @@ impl Policy {
             // These cannot be taken up where they stopped, so on a slow link one limit would cut
             // them off every time.
             Op::List | Op::Put | Op::Post { .. } | Op::Copy { .. } => {
-                let work = (op.work_time() * SILENCES)
+                let work = (self.work_time(op) * SILENCES)
                     .min(self.patience.saturating_sub(self.time_limit()));
                 self.time_limit() * (1 + failures.min(3)) + work
             }

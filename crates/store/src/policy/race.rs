@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::meter::Holdup;
 use super::silence::{TICKS, is_crowded};
-use super::{Backoff, Doubt, MOST_LESSON, Op, Policy, SILENCES, Upload, timed_out, x};
+use super::{Backoff, Doubt, MOST_LESSON, Op, Policy, SILENCES, Upload, timed_out};
 use crate::http::Awaited;
 use crate::uploads::ABANDONED;
 use crate::{Fault, Progress};
@@ -224,7 +224,10 @@ where
         let (answer, is_later) = self.answer.take().expect("a try has been answered");
         self.stall = None;
         if is_later && self.settles(&answer) {
-            self.policy.hedging.note_win(self.op, self.hedges);
+            let took_effect = self.op == Op::Put && answer.is_err();
+            self.policy
+                .hedging
+                .note_win(self.op, self.hedges, took_effect);
         } else if self.settles(&answer) {
             self.learn_silence(harmless);
             if is_long(self.first_silence, harmless) && self.later.is_some() {
@@ -324,12 +327,10 @@ where
         let price = match (self.upload, first) {
             _ if self.policy.hedging.expects_many_stalls() => Duration::ZERO,
             // A try that is silent in the middle of its body is no slow answer.
-            (Some(upload), Some(it)) if it.sent.1 >= upload.payload.bytes() => it
-                .started
-                .elapsed()
-                .saturating_sub(self.first_silence)
-                .mul_f64(x("X_PUT", 1.0)),
-            _ => self.op.work_time(),
+            (Some(upload), Some(it)) if it.sent.1 >= upload.payload.bytes() => {
+                it.started.elapsed().saturating_sub(self.first_silence)
+            }
+            _ => self.policy.work_time(self.op),
         };
         price * (self.hedges + 1)
     }
@@ -340,9 +341,10 @@ where
         let hedges = self.hedges.max(self.is_late.into());
         // A hedge that is silent too has met another stall, if requests stall. Otherwise it needs more time.
         let doublings = match self.op {
+            // Each opening that loses leaves an upload, which the job's end must abort.
+            Op::Post { .. } if hedges > 0 && !hedging.expects_many_stalls() => return false,
             _ if hedges == 0 || hedging.expects_stalls() => hedges / 3,
             // A read's time limit is short, and brings its own further tries.
-            Op::Get if f64::from(hedges) < x("X_TRIES", 1.0) => 1,
             Op::Get => return false,
             // A worker whose record is late is replaced.
             Op::Put if !hedging.suspects_queue(self.tries_before) => hedges,

@@ -1,10 +1,10 @@
 //! Writes, which are timed by their progress and not by their size.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::time::Instant;
 
 use super::race::{After, Race};
@@ -21,6 +21,8 @@ const MOST_BUFFERED_BYTES: u64 = 8 << 20;
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 /// An upload of up to this size is hardly more work for a store than a look at its name.
 const SMALL_BYTES: u64 = 64 << 10;
+/// Its home is given up after two such silences, which outlast S3's slowest answers.
+const SMALL_SILENCE: Duration = Duration::from_secs(6);
 
 /// However short the patience, an upload's first try may be silent this long.
 const SHORTEST_LIMIT: Duration = Duration::from_secs(4);
@@ -49,8 +51,15 @@ impl Policy {
         let etag = (self.finish(race, Backoff::new(self).doubting(doubt), url)).await?;
         let bytes = upload.payload.bytes();
         self.meter.add_written(bytes);
+        // A rewrite is a worker's record, and no progress.
+        if !matches!(upload.condition, Condition::Matches(_)) {
+            self.arrears.clear();
+        }
         let rate = bytes as f64 / started.elapsed().as_secs_f64().max(1e-3);
         self.fastest_upload.fetch_max(rate as u64, Relaxed);
+        if bytes >= BUFFERED_BYTES {
+            self.slowest_upload.fetch_min(rate as u64, Relaxed);
+        }
         Ok(etag)
     }
 }
@@ -113,7 +122,13 @@ impl Upload<'_> {
         limit: Duration,
     ) -> Duration {
         let least = self.harmless_silence(policy, Default::default()) * SILENCES;
-        backoff.within_doubt(limit.min(policy.patience.max(SHORTEST_LIMIT)), least)
+        let limit = limit.min(policy.patience.max(SHORTEST_LIMIT));
+        // A worker's record that moved would leave a stale one in its first home, and the worker would seem silent.
+        match self.payload.bytes() <= SMALL_BYTES {
+            true if policy.hedging.expects_queue() => limit,
+            true => backoff.within_doubt(limit, least.max(SMALL_SILENCE)),
+            false => backoff.within_doubt(limit, least),
+        }
     }
 
     /// The time that its bytes are given, if their progress cannot be seen.
@@ -126,16 +141,13 @@ impl Upload<'_> {
     pub(super) fn harmless_silence(&self, policy: &Policy, sent: (u64, Duration)) -> Duration {
         let traffic = policy.meter.traffic();
         let moved_bytes = traffic.read_bytes.max(traffic.written_bytes) as f64;
-        // The link is at least as fast as this, and is shared by a few uploads.
+        // The link is at least as fast as this, and is shared by the uploads that are under way.
         let mean = moved_bytes / policy.started.elapsed().as_secs_f64();
-        let uploads = match super::x("X_DRAIN", 1.0) > 0.0 {
-            true => (std::sync::Arc::strong_count(&policy.uploads) - 1).max(1),
-            false => UPLOADS_AT_ONCE,
-        };
+        let uploads = (Arc::strong_count(&policy.uploads) - 1).max(1);
         let mut link = mean.max(policy.fastest_upload.load(Relaxed) as f64);
         // Stalls lower both. The peak of the reads is too high only if the link is slower upwards.
         if policy.hedging.expects_many_stalls() {
-            link = link.max(policy.meter.peak_read_rate() * super::x("X_PEAK", 1.0));
+            link = link.max(policy.meter.peak_read_rate());
         }
         let shared = link / uploads as f64;
         let own = sent.0.saturating_sub(MOST_BUFFERED_BYTES) as f64 / sent.1.as_secs_f64();
