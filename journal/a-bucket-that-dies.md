@@ -43,4 +43,4 @@ Reasoned, not built.
 
 The queue lay in the first scratch bucket, so without that no job made way for another. Writing every entry twice would double a calm job's rounds. Instead a driver makes its rounds in the second bucket too while the first fails, or takes over a second.
 
-A job of 2 GB that arrives 30 s into one of 200 GB, on a quota of 40, takes 8.8 s. With the first bucket dead it took 126 s at 33f789ab, and now takes 15. `skysort jobs` still reads only the first bucket.
+A job of 2 GB that arrives 30 s into one of 200 GB, on a quota of 40, takes 8.8 s. With the first bucket dead it took 126 s at 33f789ab, and now takes 15. `skysort jobs` lists both buckets, and says so if one fails.

@@ -1,6 +1,6 @@
 # One race for every request
 
-This goes on from [Silence is load](silence-is-load.md). Simulated jobs have 1% killed and 1% slow, but for those of 50 MB. The two commits that begin with
+This goes on from [Silence is load](silence-is-load.md), and [The price of a second try](the-price-of-a-second-try.md) from this. The race was held back for one release. Simulated jobs have 1% killed and 1% slow, but for those of 50 MB. The two commits that begin with
 "Experiment: one race" and "Experiment: tell workers" have the settings named here as `X_` variables. They are *the first build* and *the second*.
 
 ## The problem

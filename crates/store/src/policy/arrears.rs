@@ -17,7 +17,10 @@ const IDLE_BYTES_PER_S: f64 = 2000.0;
 /// Each second without a stall makes up for so many with one.
 const REPAYMENT: u32 = 4;
 /// The client is in trouble once it has lost one part in so many of its patience.
-const TROUBLE_PARTS: u32 = 4;
+const TROUBLE_PARTS: u32 = 8;
+/// It then gives up well before the patience ends. In such a store the news takes long to reach its driver, which
+/// goes on with other workers for the rest.
+const GIVE_UP_PARTS: u32 = 2;
 
 /// The time that a client has lost to stalled downloads since it last stored an object, if it keeps count.
 #[derive(Debug, Default)]
@@ -60,7 +63,7 @@ impl Policy {
         (Instant::now(), self.received_bytes())
     }
 
-    /// Takes in that the wait has ended. Fails if such waits have used up the patience.
+    /// Takes in that the wait has ended. Fails if such waits have taken too much of the patience.
     pub fn end_wait(&self, began: (Instant, u64), url: impl Fn() -> String) -> Result<()> {
         let Some(lost) = &mut *lock(&self.arrears.0) else {
             return Ok(());
@@ -81,7 +84,7 @@ impl Policy {
         let cause = || format!("{}: downloads keep stalling", url());
         lost.trouble = (lost.time >= self.patience / TROUBLE_PARTS).then(cause);
         // One stall alone has a limit of its own, and may have been a freeze of this process.
-        if lost.time < self.patience || left < self.patience / TROUBLE_PARTS {
+        if lost.time < self.patience / GIVE_UP_PARTS || left < self.patience / TROUBLE_PARTS {
             return Ok(());
         }
         let seconds = lost.time.as_secs();

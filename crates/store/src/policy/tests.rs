@@ -639,7 +639,7 @@ async fn stalls_add_up_until_something_is_stored() {
         };
         let (result, took) = timed(work).await;
         assert_eq!(result.is_ok(), stores_between, "{result:?}");
-        let patience = PATIENCE..PATIENCE + 11 * SECOND;
+        let patience = PATIENCE / 2..PATIENCE;
         assert!(stores_between || patience.contains(&took), "{took:?}");
     }
 }

@@ -121,6 +121,7 @@ fn task() -> Task {
             keeps_receipts: false,
         }),
         reads_per_s: None,
+        silence: None,
         allowance: None,
         work: Work::Sort {
             splits,
