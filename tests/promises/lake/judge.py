@@ -105,13 +105,24 @@ def no_file_is_taken_twice(record: Record, history: History) -> Iterator[str]:
 
 @rule
 def commits_are_reported_once(record: Record, history: History) -> Iterator[str]:
-    """`--json` counts what its own command committed. Only one that failed or was killed may leave a commit untold."""
+    """`--json` counts what its own command committed, less any sort whose every file that command then replaced.
+
+    Only one that failed or was killed may leave a commit untold.
+    """
     added = {_batch(min(files)): files for _, _, files in _commits(record) if files}
+    removed = {
+        _batch(min(files)): parent["files"].keys() - it["files"].keys()
+        for parent, it, files in _commits(record)
+        if files
+    }
     told = Counter[str]()
     for command, view in _successes(record) if added else ():
         report = json.loads(command.stdout)
         told.update(map(_batch, report["outputs"]))
-        files = [file["actual"] for output in report["outputs"] for file in added.get(_batch(output), {}).values()]
+        batches = list(map(_batch, report["outputs"]))
+        own = (added.get(batch, {}) for batch in batches)
+        lasting = (it for it in own if not any(it.keys() <= removed.get(batch, set()) for batch in batches))
+        files = [file["actual"] for it in lasting for file in it.values()]
         true = {"files": len(files)} | {name: sum(file[name] for file in files) for name in ("records", "bytes")}
         yield from (f"--json gives {report[it]} {it}, not {true[it]}" for it in true if report[it] != true[it])
         if report["snapshot"] not in ([snapshot["id"] for snapshot in view["snapshots"]] or [None]):
