@@ -72,6 +72,19 @@ class Lake:
     def compact(self, *options, fails=False):
         return outcome(self.start("compact", *self.table, *options), fails)
 
+    def compact_one_partition(self, rows):
+        """Compacts a table whose late rows are all in one partition of so many `rows`. The cuts decide what stays."""
+        before = self.files()
+        records = self.compact()["records"]
+        kept = {it.file_path for it in self.files()}
+        gone = [it for it in before if it.file_path not in kept]
+        assert records == sum(it.record_count for it in gone) > 0
+        (partition,) = {it.partition for it in gone}
+        assert sum(it.record_count for it in self.files() if it.partition == partition) == rows
+        status = outcome(self.start("status", *self.table))
+        assert {(it["sorted_runs"], it["unsorted_files"]) for it in status["partitions"]} == {(1, 0)}
+        assert self.compact()["records"] == 0
+
     def delete(self, condition, *options, fails=False):
         return outcome(self.start("delete", *self.table, f"--where={condition}", *options), fails)
 

@@ -227,7 +227,8 @@ def test_a_table_that_the_last_release_wrote_goes_on_with_no_file_taken_twice(st
     lake = Lake(stand_in, tmp_path)
     restore(lake, "0.7.0-dev")
     assert lake.append("--partition-by=sales-region", "--max-bad-rows=2")["input_files"] == 1
-    assert lake.compact()["records"] == 66 and lake.append()["input_files"] == 0
+    lake.compact_one_partition(66)
+    assert lake.append()["input_files"] == 0
     assert lake.rows() == [{"id": it, "sales-region": ["north", "south"][it % 2]} for it in range(132)]
     assert lake.s3.list_objects_v2(Bucket="lake", Prefix="web/clicks/_skysort/open-")["KeyCount"] == 0
 
@@ -375,7 +376,8 @@ def test_a_table_that_a_release_wrote_goes_on_with_no_file_taken_twice(stand_in,
     lake = Lake(stand_in, tmp_path)
     restore(lake, release)
     assert lake.append("--drop=note", "--max-bad-rows=1")["input_files"] == 1
-    assert lake.compact()["records"] == 66 and lake.append("--drop=note")["input_files"] == 0
+    lake.compact_one_partition(66)
+    assert lake.append("--drop=note")["input_files"] == 0
     assert lake.rows() == [{"id": it, "shop": 7 + it % 2} for it in range(132)]
     assert lake.s3.list_objects_v2(Bucket="lake", Prefix="web/clicks/_skysort/open-")["KeyCount"] == 0
     lake.put("shop=007/a.csv", "id\n132\n")

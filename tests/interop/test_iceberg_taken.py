@@ -129,7 +129,7 @@ def test_a_table_whose_list_is_lost_is_compacted_and_can_be_given_a_new_list(lak
     stored = sorted(Path(lake.location).glob("_skysort/taken-*"), key=lambda it: it.stat().st_size)
     Path(lake.load().properties["skysort.taken"] if lost == "list" else stored[-1]).unlink()
     lake.put("new.jsonl", clicks(131, 1))
-    assert [lake.compact()["records"] for _ in range(2)] == [131, 0]
+    lake.compact_one_partition(131)
     # That flag may have been left in a script.
     assert "--mark-taken" in lake.refusal("--all-new")
     assert len(mark(lake, "--include=old/*")) == 131

@@ -79,6 +79,7 @@ def test_a_table_with_a_stopped_batch_goes_on_with_no_file_taken_twice(stand_in,
     for file in filter(Path.is_file, objects.rglob("*")):
         lake.s3.put_object(Bucket="lake", Key=str(file.relative_to(objects)), Body=file.read_bytes())
     assert lake.append("--drop=note", "--max-bad-rows=1")["input_files"] == 1
-    assert lake.compact()["records"] == 66 and lake.append("--drop=note")["input_files"] == 0
+    lake.compact_one_partition(66)
+    assert lake.append("--drop=note")["input_files"] == 0
     assert lake.rows() == [{"id": it, "shop": 7 + it % 2} for it in range(132)]
     assert lake.s3.list_objects_v2(Bucket="lake", Prefix="web/clicks/_skysort/open-")["KeyCount"] == 0
