@@ -10,7 +10,7 @@ All runs were of real processes, on 32 cores under a load of 60 to 320. Only the
 | `delete` removed rows that were not meant, and exited 0. | A partition was compared with a mistyped literal as text. `month < '2026-2'` took all of 2026, and `n <> 'x'` the whole table. | Fixed in 2821d66b, and tried again. |
 | `delete` changed the order of equal keys. | The rewritten old file became the newest run, so `compact --unique-by` then kept the second row. 7 of 9 histories with a delete showed it. | Fixed in a9adb970, and 24 such histories were then stable. |
 | A dropped field reached the table. | One row with the flat name `ctx.ip` made `--drop ctx.ip` spare every nested one. 0.10.0 does that too. | Fixed in 7f9f75fa, and tried again. |
-| `compact` failed on a table that had gained a column, if some files could stay. | The fix for the order gave `delete` the same path, and 4 of 14 histories then met it. No row was lost. | Fixed in f64e708d, and not tried again. |
+| `compact` failed on a table that had gained a column, if some files could stay. | The fix for the order gave `delete` the same path, and 4 of 14 histories then met it. No row was lost. | Fixed in f64e708d, and those four then passed. |
 | A merge of Parquet failed late on workers of 64 MiB. | 2 of 8 histories, where a sort of the raw files fits. | Those two now sort again, and are right. |
 | A feed with `--type ts=epoch_ms` never merged. | Each week took as long as a sort of everything. | Fixed in 040cc1d4, and tried again. |
 | An erased value that names a partition stays in a few files. | A manifest, a sort's checksums and an empty local folder had it. | The guide admits the first. The fix for the others was not tried again. |
@@ -82,7 +82,8 @@ These were judged by reading.
 | only a range that stalls is copied again | 12 ranges for 4, and 2.0 s for 2.1 | As strict: a stall still costs three copies. It adds a second stall. |
 | a large upload in a slow store | It must succeed at every lag. | Stricter. |
 | a jammed worker is never overdue | It may be, and then gives up only cells that it has not begun. | The rule changed on purpose. It is weaker in one case: nothing holds that a jammed worker with peers is not copied. |
-| a copy of a record counts only while a listing shows its ETag | Removed. | The code that it tested is gone too. |
+| a copy of a record counts only while a listing shows its ETag | Moved to `ReadAhead`, which replaces that code. | As strict. It no longer uses a real store, and adds that a copy counts once. |
+| a compaction rewrites 66 or 131 rows | It rewrites exactly the rows of the files that went, all of one partition of that size. | As strict, now that files may stay. Every partition must then be one run. |
 | tables with delete files | The right rows, in place of a refusal. | Stricter. The model's seeds now draw other steps. |
 | another table in the same location | pyiceberg makes the twin. | The same assertion. |
 | the year of a table | With Spark, that reads every week and DuckDB does not. | Fair, since the run without Spark keeps DuckDB. |
