@@ -9,3 +9,5 @@ The target is 1.25 times the simulated time, and a result that passes `verify --
 The job is started with `--detach`, and no command runs until the manifest is there. The faults strike at times that are fixed beforehand, from the simulator's middle pass.
 
 Two rehearsals come first. One machine takes the same faults, with members as processes. Then 34 machines of one core show what processes cannot: whether a machine has the processor time for its share of the job and of the tunnels. They also try the scripts.
+
+No more than 500 machines could be had. So each takes twice the share: two cores, 2 GB of the input, and 40 Mbit/s for the slow one, where the rehearsal had one core, 1 GB and 20 Mbit/s.
