@@ -8,6 +8,10 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## The key decisions
 
+- [A terabyte on 1,000 machines, with nobody watching](a-terabyte-unattended.md)
+- [A year of clicks](a-year-of-clicks.md)
+- [An uneven store](an-uneven-store.md)
+- [Removing rows from a table](removing-rows.md)
 - [The exchange's roofline](exchange-roofline.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Sort, merge, merge](sort-merge-merge.md)
@@ -41,6 +45,9 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## The plan and the exchange
 
+- [Between the floor and the manifest](between-floor-and-manifest.md)
+- [The last dollar of the main job](the-last-dollar.md)
+- [Input that is nearly in order](nearly-sorted-input.md)
 - [The planner: each lever's gain, and the forecast](planner.md)
 - [Cell and run sizes](cell-and-run-sizes.md)
 - [Where the cents go, and larger cells](where-the-cents-go.md)
@@ -64,6 +71,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Scheduling
 
+- [A successor takes up a job from its table of attempts](a-handover-from-the-table.md)
 - [Telling a mass loss from a straggler](mass-loss.md)
 - [Workers that hang at their memory limit](workers-that-hang.md)
 - [One race for every request](one-race-for-every-request.md)
@@ -87,6 +95,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## A worker and its link
 
+- [The price of a second try](the-price-of-a-second-try.md)
 - [Silence is load](silence-is-load.md)
 - [The sort and merge kernels](kernels.md)
 - [The worker's processor time](worker-processor-time.md)
@@ -106,6 +115,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## The proof and the commit
 
+- [Late checks, and files on a slow store](late-checks.md)
 - [Storing parts by uploads that can be revoked](uploads-that-can-be-revoked.md)
 - [How summaries reach the commit](summaries-and-the-commit.md)
 - [Checking the parts around the commit](checking-the-parts.md)
@@ -129,6 +139,10 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tables
 
+- [A table remembers its feed](a-table-remembers-its-feed.md)
+- [Feeds as they come](feeds-as-they-come.md)
+- [Compacting only the files that late rows fall in](splicing-late-rows.md)
+- [Filters first, and fewer values typed](filters-first.md)
 - [A table's types are for good](a-tables-types-are-for-good.md)
 - [One pinned type for a filtered column](one-type-for-a-filtered-column.md)
 - [A result does not remember how its folders were spelt](spellings-of-folders.md)
