@@ -195,6 +195,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tests and reviews
 
+- [Checking 0.11.0](checking-0.11.0.md)
 - [The old and the new build on 5,000 feeds](old-and-new-feeds.md)
 - [Checking the tests of 0.10.0](checking-the-tests-of-0.10.0.md)
 - [Checking the tests that 0.9.0 changed](checking-the-tests-of-0.9.0.md)

@@ -153,3 +153,7 @@ The stand-in kept an upload's pieces on any store, and at the completion sent th
 Pieces now lie with their object, so it crosses twice. That is no gain of the product. A completion still copies the bytes on one disk. Hard links would end that (reasoned, not built).
 
 The first run and the rehearsals took 347 core-hours, and the second 259. I had planned 230 for each: the start, three dead machines and the tails took the rest. That leaves 394, and not the half that was meant.
+
+## Later
+
+[A store of uneven speed](an-uneven-store.md) is now modelled, and [the terabyte on 2,000 workers](a-terabyte-unattended.md#where-the-time-went) has the next table. This job on 200 workers has not run again.
