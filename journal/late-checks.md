@@ -50,6 +50,7 @@ Before rule 5 it was no clear gain there: 294, 194 and 245 s against 483, 212 an
 
 Those runs did not allow for the uploads ahead of a trial, and that was wrong on an even store. A merger that holds cells packed sends five at once, and the next file's first cell waited behind them. So 300 files of 1,200 moved, and 1 TB took 164.7 s for 158.7.
 A factor of 6 also ended that (`X_LATE=6`), but took 269, 260, 295 and 239 s in the table above.
+**With the allowance (200ed24e), no file moves on the even store, and the uneven one takes 229, 236, 274 and 236 s.** The run of 1 TB on 247 stores was not repeated.
 
 Rule 4 has no figure. On slow links and uneven stores, every plan of that build stopped on uploads that timed out.
 
