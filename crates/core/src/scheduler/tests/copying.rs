@@ -7,6 +7,11 @@ const SLOW_CELLS: usize = 8;
 /// Runs 64 workers at the usual speed for 100 s. But some begin at slow cells, at each of which the first so many
 /// `slow_workers` crawl. Gives how often each of those cells was handed out.
 fn tries(slow_workers: usize) -> Vec<usize> {
+    tries_at(SLOW_CELLS, slow_workers, false)
+}
+
+/// The same for so many `slow_cells`, whose crawling workers say whether they `are_jammed`.
+fn tries_at(slow_cells: usize, slow_workers: usize, are_jammed: bool) -> Vec<usize> {
     let mut rig = Rig::new(1280, 64);
     rig.scheduler.patience = Patience::new(100 * PATIENCE, Duration::from_secs(900), TUNING);
     let (mut starts, mut ended) = (Vec::new(), BTreeSet::new());
@@ -14,7 +19,7 @@ fn tries(slow_workers: usize) -> Vec<usize> {
     let has = |it: &Assignment, cell: &u32| it.span.cells.contains(cell);
     for _ in 0..400 {
         rig.run(0.25);
-        let first_spans = rig.invoked.iter().step_by(4).take(SLOW_CELLS);
+        let first_spans = rig.invoked.iter().step_by(4).take(slow_cells);
         slow = Vec::from_iter(first_spans.map(|it| it.span.cells.start));
         starts.resize(rig.invoked.len(), rig.now);
         for (number, &start) in starts.iter().enumerate() {
@@ -27,12 +32,14 @@ fn tries(slow_workers: usize) -> Vec<usize> {
             };
             let crawls = |cell| span.cells.contains(cell) && earlier(cell) < slow_workers;
             let seconds = (rig.now - start).as_secs_f64() + 0.25;
-            let cells = seconds / if slow.iter().any(crawls) { 1000.0 } else { 1.0 };
+            let is_slow = slow.iter().any(crawls);
+            let cells = seconds / if is_slow { 1000.0 } else { 1.0 };
             let mut report = working(cells.min(f64::from(span.count()) + 1.0), seconds);
             report
                 .done
                 .iter_mut()
                 .for_each(|it| *it += span.cells.start);
+            report.is_jammed = is_slow && are_jammed;
             let is_over = report.done.len() >= span.cells.len() || rig.revoked.contains(&ticket);
             if !is_over {
                 rig.records.insert(ticket, report);
@@ -57,6 +64,14 @@ fn cells_that_are_slow_for_any_worker_are_soon_left_to_the_one_that_has_them() {
     // Each has its owner, and the one copy that was made before any had lost. A few more test the store.
     let tries = tries(usize::MAX);
     assert!(tries.iter().sum::<usize>() <= 3 * SLOW_CELLS, "{tries:?}");
+}
+
+#[test]
+fn a_worker_that_is_overdue_beside_its_peers_is_copied_unless_it_is_jammed() {
+    // One worker is too few to show a jam of the whole store.
+    assert_ne!(tries_at(1, 1, false), [1]);
+    assert_eq!(tries_at(1, 1, true), [1]);
+    assert_eq!(tries_at(SLOW_CELLS, 1, true), [1; SLOW_CELLS]);
 }
 
 #[test]
