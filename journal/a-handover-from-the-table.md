@@ -28,7 +28,7 @@ Each of these showed only once the listing was gone.
 - A driver handed over in the middle of a rush of invocations, which its successor then had to find one by one. It now waits for a quiet moment.
 - A successor repeated the first driver's checks of the buckets and the input (e56c3e8b).
 - Reading ahead in an outage, or under a limit of a few cents, spent what was kept for stopping. Two fault tests found that (95610931).
-- A replaced worker's receipts are in its driver's memory alone. After a handover in the last pass, the successor read 27 files of 2.5 GB back, for 28 s. Joins now have the store check them.
+- A replaced worker's receipts are in its driver's memory alone. After a handover in the last pass, the successor read 27 files of 2.5 GB back, for 28 s. Joins now have the store check them, which a test shows and no large job has yet.
 
 ## Figures
 
