@@ -31,13 +31,13 @@ Two savings were reasoned, not built, since the aim was met without them: a merg
 | workers, scratch buckets, seed | forecast | simulated | the simulator |
 | --- | --- | --- | --- |
 | 2,000, 64, 6603 | $210 | 7,910 s, $240.10, under ten drivers | 63 minutes of a processor, 8.0 GB |
-| 10,000, 256, 6601 | 1,662 s, $217 | over 1,724 s; it had not ended | over an hour |
+| 10,000, 256, 6601 | 1,662 s, $217 | 1,735 s, $223.60, under three | 63 minutes, 13.1 GB |
 
 - **The last pass wrote far more often than forecast.** On 2,000 workers the job made 11.4 million writes, 7.2 million of them for that pass's cells. Some 5 million too many are $26 of the $30.
 - **The commit is slow.** On 2,000 the last merger ended at 7,856 s. The tally began 19 s later, and took 35 s, since it read 391 files back.
-  On 10,000 the last mergers ended at 1,647 s and the tally began at 1,672 s. A planned handover at 1,694 s then started it over, at 1,724 s.
-- With a bucket lost and the driver killed at 800 s (seed 6602), the standby had the duty at 808.0 s and first invoked at 812.4 s, so the aim of 10 s is missed there. That run had not ended either.
-- After the job on 2,000, the clean-up deleted 3.7 million objects in 57 s. From a laptop `status` took 1.3 s, and the full status that `report` needs 236 s.
+  On 10,000 the last mergers ended at 1,647 s and the tally began at 1,672 s. A planned handover at 1,694 s then started it over, at 1,724 s. So the commit took 88 of the 115 s by which the aim is missed.
+- With a bucket lost and the driver killed at 800 s (seed 6602), the standby had the duty at 808.0 s and first invoked at 812.4 s, so the aim of 10 s is missed there. That run had not ended when this was written.
+- After the job on 2,000, the clean-up deleted 3.7 million objects in 57 s. From a laptop `status` took 1.3 s, and the full status that `report` needs 236 s. On 10,000 they took 1.0 and 162 s.
 
 In the run on 10,000, the first two passes overlap and keep the links 98% busy. Slots empty from 865 s, the last merger ends at 900 s, and the last pass starts at 915 s, after its cuts. That barrier idles the fleet for about 35 s.
 The planned handover at 853 s had a silence of 0.2 s.
@@ -54,7 +54,7 @@ The profile is flat, but for these. Each is measured, and none changes a result.
 | Huge pages, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 98.5 to 79 s for 5 TB |
 
 Together with fewer requests, 26 TB on 500 workers takes 93 s of a processor, from 146.
-The year takes about 8 GB. **It misses its 30 minutes:** on a machine under a load of 200, its first 900 s took that long. The openings of merges and cuts are the slowest part, and allocation is the largest item in their profile.
+The year stays within 16 GB. **It misses its 30 minutes:** on a machine under a load of 200, it takes 70. The openings of merges and cuts are the slowest part, and allocation is the largest item in their profile.
 
 ## What keeps up, and what does not
 
