@@ -166,7 +166,10 @@ impl Scheduler<'_> {
         let Some(attempt) = self.table.open.get(&ticket) else {
             return;
         };
-        let due = if attempt.has_ended() {
+        let due = if attempt.has_ended() && attempt.is_replayed && self.platform.driver_slots > 0 {
+            // No reply frees an adopted worker's slot sooner, and its last record is seen some time after it was stored.
+            self.now + self.tuning.exit / 2
+        } else if attempt.has_ended() {
             self.now + self.tuning.exit
         } else if attempt.role == Role::Stray {
             self.now + attempt.renewal_pause().max(HEARTBEAT_PERIOD.0)
