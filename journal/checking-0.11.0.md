@@ -65,7 +65,7 @@ A second model read the first four changes.
 | Records in zstd have format 3. | It is 9 if the manifest lists pieces, and otherwise 3. | `compressed-files-have-pieces` fails by the old rule. |
 | Pieces are no pass if a logged task joins them at once. | Under `--local`, the job's record says that. | No log has local tasks. `local-workers-stream` fails by the old rule. |
 | A job that the store stalls stops at its cost limit. | It may finish within the limit, and that trial is played again from a new seed. | In seed 87009 only one worker waited. The store healed after a minute, and the job rightly ended at four fifths of its limit. |
-| The large late editions need a damaged part. | They need a late write. | That is stricter. Under load 2 of 3 seeds miss, at 90 s each. |
+| The large late editions need a damaged part. | They need a late write. | **Taken back.** It is stricter, but with 0.11.0 the write was not late in any of seven trials, at 80 s each. So large late editions stay untested on real processes, until the scenario can hold such a write back. |
 | A compaction is killed at its write of the taken files. | Only an append is. | It makes no such write, so two seeds in twelve failed on 0.10.0 too. |
 | `--json` counts the files of all its command's sorts. | It leaves out a sort whose every file that command then replaced. | The product changed on purpose: a compaction of two sorts had claimed 8 rows of a table of 4. One exact count is still demanded. A sort that is partly replaced counts whole. |
 

@@ -57,7 +57,7 @@ def editions_are_written_after_the_commit(trial: Trial) -> None:
     _write_late_editions(trial, 8, "300KB")
 
 
-@scenario(repeats=8, needs="late-edition")
+@scenario(repeats=8, needs="corrupt-object")
 def large_editions_are_written_after_the_commit(trial: Trial) -> None:
     _write_late_editions(trial, 40, "4MB")
 
