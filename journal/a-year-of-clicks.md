@@ -36,7 +36,7 @@ Two savings were reasoned, not built, since the aim was met without them: a merg
 - **The last pass wrote far more often than forecast.** On 2,000 workers the job made 11.4 million writes, 7.2 million of them for that pass's cells. Some 5 million too many are $26 of the $30.
 - **The commit is slow.** On 2,000 the last merger ended at 7,856 s. The tally began 19 s later, and took 35 s, since it read 391 files back.
   On 10,000 the last mergers ended at 1,647 s and the tally began at 1,672 s. A planned handover at 1,694 s then started it over, at 1,724 s. So the commit took 88 of the 115 s by which the aim is missed.
-- With a bucket lost and the driver killed at 800 s (seed 6602), the standby had the duty at 808.0 s and first invoked at 812.4 s, so the aim of 10 s is missed there. That run had not ended when this was written.
+- With a bucket lost and the driver killed at 800 s (seed 6602), the standby had the duty at 808.0 s and first invoked at 812.4 s, so the aim of 10 s is missed there. That run was stopped at about 950 s, so it is not known to commit.
 - After the job on 2,000, the clean-up deleted 3.7 million objects in 57 s. From a laptop `status` took 1.3 s, and the full status that `report` needs 236 s. On 10,000 they took 1.0 and 162 s.
 
 In the run on 10,000, the first two passes overlap and keep the links 98% busy. Slots empty from 865 s, the last merger ends at 900 s, and the last pass starts at 915 s, after its cuts. That barrier idles the fleet for about 35 s.

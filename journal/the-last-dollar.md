@@ -59,7 +59,7 @@ A freeze after the last record strikes workers that end early, and hardly ever o
 In seed 921002148, 37 rows that had yielded were 130 s short, and 65 that had finished were 87 s over. In seed 473 a later `status` took finished workers whose replies were lost for frozen, and gave 105.7%.
 Rows are now compared with those that ended alike (8470d30b). A later `status` then gave 96.3 to 103.3% in those 600 seeds.
 
-**That did not end the misses.** After later changes had moved its draws, seed 921002148 gave 93.7% at 12b3f7a7. That history has not been traced. The likely cause is that few workers that ended early are timed, so their mean is noisy.
+**That did not end the misses.** After later changes had moved its draws, seed 921002148 gave 93.7% at 5b7f0237. That history has not been traced. The likely cause is that few workers that ended early are timed, so their mean is noisy.
 
 **Seed 533 also misses, at 90.5%.** Eight workers are frozen as it ends. The first of them wakes in the second between the bill and the command's end, so the judge no longer excuses the sort, which could not have known. `status` then gives 99.8%.
 The judge was left as it is. A sort's own figure is also about 0.3% low on average where workers freeze, and was at worst 96.0% in the other seeds.
