@@ -2,8 +2,6 @@
 
 All figures are simulated: 10 TB of random records on 2,000 workers, with 1% killed and 1% slow, and `--dead-buckets 1 --dead-after 140s`. That is the worst moment, since all runs and all merged cells are stored.
 
-The newer builds also had [the race of tries](one-race-for-every-request.md), which the product lacks. A dead bucket answers with errors, so that should matter little (reasoned).
-
 ## The problem
 
 The job took 296 to 321 s, against 223. The lost work is a sixteenth of two passes, or 8 s of all slots. To that come 3 s to give the bucket up, and one trip of a split and of a cell over a link: about 22 s in all (reasoned).

@@ -3,11 +3,6 @@
 This goes on from [Silence is load](silence-is-load.md). Simulated jobs have 1% killed and 1% slow, but for those of 50 MB. The two commits that begin with
 "Experiment: one race" and "Experiment: tell workers" have the settings named here as `X_` variables. They are *the first build* and *the second*.
 
-**None of this is in the product yet.** The commit "Hold back the race of tries" takes it out, and "now" below means the commit before that. One fault test fails with it: `the_patience_holds_at_any_lag`,
-for a laptop's job at a lag of 12 s and a patience of 60. Its workers used to give up, since their writes were dropped. Now they carry on and store a cell every one to four minutes, so the job is still at work when the
-test's hour ends, 27 s past its limit on idleness. The scheduler waits for healthy workers beyond the patience, and so sees no outage. Either a store that is this slow must count as failing, or the test must let such a job end.
-Two earlier builds failed other cases of that test, by 1 to 29 s, so its margins need a look too. Then revert that commit.
-
 ## The problem
 
 Reads, uploads and upload's steps each had their own rules for silence, in three loops. With 10% of requests stalling, 10 TB took 3.1 times the calm job. With 4% of names on one overloaded server,

@@ -45,6 +45,9 @@ pub struct Report {
     /// Whether it waits for a part of the store that has left a second request unanswered too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_jammed: bool,
+    /// Whether it has lately found a silent request to wait in a queue, and none to have stalled.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_met_queue: bool,
     /// The size of the records that it has taken in. This moves between cells too.
     pub record_bytes: u64,
     /// What it has downloaded.

@@ -108,6 +108,11 @@ impl Store {
         store
     }
 
+    /// The client that has opened it.
+    pub fn client(&self) -> &Stores {
+        &self.stores
+    }
+
     /// The full name of an object, or with no name, of the folder.
     pub fn url(&self, name: &str) -> String {
         self.stripes.home(name, 0).url()

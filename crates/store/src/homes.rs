@@ -109,11 +109,11 @@ impl Store {
 
     /// What `read` gives at the first home that has `name`. An object is missing if all the homes
     /// that might have it are dead. The answers to a read that `is_terse` do not say why it failed.
-    pub(super) async fn look_up<'a, T>(
+    pub(super) async fn look_up<'a, T: Send>(
         &'a self,
         name: &'a str,
         is_terse: bool,
-        read: impl for<'h> Fn(&'h Home<'a>) -> BoxFuture<'h, Result<T, Fault>>,
+        read: impl for<'h> Fn(&'h Home<'a>) -> BoxFuture<'h, Result<T, Fault>> + Sync,
     ) -> Result<T> {
         let ask = async |home: Home<'a>, doubt: Option<Doubt<'a>>| {
             let backoff = Backoff::new(self.policy());

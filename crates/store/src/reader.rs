@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::policy::{Backoff, Policy, within};
+use super::policy::{Backoff, DOWNLOAD_SILENCE, Op, Policy, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::describe;
 use crate::http::Arrivals;
@@ -127,7 +127,7 @@ impl Reader {
     /// Gets at least one byte, on as many streams as that takes.
     async fn receive(&mut self, sink: &mut Sink<'_>) -> Result<u64> {
         let policy = self.store.stores.policy.clone();
-        let mut limit = policy.download_silence.get();
+        let mut limit = policy.harmless_pause();
         let mut backoff: Option<Backoff<'_>> = None;
         loop {
             limit = limit.min(policy.time_limit());
@@ -140,7 +140,10 @@ impl Reader {
                 Wait::Received(bytes) => return Ok(*bytes),
                 Wait::Broken(cause) => cause.clone(),
                 Wait::Replaced => {
-                    limit *= LIMIT_GROWTH;
+                    limit = match limit < DOWNLOAD_SILENCE {
+                        true => DOWNLOAD_SILENCE,
+                        false => limit * LIMIT_GROWTH,
+                    };
                     "a download stalled".to_owned()
                 }
             };
@@ -175,8 +178,7 @@ impl Reader {
             if let Some(answer) = until_stalled(policy, arrivals, limit, next).await {
                 break answer;
             }
-            let mut backoff = Backoff::new(policy);
-            backoff.hold_up();
+            let _stall = policy.hold_up();
             let stalled = Instant::now();
             let silence = || limit + stalled.elapsed().min(limit);
             tokio::select! {
@@ -185,7 +187,7 @@ impl Reader {
                 () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
                 download = Box::pin(self.store.get(&self.name, rest, self.etag.as_deref())) => {
                     self.download = download?;
-                    policy.hedging.note_win();
+                    policy.hedging.note_win(Op::Get, 0);
                     return Ok(Wait::Replaced);
                 }
             }
@@ -226,7 +228,7 @@ async fn until_stalled<T>(
             return Some((value, silence + took));
         }
         // What other streams have learnt since this wait began counts too.
-        limit = (limit.max(policy.download_silence.get())).min(policy.time_limit());
+        limit = (limit.max(policy.harmless_pause())).min(policy.time_limit());
         if arrivals.on_connection() != own_before {
             policy
                 .download_silence

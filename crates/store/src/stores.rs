@@ -64,10 +64,11 @@ impl Stores {
         notify: Notify,
         seed: u64,
     ) -> Self {
+        let policy = Policy::new(patience, notify, seed);
         Self {
             backends: Arc::new(backends),
-            policy: Arc::new(Policy::new(patience, notify, seed)),
-            side_policy: Arc::new(Policy::aside(patience, !seed)),
+            side_policy: Arc::new(policy.aside(!seed)),
+            policy: Arc::new(policy),
         }
     }
 
@@ -143,6 +144,22 @@ impl Stores {
         let read_aside = self.side_policy.meter.traffic().read_bytes;
         let arrived = self.policy.meter.arrived_bytes().saturating_sub(read_aside);
         arrived.max(self.traffic().read_bytes)
+    }
+
+    /// Whether this client's silent requests have lately been found to wait in a queue, which a second try only lengthens.
+    pub fn has_met_queue(&self) -> bool {
+        self.policy.hedging.has_met_queue()
+    }
+
+    /// Takes in whether another client [has met a queue](Self::has_met_queue). A worker lives too briefly to profit
+    /// by what it finds itself, so its driver gathers that from all.
+    pub fn hear(&self, has_met_queue: bool) {
+        self.policy.hedging.hear(has_met_queue);
+    }
+
+    /// Whether many of those clients have.
+    pub fn has_heard_of_queue(&self) -> bool {
+        self.policy.hedging.has_heard_of_queue()
     }
 
     /// The object and the cause, if a request has been failing for some seconds and still is.

@@ -347,7 +347,12 @@ impl Scheduler<'_> {
         // The budget guards against a storm of needless copies, so it is not for those that are surely needed.
         let is_lost =
             has_vanished || is_gone || attempt.is_doubtful() || self.is_alone(attempt, asked);
-        if has_cells && (is_lost || self.speculation.take_budget(self.now)) {
+        // Its record may wait in the same queue as other workers' requests, which its copies would lengthen.
+        let is_excused = self.speculation.is_store_jammed(self.now);
+        if has_cells && is_excused && ticket.session == self.table.session() {
+            self.patience.on_outage(attempt.lost.clone());
+        }
+        if has_cells && (is_lost || !is_excused && self.speculation.take_budget(self.now)) {
             info!(%ticket, span = ?attempt.span, "replacing a silent worker");
             // What became of another driver's workers says nothing of the services now.
             if self.config.has_records && ticket.session == self.table.session() {

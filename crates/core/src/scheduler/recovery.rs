@@ -248,7 +248,7 @@ impl Scheduler<'_> {
                 cell,
                 error,
             } => {
-                if self.repair(series, cell, started, &error)? {
+                if self.repair(series, cell, started, &error)? && !self.has_queue() {
                     self.board.call_audits(self.now, self.tuning.audit_pause);
                 }
                 Ok(())
@@ -274,6 +274,14 @@ impl Scheduler<'_> {
             | Stop::Abort(_)
             | Stop::Ended => Err(stop),
         }
+    }
+
+    /// Whether many workers have waited in a queue that moves. An object that was given up then most likely
+    /// waited there too, and audits would only lengthen it.
+    fn has_queue(&self) -> bool {
+        let attempts = self.table.open.values();
+        let queued = attempts.filter(|it| it.report.has_met_queue).count();
+        queued as f64 > self.tuning.most_jammed * self.table.open.len() as f64
     }
 
     /// Gives more memory to work like that of `step`, for which a worker that `started` then had

@@ -25,6 +25,8 @@ struct Cloud {
     silent: String,
     /// One that serves all but downloads.
     unreadable: String,
+    /// How much longer every request takes.
+    lag: Duration,
     requests: usize,
 }
 
@@ -70,7 +72,8 @@ impl Folder {
         name: &str,
         answer: impl FnOnce(&mut BTreeMap<String, Vec<u8>>, String) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        sleep(Duration::from_millis(30)).await;
+        let lag = self.cloud.lock().unwrap().lag;
+        sleep(Duration::from_millis(30) + lag).await;
         if self.cloud.lock().unwrap().silent == self.prefix {
             std::future::pending::<()>().await;
         }
@@ -385,4 +388,28 @@ async fn a_repair_passes_over_a_bucket_that_serves_no_downloads() {
     assert_eq!(read(&store).await, None);
     store.replace(NAME, &b"new".to_vec().into()).await.unwrap();
     assert_eq!(read(&store).await.unwrap(), b"new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_in_a_silent_bucket_is_lost_without_a_wait_for_its_queue() {
+    let folder = Folder::default();
+    let store = folder.client(8);
+    write(&store, b"run").await;
+    read(&store).await.unwrap();
+    folder.cloud.lock().unwrap().silent = store.url(NAME).replace(NAME, "");
+    let started = Instant::now();
+    assert_eq!(read(&store).await, None);
+    assert!(started.elapsed() < 20 * SECOND, "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_to_a_store_that_is_slow_throughout_takes_one_lag() {
+    for lag in [3, 8, 15, 30].map(|it| it * SECOND) {
+        let folder = Folder::default();
+        folder.cloud.lock().unwrap().lag = lag;
+        let (store, started) = (folder.client(8), Instant::now());
+        write(&store, b"record").await;
+        assert!(started.elapsed() < lag + SECOND, "{:?}", started.elapsed());
+        assert_eq!(folder.urls(), [store.url(NAME)]);
+    }
 }

@@ -72,11 +72,6 @@ impl<'a> Backoff<'a> {
         silence.map_or(limit, |silence| limit.min(silence.max(least)))
     }
 
-    /// Counts `time` against the patience, which was lost on a request made for this one's sake.
-    pub(super) fn lose(&mut self, time: Duration) {
-        self.waited += time;
-    }
-
     /// Counts the request as held up by the store, from now to its end.
     pub fn hold_up(&mut self) -> &mut Holdup<'a> {
         self.holdup

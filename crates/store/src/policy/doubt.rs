@@ -5,11 +5,13 @@
 //! an outage no witness answers. Where requests fail at random, each round has at most one chance in
 //! four of going that way. And a store that says it is busy is believed.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use futures::future::select;
+use tokio::time::{Instant, sleep};
 
-use super::{Op, Policy};
+use super::{Op, Policy, within};
 use crate::Fault;
 use crate::stripes::{HOMES, Stripes};
 
@@ -108,8 +110,10 @@ impl<'a> Doubt<'a> {
                     && *waited < policy.longest_queue() =>
             {
                 let has_moved = self.ask_witness(policy, waited).await;
+                let is_news = has_moved == Some(false) && self.case.is_none();
                 self.case = has_moved.map(|_| (0, None));
-                return has_moved == Some(true);
+                return has_moved == Some(true)
+                    || is_news && self.is_bucket_silent(policy, waited).await;
             }
             _ if self.proof == Proof::None => return true,
             // There will be no further try, so the only question is whether all homes fare so.
@@ -132,6 +136,32 @@ impl<'a> Doubt<'a> {
         let (rounds, since) = self.case.unwrap_or((0, clock(None)));
         self.case = (self.hear_witness(policy, waited).await).then_some((rounds + 1, since));
         false
+    }
+
+    /// Whether the home's bucket answers for no other name either. Its objects are then better made again than
+    /// waited for, and nothing that has only one home shares its queue.
+    async fn is_bucket_silent(&self, policy: &Policy, waited: &mut Duration) -> bool {
+        let stripe = self.stripes.stripe(self.name, self.accused);
+        if std::ptr::eq(stripe, self.stripes.stripe(self.name, self.witness)) {
+            return false;
+        }
+        let answers = async |number: usize| {
+            let name = self
+                .stripes
+                .home(self.name, (self.accused + number) % HOMES)
+                .name;
+            let _ = policy.counted(Op::Get, stripe.backend.head(&name)).await;
+        };
+        let more = async {
+            sleep(policy.hedging.delay()).await;
+            select(pin!(answers(2)), pin!(answers(3))).await;
+        };
+        let limit = policy.limit(Op::Get, 0).min(SILENCE);
+        let answer = within(limit, select(pin!(answers(1)), pin!(more)))
+            .await
+            .map(|(_, took)| took);
+        *waited += answer.unwrap_or(limit);
+        answer.is_none()
     }
 
     /// Whether the witness answers.

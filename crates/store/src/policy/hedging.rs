@@ -1,84 +1,159 @@
 //! When a request that is slow may get a second try beside the first.
 //!
 //! A second try passes a first that has stalled. At a server with a queue it passes none, and only adds
-//! to the load. So further tries are earned by *wins*: second tries that were answered first.
+//! to the load. So a client goes by who was answered first. A *win* of the later try earns further tries, and
+//! earlier ones. A long wait that the first try ends shows a queue, and stops them.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{Op, lock};
 
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST`.
 const FACTOR: u32 = 5;
-pub(super) const EARLIEST: Duration = Duration::from_millis(200);
-/// After a few to begin with, one try in this many may be a hedge that does not win, so that a slow store does not
+const EARLIEST: Duration = Duration::from_millis(200);
+/// The usual latency is a mean over about this many reads.
+const SAMPLES: u32 = 8;
+/// After a few to begin with, one try in this many may be a read's hedge that does not win, and one a write's, so that a slow store does not
 /// get twice the load.
 const TRIES_PER_HEDGE: u64 = 20;
 const FIRST_HEDGES: u64 = 3;
 /// No hedge is made for this long after a refusal. It is twice the longest pause of a request that
 /// is being refused.
 const QUIET_AFTER_REFUSAL: Duration = Duration::from_secs(2);
-/// How long a win counts as a sign that requests stall.
-const WIN_MEMORY: Duration = Duration::from_secs(30);
+/// How long a win counts as a sign that requests stall, and a queue as a sign that they do not.
+const MEMORY: Duration = Duration::from_secs(30);
+/// A queue is expected once over this share of the last `HEARD` clients have met one. One alone may have a slow link.
+const QUEUED_SHARE: f64 = 0.05;
+const HEARD: u32 = 32;
 
 #[derive(Debug, Default)]
-pub(crate) struct Hedging(Mutex<Seen>);
+pub(crate) struct Hedging {
+    seen: Mutex<Seen>,
+    signs: Arc<Mutex<Signs>>,
+}
 
 #[derive(Debug, Default)]
 struct Seen {
-    /// A moving average of the time to a read's first byte.
-    latency: Option<Duration>,
+    /// A moving mean of the logarithm of the seconds to a read's first byte, which a stall hardly moves.
+    log_latency: f64,
+    samples: u32,
     tries: u64,
+    /// The store limits reads and writes separately. And reads are many, so they would use up a shared budget.
+    reads: Budget,
+    writes: Budget,
+}
+
+#[derive(Debug, Default)]
+struct Budget {
     /// How many hedges have not won.
     hedges: u64,
+    last_refusal: Option<Instant>,
+}
+
+/// What the store's silences have turned out to be.
+#[derive(Debug, Default)]
+struct Signs {
     last_win: Option<Instant>,
-    /// The store limits reads and writes separately.
-    last_refused_read: Option<Instant>,
-    last_refused_write: Option<Instant>,
+    last_queue: Option<Instant>,
+    /// How many other clients have been heard from, the share of the latest that have met a queue, and when one last had.
+    heard: (u32, f64, Option<Instant>),
 }
 
 impl Hedging {
+    /// For other requests to the same store, which have a budget of their own.
+    pub fn beside(&self) -> Self {
+        Self {
+            seen: Mutex::default(),
+            signs: self.signs.clone(),
+        }
+    }
+
     pub(super) fn note_try(&self, op: Op, was_refused: bool) {
-        let mut seen = lock(&self.0);
+        let mut seen = lock(&self.seen);
         seen.tries += 1;
         if was_refused {
-            *seen.last_refused(op) = Some(Instant::now());
+            seen.budget(op).last_refusal = Some(Instant::now());
         }
     }
 
     /// Takes in the time to one read's first byte, and returns the usual time.
     pub fn note_latency(&self, sample: Duration) -> Duration {
-        let latency = &mut lock(&self.0).latency;
-        *latency.insert(latency.map_or(sample, |usual| (usual * 7 + sample) / 8))
+        let mut seen = lock(&self.seen);
+        seen.samples = (seen.samples + 1).min(SAMPLES);
+        let log = sample.as_secs_f64().max(1e-3).ln();
+        seen.log_latency += (log - seen.log_latency) / f64::from(seen.samples);
+        Duration::from_secs_f64(seen.log_latency.exp())
     }
 
-    pub fn knows_latency(&self) -> bool {
-        lock(&self.0).latency.is_some()
+    /// The usual time to a read's first byte, once one has been answered.
+    pub fn latency(&self) -> Option<Duration> {
+        let seen = lock(&self.seen);
+        (seen.samples > 0).then(|| Duration::from_secs_f64(seen.log_latency.exp()))
     }
 
-    /// How long a read waits for its first byte before it is hedged.
+    /// The longest that a read's first byte takes while all is well.
     pub fn delay(&self) -> Duration {
-        let usual = lock(&self.0).latency.unwrap_or_default();
-        (usual * FACTOR).max(EARLIEST)
+        (self.latency().unwrap_or_default() * FACTOR).max(EARLIEST)
     }
 
-    /// Takes in that a later try has been answered before an earlier one.
-    pub fn note_win(&self) {
-        let mut seen = lock(&self.0);
-        seen.hedges = seen.hedges.saturating_sub(1);
-        seen.last_win = Some(Instant::now());
+    /// A `wait` before a second try, cut to so many usual `latencies` while requests stall.
+    pub fn hastened(&self, wait: Duration, latencies: u32) -> Duration {
+        match self.latency().filter(|_| self.has_won()) {
+            Some(usual) => wait.min((usual * latencies).max(EARLIEST / 4)),
+            None => wait,
+        }
     }
 
-    /// Whether one has been lately.
+    /// Takes in that a later try has been answered before an earlier one, which took so many `hedges`.
+    pub fn note_win(&self, op: Op, hedges: u32) {
+        let mut seen = lock(&self.seen);
+        let budget = seen.budget(op);
+        budget.hedges = budget.hedges.saturating_sub(u64::from(hedges) + 1);
+        lock(&self.signs).last_win = Some(Instant::now());
+    }
+
+    /// Takes in that two tries were silent for long, and the earlier was then answered first. Where requests stall, both did.
+    pub fn note_queue(&self) {
+        if !self.has_won() {
+            lock(&self.signs).last_queue = Some(Instant::now());
+        }
+    }
+
+    /// Whether a later try has won lately.
     pub fn has_won(&self) -> bool {
-        (lock(&self.0).last_win).is_some_and(|at| at.elapsed() < WIN_MEMORY)
+        is_recent(lock(&self.signs).last_win)
+    }
+
+    /// Whether this client has met a queue lately, and no later try has won.
+    pub fn has_met_queue(&self) -> bool {
+        !self.has_won() && is_recent(lock(&self.signs).last_queue)
+    }
+
+    /// Takes in whether another client `has_met_queue`.
+    pub fn hear(&self, has_met_queue: bool) {
+        let (count, share, latest) = &mut lock(&self.signs).heard;
+        *count = (*count + 1).min(HEARD);
+        *share += (f64::from(has_met_queue) - *share) / f64::from(*count);
+        *latest = has_met_queue.then(Instant::now).or(*latest);
+    }
+
+    /// Whether many other clients have met a queue lately.
+    pub fn has_heard_of_queue(&self) -> bool {
+        let (_, share, latest) = lock(&self.signs).heard;
+        share > QUEUED_SHARE && is_recent(latest)
+    }
+
+    /// Whether a silence is most likely a queue, even before a second try has shown it.
+    pub fn expects_queue(&self) -> bool {
+        self.has_met_queue() || self.has_heard_of_queue() && !self.has_won()
     }
 
     /// How many tries have ended.
     pub fn tries(&self) -> u64 {
-        lock(&self.0).tries
+        lock(&self.seen).tries
     }
 
     /// Whether a request that has been silent since so many `tries` most likely waits in a queue: the
@@ -87,29 +162,29 @@ impl Hedging {
         self.tries() > tries && !self.has_won()
     }
 
-    /// Waits until a hedge of `op` may be made, and counts it.
-    pub(super) async fn permission(&self, op: Op) {
-        while !self.try_take(op) {
-            sleep(EARLIEST).await;
-        }
-    }
-
     /// Counts a hedge of `op`, if one may be made now.
     pub(super) fn try_take(&self, op: Op) -> bool {
-        let mut seen = lock(&self.0);
-        let refused = *seen.last_refused(op);
-        let may = refused.is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)
-            && seen.hedges < FIRST_HEDGES + seen.tries / TRIES_PER_HEDGE;
-        seen.hedges += u64::from(may);
+        let is_queued = self.expects_queue();
+        let mut seen = lock(&self.seen);
+        let most = FIRST_HEDGES + seen.tries / TRIES_PER_HEDGE;
+        let budget = seen.budget(op);
+        let may = (budget.last_refusal).is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)
+            && !is_queued
+            && budget.hedges < most;
+        budget.hedges += u64::from(may);
         may
     }
 }
 
+fn is_recent(moment: Option<Instant>) -> bool {
+    moment.is_some_and(|at| at.elapsed() < MEMORY)
+}
+
 impl Seen {
-    fn last_refused(&mut self, op: Op) -> &mut Option<Instant> {
+    fn budget(&mut self, op: Op) -> &mut Budget {
         match op {
-            Op::Get | Op::List => &mut self.last_refused_read,
-            _ => &mut self.last_refused_write,
+            Op::Get | Op::List => &mut self.reads,
+            _ => &mut self.writes,
         }
     }
 }

@@ -170,7 +170,8 @@ impl Try<'_> {
             Some(Fault::Throttled) => {
                 let mut counts = lock(&self.meter.counts);
                 counts.usage.throttled += 1;
-                counts.traffic.refused_writes += u64::from(matches!(self.op, Op::Put | Op::Post));
+                counts.traffic.refused_writes +=
+                    u64::from(matches!(self.op, Op::Put | Op::Post | Op::Copy { .. }));
                 self.is_billed = false;
             }
             Some(Fault::Transient(_)) => self.is_billed = false,
@@ -218,7 +219,7 @@ fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
     let (count, units) = match op {
         Op::Get => (&mut requests.get, 1),
         Op::List => (&mut requests.list, 1),
-        Op::Put | Op::Post => (&mut requests.put, 1),
+        Op::Put | Op::Post | Op::Copy { .. } => (&mut requests.put, 1),
         Op::Delete { keys } => (&mut requests.delete, keys),
         Op::Chore => return,
     };

@@ -1,14 +1,15 @@
 //! The request policy: the one place where a single try becomes a request that can be relied on.
 //!
-//! A try is timed and counted here. [`backoff`] repeats those that fail, [`hedging`] allows a
-//! second beside a slow one, [`window`] slows reads while the store refuses them, and [`upload`]
-//! watches a write by its progress. [`doubt`] ends a request early if only its own home is failing.
+//! A try is timed and counted here. [`backoff`] repeats those that fail, [`race`] starts a second beside a
+//! silent one if [`hedging`] allows, and [`window`] slows reads while the store refuses them. [`doubt`] ends a
+//! request early if only its own home is failing.
 
 mod backoff;
 mod doubt;
 mod hedging;
 mod meter;
 mod pacer;
+mod race;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,6 @@ mod upload;
 mod window;
 
 use std::ops::Range;
-use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -24,21 +24,21 @@ use std::time::Duration;
 pub(super) use backoff::Backoff;
 pub(super) use doubt::{Doubt, Proof};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Fuse, FusedFuture};
+use futures::future::BoxFuture;
 use hedging::Hedging;
-use meter::Meter;
 pub use meter::Traffic;
+use meter::{Holdup, Meter};
 use pacer::Pacer;
+use race::{After, Race};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use silence::SilenceLimit;
 pub(super) use silence::within;
-use silence::{SilenceLimit, is_crowded, listen};
 use tokio::time::Instant;
 pub(super) use upload::Upload;
 use window::{Turn, Window};
 
-use super::{Fault, Result};
-use crate::http::Awaited;
+use super::{Fault, Progress, Result};
 
 /// A third of the patience, within these bounds, is the longest that a try may go without an
 /// answer. S3's slowest first bytes take about 10 s.
@@ -46,13 +46,13 @@ const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs
 /// The shortest silence after which a download is reopened: TCP repairs a loss in 0.2 s. A merge
 /// meets its stalls one after another, so each tenth of a second here counts several times
 /// (`journal/silent-transfers.md`).
-const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
+pub(super) const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
 /// The same for an upload, a listing or a deletion, whose second try costs more.
 const ANSWER_SILENCE: Duration = Duration::from_millis(500);
 /// A read is given up when it has taken this many times as long as a hedge waits.
 const GIVE_UP_FACTOR: u32 = 10;
-/// It may be silent for this many such limits, while it may only be waiting for its share of the link.
-const CROWDED_LIMITS: u32 = 4;
+/// The same time, before any read has been answered.
+const FIRST_LIMIT: Duration = Duration::from_secs(4);
 /// A home is doubted only after this many times the silence that calls for a second try.
 const SILENCES: u32 = 4;
 /// A wait teaches a limit as if it had lasted at most this many times that limit. So one stall does not
@@ -62,6 +62,10 @@ const MOST_LESSON: u32 = 2;
 /// silent costs this much more (`journal/silence-is-load.md`).
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 const AFTER_QUEUE: Duration = Duration::from_secs(20);
+/// The bytes a second of a copy within the store, likewise on the slow side.
+const COPY_RATE: f64 = 20e6;
+/// A request that takes longer is logged.
+const SLOW_REQUEST: Duration = Duration::from_secs(8);
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
 const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
 
@@ -73,6 +77,10 @@ pub(super) enum Op {
     Put,
     /// The opening or the completion of an upload. It is billed as a write, and may be made twice.
     Post,
+    /// A copy within the store into an upload. It too is billed as a write, and may be made twice.
+    Copy {
+        bytes: u64,
+    },
     Delete {
         keys: u64,
     },
@@ -107,6 +115,8 @@ pub(super) struct Policy {
     /// Whether a silent create gets a second try, which can land after the object's deletion.
     hedges_creates: bool,
     started: Instant,
+    /// The most bytes a second at which an upload has been stored.
+    fastest_upload: AtomicU64,
     random: Mutex<SmallRng>,
 }
 
@@ -114,10 +124,10 @@ impl Policy {
     pub fn new(patience: Duration, notify: Notify, seed: u64) -> Self {
         Self {
             meter: Meter::default(),
-            download_silence: SilenceLimit::new(DOWNLOAD_SILENCE),
+            download_silence: SilenceLimit::new(),
             silent_downloads: Arc::default(),
-            upload_silence: SilenceLimit::new(ANSWER_SILENCE),
-            bulk_silence: SilenceLimit::new(ANSWER_SILENCE),
+            upload_silence: SilenceLimit::new(),
+            bulk_silence: SilenceLimit::new(),
             patience,
             notify,
             notified: AtomicBool::new(false),
@@ -128,15 +138,17 @@ impl Policy {
             hedging: Hedging::default(),
             hedges_creates: true,
             started: Instant::now(),
+            fastest_upload: AtomicU64::new(0),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
     }
 
     /// For requests that no work waits for, and that the user hears nothing of.
-    pub fn aside(patience: Duration, seed: u64) -> Self {
+    pub fn aside(&self, seed: u64) -> Self {
         Self {
             hedges_creates: false,
-            ..Self::new(patience, Box::new(drop), seed)
+            hedging: self.hedging.beside(),
+            ..Self::new(self.patience, Box::new(drop), seed)
         }
     }
 
@@ -164,89 +176,126 @@ impl Policy {
     /// How long a silent read is taken to wait in a queue. Enough of the patience is left to find
     /// that its home is dead.
     fn longest_queue(&self) -> Duration {
-        self.patience.saturating_sub(AFTER_QUEUE).min(LONGEST_QUEUE)
+        let longest = self.patience.saturating_sub(AFTER_QUEUE);
+        match self.hedging.expects_queue() {
+            true => longest,
+            false => longest.min(LONGEST_QUEUE),
+        }
     }
 
     /// Calls `attempt` until it succeeds, fails for good, or has failed for as long as patience
     /// lasts.
-    pub async fn run<'a, T>(
+    pub async fn run<'a, T: Send>(
         &self,
         op: Op,
         url: impl Fn() -> String,
-        attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+        attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>> + Sync,
     ) -> Result<T> {
         self.run_with(Backoff::new(self), op, url, attempt).await
     }
 
     /// Likewise, with a `backoff` that may give up sooner.
-    pub async fn run_with<'a, T>(
+    pub async fn run_with<'a, T: Send>(
         &self,
-        mut backoff: Backoff<'_>,
+        backoff: Backoff<'_>,
         op: Op,
         url: impl Fn() -> String,
-        attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+        attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>> + Sync,
     ) -> Result<T> {
-        let mut turn = self.window.turn(backoff.request);
-        // How many tries are unanswered since the eldest began, and how many of any request had ended by then.
-        let (unanswered, mut tries_before) = (AtomicU64::new(0), 0);
-        let attempt = || {
-            unanswered.fetch_add(1, Relaxed);
-            let answered = |_: &_| _ = unanswered.fetch_sub(1, Relaxed);
-            attempt().inspect(answered).boxed()
-        };
-        let mut eldest = pin!(Fuse::terminated());
+        let attempt = |_, _| self.counted(op, attempt()).boxed();
+        (self.finish(Race::new(self, op, None, attempt), backoff, url)).await
+    }
+
+    /// Runs the rounds of `race`, with what `backoff` puts between them.
+    async fn finish<'a, T>(
+        &self,
+        mut race: Race<'a, '_, T, impl Fn(After, Progress) -> BoxFuture<'a, Result<T, Fault>>>,
+        mut backoff: Backoff<'_>,
+        url: impl Fn() -> String,
+    ) -> Result<T> {
+        let (op, upload) = (race.op, race.upload);
+        let is_read = matches!(op, Op::Get | Op::List | Op::Post);
+        let (mut turn, started) = (self.window.turn(backoff.request), Instant::now());
         loop {
-            let limit = backoff.within_patience(self.limit(op, backoff.failures));
-            let limit = match op {
-                Op::Get => backoff.within_doubt(limit, Duration::ZERO),
-                Op::List => backoff.within_doubt(limit, self.bulk_silence.get() * SILENCES),
-                _ => limit,
+            let queued = match is_read {
+                true => self.queue(&mut turn, &mut backoff).await,
+                false => Duration::ZERO,
             };
-            let (result, took) = if matches!(op, Op::Put | Op::Chore) {
-                self.timed(limit, self.counted(op, attempt())).await
-            } else {
-                // A try that has timed out is kept. At a store with a queue, each new one would time out too.
-                let is_late = !eldest.is_terminated();
-                if !is_late {
-                    unanswered.store(0, Relaxed);
-                    tries_before = self.hedging.tries();
-                    eldest.set(self.sampled(op, limit, &attempt).fuse());
-                }
-                if backoff.failures > 0 {
-                    backoff.hold_up().set_jammed(is_late);
-                }
-                let is_queued = op == Op::Get
-                    && unanswered.load(Relaxed) >= 2
-                    && backoff.waited < self.longest_queue()
-                    && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
-                    && self.hedging.suspects_queue(tries_before);
-                let second = pin!(async {
-                    match is_queued {
-                        true => None,
-                        false => self.second_try(op, limit, &attempt, is_late).await,
-                    }
-                });
-                let race = pin!(self.race(op, limit, eldest.as_mut(), second));
-                match op {
-                    Op::Delete { .. } => race.await,
-                    _ => self.read(&mut turn, &mut backoff, race).await,
-                }
-            };
+            let (result, took) = race.round(&backoff, &url).await;
             match result {
+                Err(Fault::Throttled) if is_read => self.window.refused(),
+                Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
+                _ if is_read => self.window.served(),
+                _ => {}
+            }
+            let fault = match result {
                 Ok(value) => {
+                    if started.elapsed() > SLOW_REQUEST {
+                        tracing::debug!(?op, url = url(), took = ?started.elapsed(), "a request was slow");
+                    }
                     backoff.succeed();
                     return Ok(value);
                 }
-                Err(fault) if self.repeats_denied(op) => backoff.after(fault, took, &url).await?,
-                Err(fault) => backoff.after(fault.lasting(), took, &url).await?,
+                Err(fault) if self.repeats_denied(op) => fault,
+                Err(fault) => fault.lasting(),
+            };
+            // An upload that was abandoned says nothing of its home.
+            (backoff.doubt).take_if(|_| upload.is_some_and(Upload::is_abandoned));
+            tokio::select! {
+                biased;
+                paused = backoff.after(fault, queued + took, &url) => paused?,
+                () = race.answered() => {}
             }
         }
+    }
+
+    /// How long a request may be silent before it gets a second try.
+    fn harmless_silence(&self, op: Op) -> Duration {
+        let answer = || self.hedging.hastened(ANSWER_SILENCE, 5);
+        match op {
+            Op::Get => self.hedging.hastened(self.hedging.delay(), 4),
+            Op::Put => self.upload_silence.get(answer()),
+            Op::Copy { bytes } => {
+                ANSWER_SILENCE + Duration::from_secs_f64(bytes as f64 / COPY_RATE)
+            }
+            Op::Delete { keys } => {
+                self.bulk_silence.get(answer()) + TIME_PER_DELETED_KEY * keys as u32
+            }
+            _ => self.bulk_silence.get(answer()),
+        }
+    }
+
+    /// How long a download may be silent before it is opened again.
+    pub fn harmless_pause(&self) -> Duration {
+        (self.download_silence).get(self.hedging.hastened(DOWNLOAD_SILENCE, 2))
+    }
+
+    /// Takes in that one try `took` so long over its `answer`.
+    fn learn<T>(&self, op: Op, answer: &Result<T, Fault>, took: Duration) {
+        // A try that took longer was asleep with the laptop.
+        let took = took.min(self.time_limit());
+        match (answer, op) {
+            (Ok(_) | Err(Fault::Missing), Op::Get) => {
+                // Streams that wait this long for their first bytes wait as long for their next.
+                (self.download_silence).observe(self.hedging.note_latency(took));
+            }
+            (Ok(_), Op::List | Op::Post | Op::Delete { .. }) => {
+                let most = self.harmless_silence(Op::List) * MOST_LESSON;
+                self.bulk_silence.observe(took.min(most));
+            }
+            _ => {}
+        }
+    }
+
+    /// Counts a request as held up by the store, until this is dropped.
+    pub fn hold_up(&self) -> Holdup<'_> {
+        self.meter.hold_up(self.requests.fetch_add(1, Relaxed))
     }
 
     /// A denied deletion is not repeated, since no result depends on one.
     fn repeats_denied(&self, op: Op) -> bool {
         match op {
-            Op::Put | Op::Post => true,
+            Op::Put | Op::Post | Op::Copy { .. } => true,
             Op::Get | Op::List => self.awaits_permission.load(Relaxed),
             Op::Delete { .. } | Op::Chore => false,
         }
@@ -255,13 +304,18 @@ impl Policy {
     /// How long a try may take, after so many `failures`.
     fn limit(&self, op: Op, failures: u32) -> Duration {
         match op {
-            Op::Get if self.hedging.knows_latency() => {
-                let limit = self.hedging.delay() * GIVE_UP_FACTOR * (1 << failures.min(4));
-                limit.min(self.time_limit())
+            Op::Get => {
+                let usual = self
+                    .hedging
+                    .latency()
+                    .map(|_| self.hedging.delay() * GIVE_UP_FACTOR);
+                (usual.unwrap_or(FIRST_LIMIT) * (1 << failures.min(4))).min(self.time_limit())
             }
             // These cannot be taken up where they stopped, so on a slow link one limit would cut
             // them off every time.
-            Op::List | Op::Put | Op::Post => self.time_limit() * (1 + failures.min(3)),
+            Op::List | Op::Put | Op::Post | Op::Copy { .. } => {
+                self.time_limit() * (1 + failures.min(3))
+            }
             _ => self.time_limit(),
         }
     }
@@ -280,147 +334,6 @@ impl Policy {
             // A longer wait was a sleep of the laptop.
             _ => started.elapsed().min(self.time_limit()),
         }
-    }
-
-    /// Runs the `race` of a read in its turn. Also returns the time that counts against its patience.
-    async fn read<T>(
-        &self,
-        turn: &mut Turn<'_>,
-        backoff: &mut Backoff<'_>,
-        race: impl Future<Output = (Result<T, Fault>, Duration)>,
-    ) -> (Result<T, Fault>, Duration) {
-        let queued = self.queue(turn, backoff).await;
-        let (result, took) = race.await;
-        match result {
-            Err(Fault::Throttled) => self.window.refused(),
-            Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
-            _ => self.window.served(),
-        }
-        (result, queued + took)
-    }
-
-    /// The first answer to either of two tries of a request that does no harm if it is made twice, and
-    /// the time that it took.
-    async fn race<T>(
-        &self,
-        op: Op,
-        limit: Duration,
-        first: Pin<&mut impl Future<Output = Result<T, Fault>>>,
-        second: Pin<&mut impl Future<Output = Option<Result<T, Fault>>>>,
-    ) -> (Result<T, Fault>, Duration) {
-        let race = async {
-            tokio::select! {
-                biased;
-                result = first => result,
-                Some(result) = second => {
-                    if matches!(result, Ok(_) | Err(Fault::Missing)) {
-                        self.hedging.note_win();
-                    }
-                    result
-                }
-            }
-        };
-        let awaited = Awaited::default();
-        let mut race = pin!(awaited.watch(race));
-        let mut took = Duration::ZERO;
-        let mut silent_limits = 0;
-        loop {
-            let arrived_before = self.meter.arrived_bytes();
-            if let Some((result, more)) = within(limit, &mut race).await {
-                return (result, took + more);
-            }
-            took += limit;
-            // An answer that is on its way would only be begun again, and so would one that other
-            // reads have since shown to be no later than is usual.
-            let is_usual = op == Op::Get && took < self.hedging.delay();
-            let has_moved = awaited.has_moved();
-            silent_limits = if has_moved { 0 } else { silent_limits + 1 };
-            let awaits_its_share = op == Op::Get
-                && silent_limits < CROWDED_LIMITS
-                && is_crowded(self.meter.arrived_bytes() - arrived_before);
-            let is_on_its_way = has_moved || is_usual || awaits_its_share;
-            if took + limit > self.time_limit() || !is_on_its_way {
-                return (Err(timed_out()), took);
-            }
-        }
-    }
-
-    /// One try, whose own time tells what is usual. The time that a hedge waited is no part of
-    /// that.
-    async fn sampled<'a, T>(
-        &self,
-        op: Op,
-        limit: Duration,
-        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
-    ) -> Result<T, Fault> {
-        let started = Instant::now();
-        let result = self.counted(op, attempt()).await;
-        // A try that took longer than it was allowed was asleep with the laptop.
-        let took = started.elapsed().min(limit);
-        let most = match op {
-            Op::Get if !self.hedging.knows_latency() => took,
-            Op::Get => self.hedging.delay() * MOST_LESSON,
-            _ => self.bulk_silence.get() * MOST_LESSON,
-        };
-        let took = took.min(most);
-        match (&result, op) {
-            (Ok(_) | Err(Fault::Missing), Op::Get) => {
-                // Streams that wait this long for their first bytes wait as long for their next.
-                (self.download_silence).observe(self.hedging.note_latency(took));
-            }
-            (Ok(_), _) => self.bulk_silence.observe(took),
-            _ => {}
-        }
-        result
-    }
-
-    /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles
-    /// the request. Beside one that `is_late`, having timed out, it starts at once and any answer counts.
-    async fn second_try<'a, T>(
-        &self,
-        op: Op,
-        limit: Duration,
-        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
-        is_late: bool,
-    ) -> Option<Result<T, Fault>> {
-        if is_late {
-            return Some(self.sampled(op, limit, attempt).await);
-        }
-        let delay = || match op {
-            Op::Get => self.hedging.delay(),
-            Op::Delete { keys } => self.bulk_silence.get() + TIME_PER_DELETED_KEY * keys as u32,
-            _ => self.bulk_silence.get(),
-        };
-        // The reads that began with this one may show meanwhile that all answers are slow.
-        let mut waited = Duration::ZERO;
-        loop {
-            let more = match delay().saturating_sub(waited) {
-                Duration::ZERO if self.hedging.try_take(op) => break,
-                Duration::ZERO => hedging::EARLIEST,
-                more => more,
-            };
-            listen(more).await;
-            waited += more;
-        }
-        let mut stall = Backoff::new(self);
-        let result = loop {
-            let mut second = pin!(self.sampled(op, limit, attempt));
-            if let Some((result, _)) = within(waited, &mut second).await {
-                break result;
-            }
-            if self.hedging.has_won() && self.hedging.try_take(op) {
-                waited *= 2;
-                continue;
-            }
-            if op == Op::Post {
-                // All requests for this name are slow, so a copy of the worker would only add its upload.
-                stall.hold_up().set_jammed(true);
-            }
-            break second.await;
-        };
-        // The first try of a completion may be what has ended the upload.
-        let is_missing = matches!(result, Err(Fault::Missing)) && op != Op::Post;
-        (result.is_ok() || is_missing).then_some(result)
     }
 
     async fn timed<T>(

@@ -62,40 +62,32 @@ pub(crate) async fn within<T>(
     None
 }
 
-/// Waits for `time`, with part of it still to come after a suspension. Most requests are answered
-/// before it first wakes.
-pub(super) async fn listen(time: Duration) {
-    sleep(time * 3 / 4).await;
-    sleep(time / 4).await;
-}
-
 /// How long a transfer may be silent before a second one is started. It follows the silences that
 /// turn out to be harmless, which are long when many streams share a slow link.
 #[derive(Debug)]
 pub(crate) struct SilenceLimit {
-    shortest: Duration,
     /// The limit that a silence last set, and when.
     raised: Mutex<(Duration, Instant)>,
 }
 
 impl SilenceLimit {
-    pub fn new(shortest: Duration) -> Self {
+    pub fn new() -> Self {
         Self {
-            shortest,
             raised: Mutex::new((Duration::ZERO, Instant::now())),
         }
     }
 
-    pub fn get(&self) -> Duration {
+    /// The limit, which is no less than `shortest`.
+    pub fn get(&self, shortest: Duration) -> Duration {
         let (limit, set) = *lock(&self.raised);
         let half_lives = set.elapsed().div_duration_f64(HALF_LIFE);
-        limit.mul_f64((-half_lives).exp2()).max(self.shortest)
+        limit.mul_f64((-half_lives).exp2()).max(shortest)
     }
 
     /// A transfer went on by itself after `silence`.
     pub fn observe(&self, silence: Duration) {
         let limit = silence * MARGIN;
-        if limit > self.shortest && limit > self.get() {
+        if limit > self.get(Duration::ZERO) {
             *lock(&self.raised) = (limit, Instant::now());
         }
     }
@@ -120,12 +112,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_limit_follows_harmless_silences_and_forgets_them() {
-        let limit = SilenceLimit::new(SECOND);
+        let limit = SilenceLimit::new();
         limit.observe(SECOND / 10);
-        assert_eq!(limit.get(), SECOND);
+        assert_eq!(limit.get(SECOND), SECOND);
         limit.observe(4 * SECOND);
-        assert_eq!(limit.get(), 12 * SECOND);
+        assert_eq!(limit.get(SECOND), 12 * SECOND);
         sleep(4 * HALF_LIFE).await;
-        assert_eq!(limit.get(), SECOND);
+        assert_eq!(limit.get(SECOND), SECOND);
     }
 }

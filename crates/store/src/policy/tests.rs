@@ -424,8 +424,7 @@ fn fast_client(next: &[Fate], rest: Fate) -> (crate::Stores, Store) {
 async fn a_large_upload_is_sent_once_while_all_requests_for_its_name_are_slow() {
     for seconds in [2, 20, 50] {
         let (stores, store) = fast_client(&[], Fate::AnswersAfter(seconds * SECOND));
-        let result = create(&store, 100_000).await;
-        assert_eq!(result.is_ok(), seconds * SECOND < PATIENCE / 3);
+        create(&store, 100_000).await.unwrap();
         assert_eq!(stores.usage().requests.put, 1, "{seconds} s");
     }
 }
@@ -494,4 +493,91 @@ async fn the_opening_or_completion_of_an_upload_can_be_jammed_too() {
     );
     result.unwrap();
     assert_eq!(jammed, [0, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_long_stall_keeps_no_later_one_from_its_second_try() {
+    let long = Fate::AnswersAfter(10 * SECOND);
+    let mut next = vec![long; 3];
+    next.extend([Fate::Served; 10]);
+    next.push(Fate::Trickles(FOR_EVER));
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 1).await.unwrap();
+    sleep(30 * SECOND).await;
+    while stores.usage().requests.get < 13 {
+        read(&store, 1).await.unwrap();
+    }
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < 4 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_requests_are_known_to_stall_a_stall_costs_a_few_latencies() {
+    let silent = [Fate::AnswersAfter(FOR_EVER), Fate::Trickles(FOR_EVER)];
+    for stalls in [&silent[..1], &silent[1..], &[silent[0]; 3]] {
+        let next = [&[silent[0], Fate::Served], stalls].concat();
+        let (_, store) = Scripted::new(next, Fate::Served).client(0);
+        read(&store, 1).await.unwrap();
+        let (result, took) = timed(read(&store, 1)).await;
+        let most = SECOND / 6 * stalls.len() as u32 + SECOND / 30;
+        assert!(result.is_ok() && took < most, "{took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_met_a_queue_or_heard_of_one_waits_in_it_with_one_try() {
+    for has_heard in [false, true] {
+        let (stores, store) = fast_client(&[Fate::Served], Fate::AnswersAfter(3 * SECOND));
+        read(&store, 1).await.unwrap();
+        match has_heard {
+            true => stores.hear(true),
+            false => create(&store, 10).await.map(drop).unwrap(),
+        }
+        assert_eq!(stores.has_met_queue(), !has_heard);
+        let before = stores.usage().requests.put;
+        create(&store, 10).await.unwrap();
+        assert_eq!(stores.usage().requests.put, before + 1, "{has_heard}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_worker_s_queue_is_not_passed_on_to_the_others() {
+    let (stores, _) = Scripted::new([], Fate::Served).client(0);
+    (0..100).for_each(|worker| stores.hear(worker == 99));
+    assert!(!stores.has_heard_of_queue());
+    (0..10).for_each(|worker| stores.hear(worker % 2 == 0));
+    assert!(stores.has_heard_of_queue());
+    sleep(31 * SECOND).await;
+    assert!(!stores.has_heard_of_queue());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_copy_is_made_again() {
+    let (_, store) = Scripted::new([], Fate::Served).client(0);
+    let waits = Mutex::new(vec![SECOND / 10, FOR_EVER]);
+    let copy = || {
+        let wait = waits.lock().unwrap().pop().unwrap();
+        futures::FutureExt::boxed(async move {
+            sleep(wait).await;
+            Ok(())
+        })
+    };
+    let op = super::Op::Copy { bytes: 1 << 20 };
+    let (result, took) = timed(store.policy().run(op, String::new, copy)).await;
+    assert!(result.is_ok() && took < SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_that_its_own_second_try_has_beaten_succeeds() {
+    let (_, store) = Scripted::new([], Fate::Served).client(0);
+    let tries = Mutex::new(vec![(SECOND, Ok(())), (SECOND, Err(Fault::Condition))]);
+    let complete = || {
+        let (wait, answer) = tries.lock().unwrap().pop().unwrap();
+        futures::FutureExt::boxed(async move {
+            sleep(wait).await;
+            answer
+        })
+    };
+    let completed = store.policy().run(super::Op::Post, String::new, complete);
+    completed.await.unwrap();
 }

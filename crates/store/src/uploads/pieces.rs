@@ -198,8 +198,11 @@ impl Pending<'_> {
                 .map(&settle))
             .boxed()
         };
-        let Copied { etag, crc } =
-            (store.policy().run(Op::Put, || store.url(self.name), copy)).await?;
+        let bytes = extent.range.end - extent.range.start;
+        let copied = store
+            .policy()
+            .run(Op::Copy { bytes }, || store.url(self.name), copy);
+        let Copied { etag, crc } = copied.await?;
         let crc32 = crc
             .filter(|it| it.kind == CrcKind::Crc32)
             .map(|it| it.value as u32);
