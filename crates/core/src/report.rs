@@ -19,6 +19,16 @@ use crate::tuning::VANISHED;
 /// How many notices of workers are shown. A report has at most one more, to show that there are more.
 pub const MAX_NOTICES: usize = 10;
 
+/// Why a store leaves requests unanswered, as their second tries have shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Silence {
+    /// They wait in a queue, which a second try only lengthens.
+    Queue,
+    /// Many stall at random, and a second try passes them.
+    Stalls,
+}
+
 /// The state of one invocation.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -45,9 +55,9 @@ pub struct Report {
     /// Whether it waits for a part of the store that has left a second request unanswered too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_jammed: bool,
-    /// Whether it has lately found a silent request to wait in a queue, and none to have stalled.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_met_queue: bool,
+    /// What it has lately found the store's silences to be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub silence: Option<Silence>,
     /// The size of the records that it has taken in. This moves between cells too.
     pub record_bytes: u64,
     /// What it has downloaded.

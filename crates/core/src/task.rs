@@ -44,9 +44,9 @@ pub struct Task {
     /// How fast it may start reads, if the store is known to be busy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads_per_s: Option<f64>,
-    /// Whether many workers have met a queue in the store, so that it should send no second try beside a silent one.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub expects_queue: bool,
+    /// What many workers have found the store's silences to be, so that it need not find out for itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub silence: Option<crate::report::Silence>,
     /// What it may cost, if the job's cost is limited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowance: Option<Allowance>,

@@ -185,6 +185,8 @@ pub struct SentPiece {
     pub etag: String,
     /// The CRC-32 of its bytes.
     pub crc32: u32,
+    /// How many those are.
+    pub bytes: u64,
 }
 
 /// What the store says of a piece that it has copied.

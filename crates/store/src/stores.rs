@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use skysort_core::cost::{Requests, Usage};
+use skysort_core::report::Silence;
 
 use super::files::Files;
 use super::location::Address;
@@ -146,20 +147,20 @@ impl Stores {
         arrived.max(self.traffic().read_bytes)
     }
 
-    /// Whether this client's silent requests have lately been found to wait in a queue, which a second try only lengthens.
-    pub fn has_met_queue(&self) -> bool {
-        self.policy.hedging.has_met_queue()
+    /// What this client has lately found the store's silences to be.
+    pub fn finding(&self) -> Option<Silence> {
+        self.policy.hedging.finding()
     }
 
-    /// Takes in whether another client [has met a queue](Self::has_met_queue). A worker lives too briefly to profit
-    /// by what it finds itself, so its driver gathers that from all.
-    pub fn hear(&self, has_met_queue: bool) {
-        self.policy.hedging.hear(has_met_queue);
+    /// Takes in another client's [`finding`](Self::finding). A worker lives too briefly to profit by its own, so
+    /// its driver gathers them from all.
+    pub fn hear(&self, finding: Option<Silence>) {
+        self.policy.hedging.hear(finding);
     }
 
-    /// Whether many of those clients have.
-    pub fn has_heard_of_queue(&self) -> bool {
-        self.policy.hedging.has_heard_of_queue()
+    /// What many of those clients have found.
+    pub fn rumour(&self) -> Option<Silence> {
+        self.policy.hedging.rumour()
     }
 
     /// The object and the cause, if a request has been failing for some seconds and still is.

@@ -178,7 +178,7 @@ impl Store {
             *self.unclosed().entry(name.to_owned()).or_default() += 1;
             self.backend().open_upload_of(name, payload)
         };
-        let open = self.policy().run(self.step(), || self.url(name), open);
+        let open = self.policy().run(self.step(0), || self.url(name), open);
         let abandoned = || StoreError::Refused(self.url(name), ABANDONED.to_owned());
         let id = payload.abandon.run_until_cancelled(Box::pin(open)).await;
         Ok(Pending {
@@ -190,11 +190,11 @@ impl Store {
         })
     }
 
-    /// The kind of request that opens or completes an upload.
-    fn step(&self) -> Op {
+    /// The kind of request that opens an upload, or completes one of so many `bytes`.
+    fn step(&self, bytes: u64) -> Op {
         match self.is_local() {
             true => Op::Chore,
-            false => Op::Post,
+            false => Op::Post { bytes },
         }
     }
 
@@ -306,9 +306,11 @@ impl Pending<'_> {
         let condition = condition.unless_removed(name);
         let complete =
             || (store.backend()).complete_upload(name, &self.id, pieces, payload, condition);
-        let completed = store
-            .policy()
-            .run(store.step(), || store.url(name), complete);
+        let completed = store.policy().run(
+            store.step(pieces.iter().map(|it| it.bytes).sum()),
+            || store.url(name),
+            complete,
+        );
         match Box::pin(completed).await {
             Ok(etag) => {
                 self.note_closed();

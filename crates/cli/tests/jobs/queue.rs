@@ -225,3 +225,14 @@ fn the_list_of_jobs_outwaits_an_outage_only_once() {
     // A second wait would end with the error of a scratch bucket.
     list.wait().fails(1, &["unavailable for", "bucket/first/"]);
 }
+
+#[test]
+fn jobs_are_listed_while_the_first_scratch_bucket_is_dead() {
+    let world = World::cloud(CLOUD);
+    world.input(10_000);
+    world.set_faults("--dead-buckets 1 --request-timeout 100% --fault-keys first/part-");
+    let _first = world.start(&sort("first"));
+    let list = || world.run("jobs --json --patience 20s");
+    until(|| list().out.contains("/first/"));
+    list().fails(0, &["buckets is failing"]);
+}

@@ -12,6 +12,7 @@ use super::{Action, Reason, Scheduler, Ticket};
 use crate::attempts::Role;
 use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::names::Series;
+use crate::report::Silence;
 use crate::safeguard::Safeguard;
 use crate::step::{Kind, Span, StepId};
 use crate::task::Stop;
@@ -280,7 +281,9 @@ impl Scheduler<'_> {
     /// waited there too, and audits would only lengthen it.
     fn has_queue(&self) -> bool {
         let attempts = self.table.open.values();
-        let queued = attempts.filter(|it| it.report.has_met_queue).count();
+        let queued = attempts
+            .filter(|it| it.report.silence == Some(Silence::Queue))
+            .count();
         queued as f64 > self.tuning.most_jammed * self.table.open.len() as f64
     }
 

@@ -1,5 +1,6 @@
 //! `jobs`: the unfinished jobs of a deployment, found by their entries.
 
+use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::names::Scratch;
 use skysort_core::queue::{QUEUE, QueueEntry};
@@ -54,8 +55,8 @@ impl Client {
                  `skysort deploy --scratch-buckets 16` makes them",
             )
         })?;
-        let looks = stream::iter(store.objects(QUEUE).await?)
-            .map(|object| self.look_at(&store, &fleet.scratch, object));
+        let looks = stream::iter(self.entries(&store).await?)
+            .map(|(store, object)| self.look_at(store, &fleet.scratch, object));
         let jobs: Vec<_> = looks.buffered(JOBS_AT_ONCE).try_collect().await?;
         let mut jobs = Vec::from_iter(jobs.into_iter().flatten());
 
@@ -71,14 +72,41 @@ impl Client {
         Ok(jobs)
     }
 
+    /// The newest entry of each job, and its bucket. Drivers use the second while the `first` fails.
+    async fn entries(&self, first: &Store) -> Result<Vec<(Store, Object)>> {
+        let list = async |store: Store| {
+            let objects = store.objects(QUEUE).await?.into_iter();
+            Ok::<_, StoreError>(Vec::from_iter(objects.map(|it| (store.clone(), it))))
+        };
+        let Some(second) = first.standby() else {
+            return Ok(list(first.clone()).await?);
+        };
+        let listings = [first.clone(), second].map(|it| Box::pin(list(it)));
+        let (mut entries, mut others) = select_ok(listings).await?;
+        let other = match others.pop() {
+            Some(other) => timeout(queue::PATIENCE, other)
+                .await
+                .ok()
+                .and_then(Result::ok),
+            None => None,
+        };
+        match other {
+            Some(more) => entries.extend(more),
+            None => self.notice("one of the queue's two buckets is failing, so jobs that have not run since may be left out".to_owned()),
+        }
+        entries.sort_by_key(|(_, it)| (it.path.clone(), it.age));
+        entries.dedup_by(|a, b| a.1.path == b.1.path);
+        Ok(entries)
+    }
+
     /// The job whose entry is `object`, unless it has ended.
     async fn look_at(
         &self,
-        store: &Store,
+        store: Store,
         scratch: &Scratch,
         object: Object,
     ) -> Result<Option<Listed>> {
-        let mut entry = match queue::read(store, &object.path).await {
+        let mut entry = match queue::read(&store, &object.path).await {
             Err(StoreError::Missing(_)) => return Ok(None),
             Err(error @ StoreError::Damaged(..)) => {
                 self.notice(format!("a job is left out, because {error}"));

@@ -34,7 +34,7 @@ const BUSY_PERIOD: Duration = Duration::from_millis(500);
 /// Each other job adds this much, so that many jobs do not use up the bucket's requests.
 const PERIOD_PER_JOB: Duration = Duration::from_millis(50);
 /// A request that takes longer is given up, and left to the next round.
-const PATIENCE: Duration = Duration::from_secs(4);
+pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 /// A write that is given up so is still watched for this long, since it could yet take effect.
 const WRITE_PATIENCE: Duration = Duration::from_secs(7);
 /// How long a job that has ended waits for such writes, and then for the deletion of its entry.

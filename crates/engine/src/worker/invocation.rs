@@ -91,7 +91,7 @@ impl Invocation {
         if let Some(reads_per_s) = task.reads_per_s {
             stores.pace_reads(reads_per_s);
         }
-        stores.hear(task.expects_queue);
+        stores.hear(task.silence);
         let layout = task.context.form.layout();
         Self {
             layout,
@@ -300,7 +300,7 @@ impl Invocation {
             record_bytes: self.meter.record_bytes(),
             trouble: self.stores.trouble(),
             is_jammed: traffic.jammed > 0,
-            has_met_queue: self.stores.has_met_queue(),
+            silence: self.stores.finding(),
             notices: self.meter.notices().clone(),
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up.max(silence),

@@ -7,9 +7,10 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use skysort_core::report::Silence;
 use tokio::time::Instant;
 
-use super::{Op, lock};
+use super::{Op, lock, x};
 
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST`.
 const FACTOR: u32 = 5;
@@ -28,6 +29,11 @@ const MEMORY: Duration = Duration::from_secs(30);
 /// A queue is expected once over this share of the last `HEARD` clients have met one. One alone may have a slow link.
 const QUEUED_SHARE: f64 = 0.05;
 const HEARD: u32 = 32;
+/// Likewise for stalls. In a calm job, one worker in a hundred meets a slow answer among its first few.
+const STALLED_SHARE: f64 = 0.15;
+/// A client has found stalls if a later try has won for one in this many of its tries.
+const TRIES_PER_STALL: u64 = 50;
+const SILENCES: [Silence; 2] = [Silence::Stalls, Silence::Queue];
 
 #[derive(Debug, Default)]
 pub(crate) struct Hedging {
@@ -41,6 +47,7 @@ struct Seen {
     log_latency: f64,
     samples: u32,
     tries: u64,
+    wins: u64,
     /// The store limits reads and writes separately. And reads are many, so they would use up a shared budget.
     reads: Budget,
     writes: Budget,
@@ -58,8 +65,10 @@ struct Budget {
 struct Signs {
     last_win: Option<Instant>,
     last_queue: Option<Instant>,
-    /// How many other clients have been heard from, the share of the latest that have met a queue, and when one last had.
-    heard: (u32, f64, Option<Instant>),
+    /// How many other clients have been heard from.
+    heard: u32,
+    /// For each of [`SILENCES`], the share of the latest of them that have found it, and when one last had.
+    findings: [(f64, Option<Instant>); 2],
 }
 
 impl Hedging {
@@ -101,7 +110,7 @@ impl Hedging {
 
     /// A `wait` before a second try, cut to so many usual `latencies` while requests stall.
     pub fn hastened(&self, wait: Duration, latencies: u32) -> Duration {
-        match self.latency().filter(|_| self.has_won()) {
+        match self.latency().filter(|_| self.expects_stalls()) {
             Some(usual) => wait.min((usual * latencies).max(EARLIEST / 4)),
             None => wait,
         }
@@ -110,6 +119,7 @@ impl Hedging {
     /// Takes in that a later try has been answered before an earlier one, which took so many `hedges`.
     pub fn note_win(&self, op: Op, hedges: u32) {
         let mut seen = lock(&self.seen);
+        seen.wins += 1;
         let budget = seen.budget(op);
         budget.hedges = budget.hedges.saturating_sub(u64::from(hedges) + 1);
         lock(&self.signs).last_win = Some(Instant::now());
@@ -117,38 +127,57 @@ impl Hedging {
 
     /// Takes in that two tries were silent for long, and the earlier was then answered first. Where requests stall, both did.
     pub fn note_queue(&self) {
-        if !self.has_won() {
+        if !self.expects_stalls() {
             lock(&self.signs).last_queue = Some(Instant::now());
         }
     }
 
-    /// Whether a later try has won lately.
-    pub fn has_won(&self) -> bool {
-        is_recent(lock(&self.signs).last_win)
+    /// What this client's own second tries have lately shown.
+    pub fn finding(&self) -> Option<Silence> {
+        let seen = lock(&self.seen);
+        let signs = lock(&self.signs);
+        match is_recent(signs.last_win) {
+            true => (seen.wins * TRIES_PER_STALL > seen.tries).then_some(Silence::Stalls),
+            false => is_recent(signs.last_queue).then_some(Silence::Queue),
+        }
     }
 
-    /// Whether this client has met a queue lately, and no later try has won.
-    pub fn has_met_queue(&self) -> bool {
-        !self.has_won() && is_recent(lock(&self.signs).last_queue)
+    /// Takes in another client's `finding`.
+    pub fn hear(&self, finding: Option<Silence>) {
+        let mut signs = lock(&self.signs);
+        signs.heard = (signs.heard + 1).min(HEARD);
+        let heard = f64::from(signs.heard);
+        for (silence, (share, latest)) in SILENCES.into_iter().zip(&mut signs.findings) {
+            let is_found = finding == Some(silence);
+            *share += (f64::from(is_found) - *share) / heard;
+            *latest = is_found.then(Instant::now).or(*latest);
+        }
     }
 
-    /// Takes in whether another client `has_met_queue`.
-    pub fn hear(&self, has_met_queue: bool) {
-        let (count, share, latest) = &mut lock(&self.signs).heard;
-        *count = (*count + 1).min(HEARD);
-        *share += (f64::from(has_met_queue) - *share) / f64::from(*count);
-        *latest = has_met_queue.then(Instant::now).or(*latest);
+    /// What many other clients have lately found. Where many requests stall, some clients take that for a queue.
+    pub fn rumour(&self) -> Option<Silence> {
+        let findings = lock(&self.signs).findings;
+        let [stalls, queue] = findings.map(|(share, at)| share * f64::from(is_recent(at)));
+        match stalls > x("X_STALLS", STALLED_SHARE).max(queue) {
+            true => Some(Silence::Stalls),
+            false => (queue > QUEUED_SHARE).then_some(Silence::Queue),
+        }
     }
 
-    /// Whether many other clients have met a queue lately.
-    pub fn has_heard_of_queue(&self) -> bool {
-        let (_, share, latest) = lock(&self.signs).heard;
-        share > QUEUED_SHARE && is_recent(latest)
+    /// Whether a later try has won lately, here or for many other clients.
+    pub fn expects_stalls(&self) -> bool {
+        let has_won = is_recent(lock(&self.signs).last_win);
+        has_won || self.rumour() == Some(Silence::Stalls)
+    }
+
+    /// Whether stalls are so common that even a costly second try is better made at once.
+    pub fn expects_many_stalls(&self) -> bool {
+        [self.finding(), self.rumour()].contains(&Some(Silence::Stalls))
     }
 
     /// Whether a silence is most likely a queue, even before a second try has shown it.
     pub fn expects_queue(&self) -> bool {
-        self.has_met_queue() || self.has_heard_of_queue() && !self.has_won()
+        [self.finding(), self.rumour()].contains(&Some(Silence::Queue)) && !self.expects_stalls()
     }
 
     /// How many tries have ended.
@@ -159,7 +188,7 @@ impl Hedging {
     /// Whether a request that has been silent since so many `tries` most likely waits in a queue: the
     /// store has answered others meanwhile, and no second try has won.
     pub fn suspects_queue(&self, tries: u64) -> bool {
-        self.tries() > tries && !self.has_won()
+        self.tries() > tries && !self.expects_stalls()
     }
 
     /// Counts a hedge of `op`, if one may be made now.

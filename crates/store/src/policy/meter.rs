@@ -170,8 +170,10 @@ impl Try<'_> {
             Some(Fault::Throttled) => {
                 let mut counts = lock(&self.meter.counts);
                 counts.usage.throttled += 1;
-                counts.traffic.refused_writes +=
-                    u64::from(matches!(self.op, Op::Put | Op::Post | Op::Copy { .. }));
+                counts.traffic.refused_writes += u64::from(matches!(
+                    self.op,
+                    Op::Put | Op::Post { .. } | Op::Copy { .. }
+                ));
                 self.is_billed = false;
             }
             Some(Fault::Transient(_)) => self.is_billed = false,
@@ -219,7 +221,7 @@ fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
     let (count, units) = match op {
         Op::Get => (&mut requests.get, 1),
         Op::List => (&mut requests.list, 1),
-        Op::Put | Op::Post | Op::Copy { .. } => (&mut requests.put, 1),
+        Op::Put | Op::Post { .. } | Op::Copy { .. } => (&mut requests.put, 1),
         Op::Delete { keys } => (&mut requests.delete, keys),
         Op::Chore => return,
     };

@@ -62,8 +62,11 @@ const MOST_LESSON: u32 = 2;
 /// silent costs this much more (`journal/silence-is-load.md`).
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 const AFTER_QUEUE: Duration = Duration::from_secs(20);
-/// The bytes a second of a copy within the store, likewise on the slow side.
-const COPY_RATE: f64 = 20e6;
+/// The bytes a second at which a store that is well copies an object, and joins an upload's pieces. They are guesses.
+const COPY_RATE: f64 = 40e6;
+const JOIN_RATE: f64 = 1e9;
+/// The same for either on the slower stores of a fleet (`journal/where-the-time-goes.md`).
+const SLOW_WORK_RATE: f64 = 20e6;
 /// A request that takes longer is logged.
 const SLOW_REQUEST: Duration = Duration::from_secs(8);
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
@@ -76,7 +79,10 @@ pub(super) enum Op {
     List,
     Put,
     /// The opening or the completion of an upload. It is billed as a write, and may be made twice.
-    Post,
+    Post {
+        /// What a completion joins.
+        bytes: u64,
+    },
     /// A copy within the store into an upload. It too is billed as a write, and may be made twice.
     Copy {
         bytes: u64,
@@ -88,6 +94,30 @@ pub(super) enum Op {
     Chore,
 }
 
+impl Op {
+    /// How long a slow store may work at it.
+    fn work_time(self) -> Duration {
+        match self {
+            Self::Post { bytes } | Self::Copy { bytes } => {
+                Duration::from_secs_f64(bytes as f64 / x("X_WORK", SLOW_WORK_RATE))
+            }
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// An experiment's setting.
+pub(crate) fn x(name: &str, default: f64) -> f64 {
+    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        let all = std::env::vars().filter(|it| it.0.starts_with("X_"));
+        all.filter_map(|it| Some((it.0, it.1.parse().ok()?)))
+            .collect()
+    });
+    ALL.iter()
+        .find(|it| it.0 == name)
+        .map_or(default, |it| it.1)
+}
+
 /// Tells the user why nothing is happening.
 pub type Notify = Box<dyn Fn(String) + Send + Sync>;
 
@@ -97,6 +127,8 @@ pub(super) struct Policy {
     pub download_silence: SilenceLimit,
     /// Each download that has been silent for a while holds a reference.
     pub silent_downloads: Arc<()>,
+    /// Each large upload that is under way holds a reference.
+    uploads: Arc<()>,
     upload_silence: SilenceLimit,
     /// Listings and deletions are answered only when all their keys have crossed the link, which
     /// may be slow.
@@ -126,6 +158,7 @@ impl Policy {
             meter: Meter::default(),
             download_silence: SilenceLimit::new(),
             silent_downloads: Arc::default(),
+            uploads: Arc::default(),
             upload_silence: SilenceLimit::new(),
             bulk_silence: SilenceLimit::new(),
             patience,
@@ -214,7 +247,7 @@ impl Policy {
         url: impl Fn() -> String,
     ) -> Result<T> {
         let (op, upload) = (race.op, race.upload);
-        let is_read = matches!(op, Op::Get | Op::List | Op::Post);
+        let is_read = matches!(op, Op::Get | Op::List | Op::Post { .. });
         let (mut turn, started) = (self.window.turn(backoff.request), Instant::now());
         loop {
             let queued = match is_read {
@@ -255,8 +288,9 @@ impl Policy {
         match op {
             Op::Get => self.hedging.hastened(self.hedging.delay(), 4),
             Op::Put => self.upload_silence.get(answer()),
-            Op::Copy { bytes } => {
-                ANSWER_SILENCE + Duration::from_secs_f64(bytes as f64 / COPY_RATE)
+            Op::Copy { bytes } => answer() + Duration::from_secs_f64(bytes as f64 / COPY_RATE),
+            Op::Post { bytes } => {
+                self.bulk_silence.get(answer()) + Duration::from_secs_f64(bytes as f64 / JOIN_RATE)
             }
             Op::Delete { keys } => {
                 self.bulk_silence.get(answer()) + TIME_PER_DELETED_KEY * keys as u32
@@ -279,7 +313,7 @@ impl Policy {
                 // Streams that wait this long for their first bytes wait as long for their next.
                 (self.download_silence).observe(self.hedging.note_latency(took));
             }
-            (Ok(_), Op::List | Op::Post | Op::Delete { .. }) => {
+            (Ok(_), Op::List | Op::Post { .. } | Op::Delete { .. }) => {
                 let most = self.harmless_silence(Op::List) * MOST_LESSON;
                 self.bulk_silence.observe(took.min(most));
             }
@@ -295,7 +329,7 @@ impl Policy {
     /// A denied deletion is not repeated, since no result depends on one.
     fn repeats_denied(&self, op: Op) -> bool {
         match op {
-            Op::Put | Op::Post | Op::Copy { .. } => true,
+            Op::Put | Op::Post { .. } | Op::Copy { .. } => true,
             Op::Get | Op::List => self.awaits_permission.load(Relaxed),
             Op::Delete { .. } | Op::Chore => false,
         }
@@ -313,8 +347,10 @@ impl Policy {
             }
             // These cannot be taken up where they stopped, so on a slow link one limit would cut
             // them off every time.
-            Op::List | Op::Put | Op::Post | Op::Copy { .. } => {
-                self.time_limit() * (1 + failures.min(3))
+            Op::List | Op::Put | Op::Post { .. } | Op::Copy { .. } => {
+                let work = (op.work_time() * SILENCES)
+                    .min(self.patience.saturating_sub(self.time_limit()));
+                self.time_limit() * (1 + failures.min(3)) + work
             }
             _ => self.time_limit(),
         }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::meter::Holdup;
 use super::silence::{TICKS, is_crowded};
-use super::{Backoff, Doubt, MOST_LESSON, Op, Policy, SILENCES, Upload, timed_out};
+use super::{Backoff, Doubt, MOST_LESSON, Op, Policy, SILENCES, Upload, timed_out, x};
 use crate::http::Awaited;
 use crate::uploads::ABANDONED;
 use crate::{Fault, Progress};
@@ -116,14 +116,14 @@ where
             let step = step.min(limit / TICKS).min(deadline - silence);
             let started = Instant::now();
             tokio::select! {
-                           biased;
-                           () = self.answered() => {
-                               let more = started.elapsed().min(step);
-                               self.first_silence += more;
-            return (self.settle(harmless), (took + more).min(limit));
-                           }
-                           () = sleep(step) => took += step,
-                       }
+                biased;
+                () = self.answered() => {
+                    let more = started.elapsed().min(step);
+                    self.first_silence += more;
+                    return (self.settle(harmless), (took + more).min(limit));
+                }
+                () = sleep(step) => took += step,
+            }
             if self.has_moved(step, harmless) {
                 (silence, unhedged) = Default::default();
                 self.stall = None;
@@ -147,7 +147,7 @@ where
             }
             if self.is_watched && silence >= harmless {
                 self.note_stall(backoff, is_long(silence, harmless), url);
-                if self.may_hedge(unhedged, harmless) {
+                if silence >= harmless + self.price_of_try() && self.may_hedge(unhedged, harmless) {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
                 }
@@ -175,7 +175,9 @@ where
                     let is_ended = matches!(answer, Err(Fault::Missing | Fault::Condition));
                     let awaits_other = match is_later {
                         true => !self.settles(&answer),
-                        false => is_ended && self.op == Op::Post && self.later.is_some(),
+                        false => {
+                            is_ended && matches!(self.op, Op::Post { .. }) && self.later.is_some()
+                        }
                     };
                     if self.is_late || !awaits_other {
                         self.answer = Some((answer, is_later));
@@ -250,7 +252,9 @@ where
     fn settles(&self, answer: &Result<T, Fault>) -> bool {
         match answer {
             Ok(_) => true,
-            Err(Fault::Missing | Fault::Condition | Fault::Range) => self.op != Op::Post,
+            Err(Fault::Missing | Fault::Condition | Fault::Range) => {
+                !matches!(self.op, Op::Post { .. })
+            }
             Err(_) => false,
         }
     }
@@ -312,14 +316,32 @@ where
         }
     }
 
+    /// About the time that a further try would take from the link or from the store. It is made only after as
+    /// long a wait, so neither a slow store nor a stall costs much over twice the least that it could.
+    fn price_of_try(&self) -> Duration {
+        let first = self.first.as_ref();
+        let price = match (self.upload, first) {
+            _ if self.policy.hedging.expects_many_stalls() => Duration::ZERO,
+            // A try that is silent in the middle of its body is no slow answer.
+            (Some(upload), Some(it)) if it.sent.1 >= upload.payload.bytes() => it
+                .started
+                .elapsed()
+                .saturating_sub(self.first_silence)
+                .mul_f64(x("X_PUT", 1.0)),
+            _ => self.op.work_time(),
+        };
+        price * (self.hedges + 1)
+    }
+
     /// Whether to add a hedge to a request that has had no new try for `unhedged`. If so, it is counted.
     fn may_hedge(&self, unhedged: Duration, harmless: Duration) -> bool {
         let hedging = &self.policy.hedging;
         let hedges = self.hedges.max(self.is_late.into());
         // A hedge that is silent too has met another stall, if requests stall. Otherwise it needs more time.
         let doublings = match self.op {
-            _ if hedges == 0 || hedging.has_won() => hedges / 3,
+            _ if hedges == 0 || hedging.expects_stalls() => hedges / 3,
             // A read's time limit is short, and brings its own further tries.
+            Op::Get if f64::from(hedges) < x("X_TRIES", 1.0) => 1,
             Op::Get => return false,
             // A worker whose record is late is replaced.
             Op::Put if !hedging.suspects_queue(self.tries_before) => hedges,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use rand::prelude::*;
+use skysort_core::report::Silence;
 use tokio::time::{Instant, sleep};
 
 use crate::http::Link;
@@ -488,7 +489,9 @@ async fn the_opening_or_completion_of_an_upload_can_be_jammed_too() {
     };
     let looks = join_all([SECOND / 10, 5 * SECOND, 15 * SECOND].map(jammed_after));
     let (result, jammed) = tokio::join!(
-        store.policy().run(super::Op::Post, String::new, answer),
+        store
+            .policy()
+            .run(super::Op::Post { bytes: 0 }, String::new, answer),
         looks
     );
     result.unwrap();
@@ -530,10 +533,10 @@ async fn a_client_that_has_met_a_queue_or_heard_of_one_waits_in_it_with_one_try(
         let (stores, store) = fast_client(&[Fate::Served], Fate::AnswersAfter(3 * SECOND));
         read(&store, 1).await.unwrap();
         match has_heard {
-            true => stores.hear(true),
+            true => stores.hear(Some(Silence::Queue)),
             false => create(&store, 10).await.map(drop).unwrap(),
         }
-        assert_eq!(stores.has_met_queue(), !has_heard);
+        assert_eq!(stores.finding(), (!has_heard).then_some(Silence::Queue));
         let before = stores.usage().requests.put;
         create(&store, 10).await.unwrap();
         assert_eq!(stores.usage().requests.put, before + 1, "{has_heard}");
@@ -543,12 +546,12 @@ async fn a_client_that_has_met_a_queue_or_heard_of_one_waits_in_it_with_one_try(
 #[tokio::test(start_paused = true)]
 async fn one_worker_s_queue_is_not_passed_on_to_the_others() {
     let (stores, _) = Scripted::new([], Fate::Served).client(0);
-    (0..100).for_each(|worker| stores.hear(worker == 99));
-    assert!(!stores.has_heard_of_queue());
-    (0..10).for_each(|worker| stores.hear(worker % 2 == 0));
-    assert!(stores.has_heard_of_queue());
+    (0..100).for_each(|worker| stores.hear((worker == 99).then_some(Silence::Queue)));
+    assert_eq!(stores.rumour(), None);
+    (0..10).for_each(|worker| stores.hear((worker % 2 == 0).then_some(Silence::Queue)));
+    assert_eq!(stores.rumour(), Some(Silence::Queue));
     sleep(31 * SECOND).await;
-    assert!(!stores.has_heard_of_queue());
+    assert_eq!(stores.rumour(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -578,6 +581,36 @@ async fn a_completion_that_its_own_second_try_has_beaten_succeeds() {
             answer
         })
     };
-    let completed = store.policy().run(super::Op::Post, String::new, complete);
+    let completed = store
+        .policy()
+        .run(super::Op::Post { bytes: 0 }, String::new, complete);
     completed.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_completion_is_repeated_early_only_where_many_requests_stall() {
+    for (finding, expected_tries) in [(None, 1), (Some(Silence::Stalls), 2)] {
+        let (stores, store) = Scripted::new([], Fate::Served).client(0);
+        stores.hear(finding);
+        let waits = Mutex::new(vec![SECOND, 35 * SECOND]);
+        let complete = || {
+            let wait = waits.lock().unwrap().pop().unwrap();
+            futures::FutureExt::boxed(async move {
+                sleep(wait).await;
+                Ok(())
+            })
+        };
+        let op = super::Op::Post { bytes: 840_000_000 };
+        store.policy().run(op, String::new, complete).await.unwrap();
+        assert_eq!(stores.usage().requests.put, expected_tries, "{finding:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_heard_of_stalls_does_not_take_two_for_a_queue() {
+    let silent = Fate::AnswersAfter(30 * SECOND);
+    let (stores, store) = Scripted::new([silent; 2], Fate::Served).client(0);
+    stores.hear(Some(Silence::Stalls));
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < SECOND, "{took:?}");
 }

@@ -44,6 +44,7 @@ impl Policy {
     ) -> Result<String> {
         let attempt = |after, progress| upload.send(self, after, progress).boxed();
         let race = Race::new(self, Op::Put, Some(upload), attempt);
+        let _under_way = (upload.payload.bytes() > SMALL_BYTES).then(|| self.uploads.clone());
         let started = Instant::now();
         let etag = (self.finish(race, Backoff::new(self).doubting(doubt), url)).await?;
         let bytes = upload.payload.bytes();
@@ -127,7 +128,11 @@ impl Upload<'_> {
         let moved_bytes = traffic.read_bytes.max(traffic.written_bytes) as f64;
         // The link is at least as fast as this, and is shared by a few uploads.
         let mean = moved_bytes / policy.started.elapsed().as_secs_f64();
-        let shared = mean.max(policy.fastest_upload.load(Relaxed) as f64) / UPLOADS_AT_ONCE as f64;
+        let uploads = match super::x("X_DRAIN", 1.0) > 0.0 {
+            true => (std::sync::Arc::strong_count(&policy.uploads) - 1).max(1),
+            false => UPLOADS_AT_ONCE,
+        };
+        let shared = mean.max(policy.fastest_upload.load(Relaxed) as f64) / uploads as f64;
         let own = sent.0.saturating_sub(MOST_BUFFERED_BYTES) as f64 / sent.1.as_secs_f64();
         let bytes_per_s = shared.max(own).max(SLOWEST_BYTES_PER_S as f64);
         let draining = self.payload.bytes().min(BUFFERED_BYTES) as f64 / bytes_per_s;

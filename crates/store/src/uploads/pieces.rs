@@ -106,9 +106,9 @@ impl Pending<'_> {
             durable: self.durable,
             ..piece.clone()
         };
-        let crc32 = piece.crc32;
+        let (crc32, bytes) = (piece.crc32, piece.bytes());
         match self.store.write(self.name, &piece, &condition).await {
-            Ok(Written::Stored { etag }) => Ok(Some(SentPiece { etag, crc32 })),
+            Ok(Written::Stored { etag }) => Ok(Some(SentPiece { etag, crc32, bytes })),
             Ok(_) | Err(StoreError::Missing(_)) => Ok(None),
             Err(error) => Err(error),
         }
@@ -208,7 +208,7 @@ impl Pending<'_> {
             .map(|it| it.value as u32);
         Ok(etag
             .zip(crc32)
-            .map(|(etag, crc32)| SentPiece { etag, crc32 }))
+            .map(|(etag, crc32)| SentPiece { etag, crc32, bytes }))
     }
 
     /// Relays `payload`, from the `start` that so many pieces and bytes precede. An extent that fails its

@@ -387,7 +387,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let task = Task {
             allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
             reads_per_s,
-            expects_queue: self.reads.output.client().has_heard_of_queue(),
+            silence: self.reads.output.client().rumour(),
             destinations: destinations.map(|(&cell, it)| (cell, it.clone())).collect(),
             context: Context {
                 memory_bytes,
@@ -534,7 +534,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             return;
         };
         invocation.sent = None;
-        self.reads.output.client().hear(report.has_met_queue);
+        self.reads.output.client().hear(report.silence);
         self.workflow.handle_report(invocation.step, report);
         self.results.add(report);
         report.notices.iter().for_each(|it| self.show_notice(it));

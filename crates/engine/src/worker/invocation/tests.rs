@@ -58,7 +58,7 @@ fn task(allowance: Allowance) -> Task {
             keeps_receipts: false,
         }),
         reads_per_s: None,
-        expects_queue: false,
+        silence: None,
         allowance: Some(allowance),
         work: Work::Generate {
             generator: Generator {
