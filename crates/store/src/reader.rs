@@ -43,8 +43,9 @@ enum Sink<'a> {
 enum Wait {
     Received(u64),
     Broken(String),
-    /// It was silent, and a new stream has taken its place.
-    Replaced,
+    Silent,
+    /// Bytes have arrived on its connection, and cannot be read yet.
+    Moving,
 }
 
 impl Reader {
@@ -129,21 +130,30 @@ impl Reader {
         let policy = self.store.stores.policy.clone();
         let mut limit = policy.harmless_pause();
         let mut backoff: Option<Backoff<'_>> = None;
+        // Set while the present stream is silent: since when, and after what wait.
+        let mut stalled = None;
         loop {
             limit = limit.min(policy.time_limit());
             if let Some(backoff) = &backoff {
                 limit = backoff.within_patience(limit);
             }
             let started = Instant::now();
-            let wait = self.wait(sink, limit).await?;
-            let cause = match &wait {
-                Wait::Received(bytes) => return Ok(*bytes),
-                Wait::Broken(cause) => cause.clone(),
-                Wait::Replaced => {
-                    limit = match limit < DOWNLOAD_SILENCE {
-                        true => DOWNLOAD_SILENCE,
-                        false => limit * LIMIT_GROWTH,
-                    };
+            let wait = match stalled {
+                None => self.listen(sink, limit).await,
+                Some(stalled) => Box::pin(self.race(sink, limit, stalled)).await?,
+            };
+            let cause = match wait {
+                Wait::Received(bytes) => return Ok(bytes),
+                Wait::Moving => {
+                    stalled = None;
+                    continue;
+                }
+                Wait::Broken(cause) => {
+                    stalled = None;
+                    cause
+                }
+                Wait::Silent => {
+                    stalled.get_or_insert((Instant::now(), limit));
                     "a download stalled".to_owned()
                 }
             };
@@ -157,49 +167,87 @@ impl Reader {
                     backoff.after(Fault::Transient(cause), took, url).await?;
                 }
             }
-            if matches!(wait, Wait::Broken(_)) {
-                // Its descriptor is freed first: a merge may have no more.
-                self.download.body = Box::new(ReadBody(tokio::io::empty()));
-                let rest = self.position..self.download.end;
-                let reopened = self.store.get(&self.name, rest, self.etag.as_deref());
-                self.download = Box::pin(reopened).await?;
+            if stalled.is_some() {
+                limit = match limit < DOWNLOAD_SILENCE {
+                    true => DOWNLOAD_SILENCE,
+                    false => limit * LIMIT_GROWTH,
+                };
+                continue;
             }
+            // Its descriptor is freed first: a merge may have no more.
+            self.download.body = Box::new(ReadBody(tokio::io::empty()));
+            let rest = self.position..self.download.end;
+            let reopened = self.store.get(&self.name, rest, self.etag.as_deref());
+            self.download = Box::pin(reopened).await?;
         }
     }
 
-    /// Waits for the present stream. After `limit` it asks for a new one, but keeps the old if that
-    /// speaks first, which teaches the client that such silences are harmless.
-    async fn wait(&mut self, sink: &mut Sink<'_>, limit: Duration) -> Result<Wait> {
+    /// Waits for the present stream, unless it is silent for about `limit`.
+    async fn listen(&mut self, sink: &mut Sink<'_>, limit: Duration) -> Wait {
         let policy = self.store.policy();
-        let (received, silence) = loop {
-            let rest = self.position..self.download.end;
-            let Download { body, arrivals, .. } = &mut self.download;
-            let next = sink.receive(&mut **body);
-            if let Some(answer) = until_stalled(policy, arrivals, limit, next).await {
-                break answer;
-            }
-            let _stall = policy.hold_up();
-            let stalled = Instant::now();
-            let silence = || limit + stalled.elapsed().min(limit);
-            tokio::select! {
-                biased;
-                received = sink.receive(&mut **body) => break (received, silence()),
-                () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
-                download = Box::pin(self.store.get(&self.name, rest, self.etag.as_deref())) => {
-                    self.download = download?;
-                    policy.hedging.note_win(Op::Get, 0);
-                    return Ok(Wait::Replaced);
-                }
-            }
+        let Download { body, arrivals, .. } = &mut self.download;
+        match until_stalled(policy, arrivals, limit, sink.receive(&mut **body)).await {
+            Some((received, silence)) => Wait::after(policy, received, silence),
+            None => Wait::Silent,
+        }
+    }
+
+    /// Asks for the rest on a new stream, which has `limit` to give its first byte, and takes whichever
+    /// speaks first. A slow server sends its headers promptly, so those are no win. The present stream has been
+    /// `stalled` since a moment, after a wait. If it wins, the client learns that such silences are harmless.
+    async fn race(
+        &mut self,
+        sink: &mut Sink<'_>,
+        limit: Duration,
+        stalled: (Instant, Duration),
+    ) -> Result<Wait> {
+        let policy = self.store.policy();
+        let _stall = policy.hold_up();
+        let silence = || stalled.1 + stalled.0.elapsed().min(stalled.1);
+        let rest = self.position..self.download.end;
+        let rival = async {
+            let mut download = self
+                .store
+                .get(&self.name, rest, self.etag.as_deref())
+                .await?;
+            let mut byte = [0];
+            let first = download.body.read(&mut byte);
+            let first = until_stalled(policy, &download.arrivals, limit, first).await;
+            Ok(matches!(first, Some((Ok(1), _))).then_some((download, byte[0])))
         };
-        Ok(match received {
-            Ok(0) => Wait::Broken("a download ended early".to_owned()),
+        let Download { body, arrivals, .. } = &mut self.download;
+        let rival: Result<_> = tokio::select! {
+            biased;
+            received = sink.receive(&mut **body) => return Ok(Wait::after(policy, received, silence())),
+            () = moves(arrivals, stalled.1 / 4) => {
+                policy.download_silence.observe(silence());
+                return Ok(Wait::Moving);
+            }
+            rival = rival => rival,
+        };
+        let Some((download, byte)) = rival? else {
+            return Ok(Wait::Silent);
+        };
+        self.download = download;
+        policy.hedging.note_win(Op::Get, 0);
+        if let Sink::Buffer(buffer) = sink {
+            buffer[0] = byte;
+        }
+        Ok(Wait::Received(1))
+    }
+}
+
+impl Wait {
+    /// What a stream has `received` after a `silence`.
+    fn after(policy: &Policy, received: io::Result<u64>, silence: Duration) -> Self {
+        match received {
+            Ok(0) => Self::Broken("a download ended early".to_owned()),
             Ok(bytes) => {
                 policy.download_silence.observe(silence);
-                Wait::Received(bytes)
+                Self::Received(bytes)
             }
-            Err(error) => Wait::Broken(describe(&error)),
-        })
+            Err(error) => Self::Broken(describe(&error)),
+        }
     }
 }
 

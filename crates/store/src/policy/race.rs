@@ -279,7 +279,8 @@ where
 
     fn learn_silence(&self, harmless: Duration) {
         let silence = self.first_silence;
-        if self.upload.is_some() && silence >= harmless {
+        let was_stall = is_long(silence, harmless) && self.policy.hedging.expects_many_stalls();
+        if self.upload.is_some() && silence >= harmless && !was_stall {
             let draining = harmless.saturating_sub(self.policy.harmless_silence(Op::Put));
             (self.policy.upload_silence).observe(silence.min(harmless * MOST_LESSON) - draining);
         }

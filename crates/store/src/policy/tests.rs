@@ -614,3 +614,11 @@ async fn a_client_that_has_heard_of_stalls_does_not_take_two_for_a_queue() {
     let (result, took) = timed(read(&store, 1)).await;
     assert!(result.is_ok() && took < SECOND, "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_stream_is_kept_until_a_new_one_has_given_a_byte() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(10 * SECOND)).client(0);
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < 11 * SECOND, "{took:?}");
+    assert_eq!(stores.finding(), None);
+}

@@ -73,7 +73,7 @@ impl Upload<'_> {
         let is_create = matches!(self.condition, Condition::Absent) && bytes > 0;
         let looks = match after {
             After::Nothing => false,
-            After::Silence => bytes > SMALL_BYTES,
+            After::Silence => bytes > SMALL_BYTES && !policy.hedging.expects_many_stalls(),
             After::Break => bytes > SMALL_BYTES || is_create,
         };
         if looks {
@@ -132,7 +132,12 @@ impl Upload<'_> {
             true => (std::sync::Arc::strong_count(&policy.uploads) - 1).max(1),
             false => UPLOADS_AT_ONCE,
         };
-        let shared = mean.max(policy.fastest_upload.load(Relaxed) as f64) / uploads as f64;
+        let mut link = mean.max(policy.fastest_upload.load(Relaxed) as f64);
+        // Stalls lower both. The peak of the reads is too high only if the link is slower upwards.
+        if policy.hedging.expects_many_stalls() {
+            link = link.max(policy.meter.peak_read_rate() * super::x("X_PEAK", 1.0));
+        }
+        let shared = link / uploads as f64;
         let own = sent.0.saturating_sub(MOST_BUFFERED_BYTES) as f64 / sent.1.as_secs_f64();
         let bytes_per_s = shared.max(own).max(SLOWEST_BYTES_PER_S as f64);
         let draining = self.payload.bytes().min(BUFFERED_BYTES) as f64 / bytes_per_s;
