@@ -81,9 +81,11 @@ impl<'a> Doubt<'a> {
     }
 
     /// How long the next try may be silent, after so many `failures`. Once a witness has been as slow
-    /// there is no such limit, since the whole store may be.
+    /// there is no such limit, since the whole store may be. That is also the likelier the more homes have been
+    /// given up, so each later one has longer.
     pub(super) fn silence(&self, failures: u32) -> Option<Duration> {
-        (failures == 0 || self.case.is_some()).then_some(SILENCE)
+        (failures == 0 || self.case.is_some())
+            .then_some(SILENCE * (1 + (self.accused % HOMES) as u32))
     }
 
     /// Whether the home is to be given up after this `fault`, of a try that `took` some time and a request

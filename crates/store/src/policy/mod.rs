@@ -66,7 +66,7 @@ const AFTER_QUEUE: Duration = Duration::from_secs(20);
 const COPY_RATE: f64 = 40e6;
 const JOIN_RATE: f64 = 1e9;
 /// The same for either on the slower stores of a fleet (`journal/where-the-time-goes.md`).
-const SLOW_WORK_RATE: f64 = 20e6;
+const SLOW_WORK_RATE: Range<f64> = 0.5e6..20e6;
 /// A request that takes longer is logged.
 const SLOW_REQUEST: Duration = Duration::from_secs(8);
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
@@ -92,18 +92,6 @@ pub(super) enum Op {
     },
     /// Work that only a local folder needs.
     Chore,
-}
-
-impl Op {
-    /// How long a slow store may work at it.
-    fn work_time(self) -> Duration {
-        match self {
-            Self::Post { bytes } | Self::Copy { bytes } => {
-                Duration::from_secs_f64(bytes as f64 / x("X_WORK", SLOW_WORK_RATE))
-            }
-            _ => Duration::ZERO,
-        }
-    }
 }
 
 /// An experiment's setting.
@@ -149,6 +137,8 @@ pub(super) struct Policy {
     started: Instant,
     /// The most bytes a second at which an upload has been stored.
     fastest_upload: AtomicU64,
+    /// The fewest, of the large ones.
+    slowest_upload: AtomicU64,
     random: Mutex<SmallRng>,
 }
 
@@ -172,6 +162,7 @@ impl Policy {
             hedges_creates: true,
             started: Instant::now(),
             fastest_upload: AtomicU64::new(0),
+            slowest_upload: AtomicU64::new(u64::MAX),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
     }
@@ -299,6 +290,15 @@ impl Policy {
         }
     }
 
+    /// How long a slow store may work at `op`. One that has been slow to take bytes is as slow to join them.
+    fn work_time(&self, op: Op) -> Duration {
+        let (Op::Post { bytes } | Op::Copy { bytes }) = op else {
+            return Duration::ZERO;
+        };
+        let rate = self.slowest_upload.load(Relaxed) as f64;
+        Duration::from_secs_f64(bytes as f64 / rate.clamp(SLOW_WORK_RATE.start, SLOW_WORK_RATE.end))
+    }
+
     /// How long a download may be silent before it is opened again.
     pub fn harmless_pause(&self) -> Duration {
         (self.download_silence).get(self.hedging.hastened(DOWNLOAD_SILENCE, 2))
@@ -348,7 +348,7 @@ impl Policy {
             // These cannot be taken up where they stopped, so on a slow link one limit would cut
             // them off every time.
             Op::List | Op::Put | Op::Post { .. } | Op::Copy { .. } => {
-                let work = (op.work_time() * SILENCES)
+                let work = (self.work_time(op) * SILENCES)
                     .min(self.patience.saturating_sub(self.time_limit()));
                 self.time_limit() * (1 + failures.min(3)) + work
             }

@@ -329,7 +329,7 @@ where
                 .elapsed()
                 .saturating_sub(self.first_silence)
                 .mul_f64(x("X_PUT", 1.0)),
-            _ => self.op.work_time(),
+            _ => self.policy.work_time(self.op),
         };
         price * (self.hedges + 1)
     }

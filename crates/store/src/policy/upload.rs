@@ -51,6 +51,9 @@ impl Policy {
         self.meter.add_written(bytes);
         let rate = bytes as f64 / started.elapsed().as_secs_f64().max(1e-3);
         self.fastest_upload.fetch_max(rate as u64, Relaxed);
+        if bytes >= BUFFERED_BYTES {
+            self.slowest_upload.fetch_min(rate as u64, Relaxed);
+        }
         Ok(etag)
     }
 }
@@ -113,7 +116,12 @@ impl Upload<'_> {
         limit: Duration,
     ) -> Duration {
         let least = self.harmless_silence(policy, Default::default()) * SILENCES;
-        backoff.within_doubt(limit.min(policy.patience.max(SHORTEST_LIMIT)), least)
+        let limit = limit.min(policy.patience.max(SHORTEST_LIMIT));
+        // A worker's record that moved would leave a stale one in its first home, and the worker would seem silent.
+        match self.payload.bytes() <= SMALL_BYTES && policy.hedging.expects_queue() {
+            true => limit,
+            false => backoff.within_doubt(limit, least),
+        }
     }
 
     /// The time that its bytes are given, if their progress cannot be seen.
