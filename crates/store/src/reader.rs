@@ -21,6 +21,8 @@ const BUSY_LINK_FACTOR: u32 = 4;
 /// So it may while more than this many streams are silent together. Stalls strike streams one by
 /// one, and what holds up a crowd would hold up their new streams too.
 const CROWD: usize = 16;
+/// A client whose other streams give less than this while one is silent has lost that time.
+const IDLE_BYTES: u64 = 64 << 10;
 
 /// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets
 /// some fall silent. This reopens them.
@@ -131,16 +133,25 @@ impl Reader {
         let mut limit = policy.harmless_pause();
         let mut backoff: Option<Backoff<'_>> = None;
         // Set while the present stream is silent: since when, and after what wait.
-        let mut stalled = None;
+        let mut stalled: Option<(Instant, Duration)> = None;
+        let read_bytes = || policy.meter.traffic().read_bytes;
         loop {
             limit = limit.min(policy.time_limit());
             if let Some(backoff) = &backoff {
                 limit = backoff.within_patience(limit);
             }
-            let started = Instant::now();
+            let (started, read_before) = (Instant::now(), stalled.map(|_| read_bytes()));
             let wait = match stalled {
                 None => self.listen(sink, limit).await,
                 Some(stalled) => Box::pin(self.race(sink, limit, stalled)).await?,
+            };
+            let took = started.elapsed().min(limit);
+            let is_idle = read_before.is_some_and(|before| read_bytes() < before + IDLE_BYTES);
+            let lost = match stalled.filter(|_| is_idle) {
+                Some((since, first)) => policy
+                    .arrears
+                    .add((first + since.elapsed()).min(policy.time_limit())),
+                None => Duration::ZERO,
             };
             let cause = match wait {
                 Wait::Received(bytes) => return Ok(bytes),
@@ -163,7 +174,7 @@ impl Reader {
                 // A stream that was giving bytes until now is reopened at once.
                 None => backoff = Some(Backoff::new(&policy)),
                 Some(backoff) => {
-                    let took = started.elapsed().min(limit);
+                    backoff.count_at_least(lost.saturating_sub(took));
                     backoff.after(Fault::Transient(cause), took, url).await?;
                 }
             }

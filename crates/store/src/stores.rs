@@ -147,6 +147,12 @@ impl Stores {
         arrived.max(self.traffic().read_bytes)
     }
 
+    /// From now on, downloads that stall share one patience, which is renewed by storing an object. That suits a
+    /// client whose purpose is to store what it reads.
+    pub fn add_up_stalls(&self) {
+        self.policy.arrears.start_counting();
+    }
+
     /// What this client has lately found the store's silences to be.
     pub fn finding(&self) -> Option<Silence> {
         self.policy.hedging.finding()

@@ -233,6 +233,6 @@ fn jobs_are_listed_while_the_first_scratch_bucket_is_dead() {
     world.set_faults("--dead-buckets 1 --request-timeout 100% --fault-keys first/part-");
     let _first = world.start(&sort("first"));
     let list = || world.run("jobs --json --patience 20s");
-    until(|| list().out.contains("/first/"));
+    until(|| String::from_utf8_lossy(&list().out).contains("/first/"));
     list().fails(0, &["buckets is failing"]);
 }

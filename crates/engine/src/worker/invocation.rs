@@ -92,6 +92,9 @@ impl Invocation {
             stores.pace_reads(reads_per_s);
         }
         stores.hear(task.silence);
+        if matches!(task.work, Work::Sort { .. } | Work::Merge(_)) {
+            stores.add_up_stalls();
+        }
         let layout = task.context.form.layout();
         Self {
             layout,

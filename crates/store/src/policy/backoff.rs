@@ -72,6 +72,11 @@ impl<'a> Backoff<'a> {
         silence.map_or(limit, |silence| limit.min(silence.max(least)))
     }
 
+    /// Counts `time` against its patience in all, unless more has been.
+    pub fn count_at_least(&mut self, time: Duration) {
+        self.waited = self.waited.max(time);
+    }
+
     /// Counts the request as held up by the store, from now to its end.
     pub fn hold_up(&mut self) -> &mut Holdup<'a> {
         self.holdup

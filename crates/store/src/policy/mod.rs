@@ -4,6 +4,7 @@
 //! silent one if [`hedging`] allows, and [`window`] slows reads while the store refuses them. [`doubt`] ends a
 //! request early if only its own home is failing.
 
+mod arrears;
 mod backoff;
 mod doubt;
 mod hedging;
@@ -21,6 +22,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use arrears::Arrears;
 pub(super) use backoff::Backoff;
 pub(super) use doubt::{Doubt, Proof};
 use futures::FutureExt;
@@ -112,6 +114,7 @@ pub type Notify = Box<dyn Fn(String) + Send + Sync>;
 /// The policy, and what it has seen. One serves all the stores of a command or an invocation.
 pub(super) struct Policy {
     pub meter: Meter,
+    pub arrears: Arrears,
     pub download_silence: SilenceLimit,
     /// Each download that has been silent for a while holds a reference.
     pub silent_downloads: Arc<()>,
@@ -146,6 +149,7 @@ impl Policy {
     pub fn new(patience: Duration, notify: Notify, seed: u64) -> Self {
         Self {
             meter: Meter::default(),
+            arrears: Arrears::default(),
             download_silence: SilenceLimit::new(),
             silent_downloads: Arc::default(),
             uploads: Arc::default(),

@@ -622,3 +622,24 @@ async fn a_silent_stream_is_kept_until_a_new_one_has_given_a_byte() {
     assert!(result.is_ok() && took < 11 * SECOND, "{took:?}");
     assert_eq!(stores.finding(), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalls_add_up_until_something_is_stored() {
+    for stores_between in [false, true] {
+        let (stores, store) = Scripted::new([], Fate::Trickles(10 * SECOND)).client(0);
+        stores.add_up_stalls();
+        let work = async {
+            for _ in 0..20 {
+                read(&store, 1).await?;
+                if stores_between {
+                    create(&store, 0).await?;
+                }
+            }
+            Ok::<_, StoreError>(())
+        };
+        let (result, took) = timed(work).await;
+        assert_eq!(result.is_ok(), stores_between, "{result:?}");
+        let patience = PATIENCE..PATIENCE + 11 * SECOND;
+        assert!(stores_between || patience.contains(&took), "{took:?}");
+    }
+}

@@ -49,6 +49,7 @@ impl Policy {
         let etag = (self.finish(race, Backoff::new(self).doubting(doubt), url)).await?;
         let bytes = upload.payload.bytes();
         self.meter.add_written(bytes);
+        self.arrears.clear();
         let rate = bytes as f64 / started.elapsed().as_secs_f64().max(1e-3);
         self.fastest_upload.fetch_max(rate as u64, Relaxed);
         if bytes >= BUFFERED_BYTES {
