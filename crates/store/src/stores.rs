@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use skysort_core::cost::{Requests, Usage};
+use skysort_core::report::Silence;
 
 use super::files::Files;
 use super::location::Address;
@@ -64,10 +65,11 @@ impl Stores {
         notify: Notify,
         seed: u64,
     ) -> Self {
+        let policy = Policy::new(patience, notify, seed);
         Self {
             backends: Arc::new(backends),
-            policy: Arc::new(Policy::new(patience, notify, seed)),
-            side_policy: Arc::new(Policy::aside(patience, !seed)),
+            side_policy: Arc::new(policy.aside(!seed)),
+            policy: Arc::new(policy),
         }
     }
 
@@ -143,6 +145,28 @@ impl Stores {
         let read_aside = self.side_policy.meter.traffic().read_bytes;
         let arrived = self.policy.meter.arrived_bytes().saturating_sub(read_aside);
         arrived.max(self.traffic().read_bytes)
+    }
+
+    /// From now on, downloads that stall share one patience, which is renewed by storing an object. That suits a
+    /// client whose purpose is to store what it reads.
+    pub fn add_up_stalls(&self) {
+        self.policy.arrears.start_counting();
+    }
+
+    /// What this client has lately found the store's silences to be.
+    pub fn finding(&self) -> Option<Silence> {
+        self.policy.hedging.finding()
+    }
+
+    /// Takes in another client's [`finding`](Self::finding). A worker lives too briefly to profit by its own, so
+    /// its driver gathers them from all.
+    pub fn hear(&self, finding: Option<Silence>) {
+        self.policy.hedging.hear(finding);
+    }
+
+    /// What many of those clients have found.
+    pub fn rumour(&self) -> Option<Silence> {
+        self.policy.hedging.rumour()
     }
 
     /// The object and the cause, if a request has been failing for some seconds and still is.

@@ -91,6 +91,10 @@ impl Invocation {
         if let Some(reads_per_s) = task.reads_per_s {
             stores.pace_reads(reads_per_s);
         }
+        stores.hear(task.silence);
+        if matches!(task.work, Work::Sort { .. } | Work::Merge(_)) {
+            stores.add_up_stalls();
+        }
         let layout = task.context.form.layout();
         Self {
             layout,
@@ -299,6 +303,7 @@ impl Invocation {
             record_bytes: self.meter.record_bytes(),
             trouble: self.stores.trouble(),
             is_jammed: traffic.jammed > 0,
+            silence: self.stores.finding(),
             notices: self.meter.notices().clone(),
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up.max(silence),

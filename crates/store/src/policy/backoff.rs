@@ -72,9 +72,9 @@ impl<'a> Backoff<'a> {
         silence.map_or(limit, |silence| limit.min(silence.max(least)))
     }
 
-    /// Counts `time` against the patience, which was lost on a request made for this one's sake.
-    pub(super) fn lose(&mut self, time: Duration) {
-        self.waited += time;
+    /// Counts `time` against its patience in all, unless more has been.
+    pub fn count_at_least(&mut self, time: Duration) {
+        self.waited = self.waited.max(time);
     }
 
     /// Counts the request as held up by the store, from now to its end.

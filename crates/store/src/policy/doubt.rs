@@ -5,11 +5,13 @@
 //! an outage no witness answers. Where requests fail at random, each round has at most one chance in
 //! four of going that way. And a store that says it is busy is believed.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use futures::future::select;
+use tokio::time::{Instant, sleep};
 
-use super::{Op, Policy};
+use super::{Op, Policy, within};
 use crate::Fault;
 use crate::stripes::{HOMES, Stripes};
 
@@ -79,9 +81,11 @@ impl<'a> Doubt<'a> {
     }
 
     /// How long the next try may be silent, after so many `failures`. Once a witness has been as slow
-    /// there is no such limit, since the whole store may be.
+    /// there is no such limit, since the whole store may be. That is also the likelier the more homes have been
+    /// given up, so each later one has longer.
     pub(super) fn silence(&self, failures: u32) -> Option<Duration> {
-        (failures == 0 || self.case.is_some()).then_some(SILENCE)
+        (failures == 0 || self.case.is_some())
+            .then_some(SILENCE * (1 + (self.accused % HOMES) as u32))
     }
 
     /// Whether the home is to be given up after this `fault`, of a try that `took` some time and a request
@@ -108,8 +112,10 @@ impl<'a> Doubt<'a> {
                     && *waited < policy.longest_queue() =>
             {
                 let has_moved = self.ask_witness(policy, waited).await;
+                let is_news = has_moved == Some(false) && self.case.is_none();
                 self.case = has_moved.map(|_| (0, None));
-                return has_moved == Some(true);
+                return has_moved == Some(true)
+                    || is_news && self.is_bucket_silent(policy, waited).await;
             }
             _ if self.proof == Proof::None => return true,
             // There will be no further try, so the only question is whether all homes fare so.
@@ -132,6 +138,32 @@ impl<'a> Doubt<'a> {
         let (rounds, since) = self.case.unwrap_or((0, clock(None)));
         self.case = (self.hear_witness(policy, waited).await).then_some((rounds + 1, since));
         false
+    }
+
+    /// Whether the home's bucket answers for no other name either. Its objects are then better made again than
+    /// waited for, and nothing that has only one home shares its queue.
+    async fn is_bucket_silent(&self, policy: &Policy, waited: &mut Duration) -> bool {
+        let stripe = self.stripes.stripe(self.name, self.accused);
+        if std::ptr::eq(stripe, self.stripes.stripe(self.name, self.witness)) {
+            return false;
+        }
+        let answers = async |number: usize| {
+            let name = self
+                .stripes
+                .home(self.name, (self.accused + number) % HOMES)
+                .name;
+            let _ = policy.counted(Op::Get, stripe.backend.head(&name)).await;
+        };
+        let more = async {
+            sleep(policy.hedging.delay()).await;
+            select(pin!(answers(2)), pin!(answers(3))).await;
+        };
+        let limit = policy.limit(Op::Get, 0).min(SILENCE);
+        let answer = within(limit, select(pin!(answers(1)), pin!(more)))
+            .await
+            .map(|(_, took)| took);
+        *waited += answer.unwrap_or(limit);
+        answer.is_none()
     }
 
     /// Whether the witness answers.

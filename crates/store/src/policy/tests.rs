@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use rand::prelude::*;
+use skysort_core::report::Silence;
 use tokio::time::{Instant, sleep};
 
 use crate::http::Link;
@@ -424,8 +425,7 @@ fn fast_client(next: &[Fate], rest: Fate) -> (crate::Stores, Store) {
 async fn a_large_upload_is_sent_once_while_all_requests_for_its_name_are_slow() {
     for seconds in [2, 20, 50] {
         let (stores, store) = fast_client(&[], Fate::AnswersAfter(seconds * SECOND));
-        let result = create(&store, 100_000).await;
-        assert_eq!(result.is_ok(), seconds * SECOND < PATIENCE / 3);
+        create(&store, 100_000).await.unwrap();
         assert_eq!(stores.usage().requests.put, 1, "{seconds} s");
     }
 }
@@ -489,9 +489,157 @@ async fn the_opening_or_completion_of_an_upload_can_be_jammed_too() {
     };
     let looks = join_all([SECOND / 10, 5 * SECOND, 15 * SECOND].map(jammed_after));
     let (result, jammed) = tokio::join!(
-        store.policy().run(super::Op::Post, String::new, answer),
+        store
+            .policy()
+            .run(super::Op::Post { bytes: 0 }, String::new, answer),
         looks
     );
     result.unwrap();
     assert_eq!(jammed, [0, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_long_stall_keeps_no_later_one_from_its_second_try() {
+    let long = Fate::AnswersAfter(10 * SECOND);
+    let mut next = vec![long; 3];
+    next.extend([Fate::Served; 10]);
+    next.push(Fate::Trickles(FOR_EVER));
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 1).await.unwrap();
+    sleep(30 * SECOND).await;
+    while stores.usage().requests.get < 13 {
+        read(&store, 1).await.unwrap();
+    }
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < 4 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_requests_are_known_to_stall_a_stall_costs_a_few_latencies() {
+    let silent = [Fate::AnswersAfter(FOR_EVER), Fate::Trickles(FOR_EVER)];
+    for stalls in [&silent[..1], &silent[1..], &[silent[0]; 3]] {
+        let next = [&[silent[0], Fate::Served], stalls].concat();
+        let (_, store) = Scripted::new(next, Fate::Served).client(0);
+        read(&store, 1).await.unwrap();
+        let (result, took) = timed(read(&store, 1)).await;
+        let most = SECOND / 6 * stalls.len() as u32 + SECOND / 30;
+        assert!(result.is_ok() && took < most, "{took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_met_a_queue_or_heard_of_one_waits_in_it_with_one_try() {
+    for has_heard in [false, true] {
+        let (stores, store) = fast_client(&[Fate::Served], Fate::AnswersAfter(3 * SECOND));
+        read(&store, 1).await.unwrap();
+        match has_heard {
+            true => stores.hear(Some(Silence::Queue)),
+            false => create(&store, 10).await.map(drop).unwrap(),
+        }
+        assert_eq!(stores.finding(), (!has_heard).then_some(Silence::Queue));
+        let before = stores.usage().requests.put;
+        create(&store, 10).await.unwrap();
+        assert_eq!(stores.usage().requests.put, before + 1, "{has_heard}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_worker_s_queue_is_not_passed_on_to_the_others() {
+    let (stores, _) = Scripted::new([], Fate::Served).client(0);
+    (0..100).for_each(|worker| stores.hear((worker == 99).then_some(Silence::Queue)));
+    assert_eq!(stores.rumour(), None);
+    (0..10).for_each(|worker| stores.hear((worker % 2 == 0).then_some(Silence::Queue)));
+    assert_eq!(stores.rumour(), Some(Silence::Queue));
+    sleep(31 * SECOND).await;
+    assert_eq!(stores.rumour(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_copy_is_made_again() {
+    let (_, store) = Scripted::new([], Fate::Served).client(0);
+    let waits = Mutex::new(vec![SECOND / 10, FOR_EVER]);
+    let copy = || {
+        let wait = waits.lock().unwrap().pop().unwrap();
+        futures::FutureExt::boxed(async move {
+            sleep(wait).await;
+            Ok(())
+        })
+    };
+    let op = super::Op::Copy { bytes: 1 << 20 };
+    let (result, took) = timed(store.policy().run(op, String::new, copy)).await;
+    assert!(result.is_ok() && took < SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_completion_that_its_own_second_try_has_beaten_succeeds() {
+    let (_, store) = Scripted::new([], Fate::Served).client(0);
+    let tries = Mutex::new(vec![(SECOND, Ok(())), (SECOND, Err(Fault::Condition))]);
+    let complete = || {
+        let (wait, answer) = tries.lock().unwrap().pop().unwrap();
+        futures::FutureExt::boxed(async move {
+            sleep(wait).await;
+            answer
+        })
+    };
+    let completed = store
+        .policy()
+        .run(super::Op::Post { bytes: 0 }, String::new, complete);
+    completed.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_completion_is_repeated_early_only_where_many_requests_stall() {
+    for (finding, expected_tries) in [(None, 1), (Some(Silence::Stalls), 2)] {
+        let (stores, store) = Scripted::new([], Fate::Served).client(0);
+        stores.hear(finding);
+        let waits = Mutex::new(vec![SECOND, 35 * SECOND]);
+        let complete = || {
+            let wait = waits.lock().unwrap().pop().unwrap();
+            futures::FutureExt::boxed(async move {
+                sleep(wait).await;
+                Ok(())
+            })
+        };
+        let op = super::Op::Post { bytes: 840_000_000 };
+        store.policy().run(op, String::new, complete).await.unwrap();
+        assert_eq!(stores.usage().requests.put, expected_tries, "{finding:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_heard_of_stalls_does_not_take_two_for_a_queue() {
+    let silent = Fate::AnswersAfter(30 * SECOND);
+    let (stores, store) = Scripted::new([silent; 2], Fate::Served).client(0);
+    stores.hear(Some(Silence::Stalls));
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_stream_is_kept_until_a_new_one_has_given_a_byte() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(10 * SECOND)).client(0);
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < 11 * SECOND, "{took:?}");
+    assert_eq!(stores.finding(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalls_add_up_until_something_is_stored() {
+    for stores_between in [false, true] {
+        let (stores, store) = Scripted::new([], Fate::Trickles(10 * SECOND)).client(0);
+        stores.add_up_stalls();
+        let work = async {
+            for _ in 0..20 {
+                read(&store, 1).await?;
+                if stores_between {
+                    create(&store, 0).await?;
+                }
+            }
+            Ok::<_, StoreError>(())
+        };
+        let (result, took) = timed(work).await;
+        assert_eq!(result.is_ok(), stores_between, "{result:?}");
+        let patience = PATIENCE..PATIENCE + 11 * SECOND;
+        assert!(stores_between || patience.contains(&took), "{took:?}");
+    }
 }
