@@ -39,8 +39,6 @@ use crate::store::{Store, Stores};
 pub(super) const FORECAST_MARGIN: f64 = 1.5;
 /// The writes and listings that a driver makes to end a job, and for each scratch bucket.
 const CLOSING_WRITES: (u32, u32) = (16, 2);
-/// In a slow store each of those may be sent twice. At most this share of a cost limit is kept back for that.
-const SECOND_TRIES_SHARE: f64 = 0.005;
 /// A look at the store waits this many times as long as the last one took, so that it takes a
 /// twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
@@ -253,8 +251,7 @@ impl Ledger {
         forecast_dollars: f64,
     ) {
         let closing_dollars = self.closing_dollars(job);
-        let second_tries = |limit: f64| closing_dollars.min(limit * SECOND_TRIES_SHARE);
-        let limit = (request.max_dollars).map(|it| it - closing_dollars - second_tries(it));
+        let limit = request.max_dollars.map(|limit| limit - closing_dollars);
         self.table.set_limit(limit);
         let recorder = &mut self.recorder;
         // Only the job's own buckets are cleaned when it ends.
