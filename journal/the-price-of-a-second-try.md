@@ -71,3 +71,8 @@ Three more faults came out of the same tests.
   Moving an intermediate whose upload crawls to its next home is reasoned, not built. In the model intermediates are under a quarter of a server's bytes.
 - 10 TB with 10% of requests stalling, and with a dead bucket, were not simulated again.
 - A command's first record and a driver's unconditional writes are still not hedged. One such hang cost a simulated job 30 s.
+
+## The cost limit
+
+With the race, a laptop's job on a store that is 1 s late ended at 100.15% of its `--max-cost` (simulated). Twice the closing writes were kept back only once the lease had gone stale, and such a store leaves it fresh.
+Up to 0.5% of the limit is now kept back for them anyway, and the limit holds at every lag of the test. The first mend changed nothing, even at 12%: it lowered a limit that the next look at the store set again.

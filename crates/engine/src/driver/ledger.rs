@@ -39,6 +39,9 @@ use crate::store::{Store, Stores};
 pub(super) const FORECAST_MARGIN: f64 = 1.5;
 /// The writes and listings that a driver makes to end a job, and for each scratch bucket.
 const CLOSING_WRITES: (u32, u32) = (16, 2);
+/// The closing writes get second tries in a store that is only a second late, which leaves the lease fresh.
+/// At most this share of a cost limit is kept back for them.
+const SECOND_TRIES_SHARE: f64 = 0.005;
 /// A look at the store waits this many times as long as the last one took, so that it takes a
 /// twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
@@ -540,7 +543,10 @@ impl Recorder {
                 None if self.term.as_ref().is_some_and(|it| !it.is_fresh()) => {
                     2.0 * self.closing_dollars
                 }
-                None => self.closing_dollars,
+                None => {
+                    let most = request.max_dollars.unwrap_or_default() * SECOND_TRIES_SHARE;
+                    self.closing_dollars + most.min(self.closing_dollars)
+                }
             };
             table.set_limit(request.max_dollars.map(|it| it - kept_back));
         }
