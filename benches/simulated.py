@@ -4,14 +4,13 @@
 With no names it runs every table. --write puts whole tables, and the plot, into that page. Names choose tables or rows:
 
     benches/simulated.py --list
-    benches/simulated.py --seeds 2 exchange calm 10TB-clicks
+    benches/simulated.py --seeds 2 sizes 10TB-clicks
 
 The lottery of random jobs runs only if it is named. It needs the example `lottery` of skysort-sim to have been built.
 """
 
 import argparse
 import os
-import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -22,19 +21,14 @@ from simulation.runs import Simulator
 from simulation.tables import TABLES
 
 DOCS = Path(__file__).parent.parent / "docs" / "internals"
-SEEDS = 10
 LOTTERY_JOBS = 500
 
 
-def rewrite(tables: dict[str, str]) -> None:
-    """Replaces each table of the page that stands between `<!-- NAME -->` and `<!-- end -->`."""
+def rewrite(name: str, table: str) -> None:
+    """Replaces the table of the page that stands between `<!-- NAME -->` and `<!-- end -->`."""
     page = DOCS / "simulation.md"
-    marked = re.compile(r"(<!-- ([\w-]+) -->\n).*?(<!-- end -->)", re.DOTALL)
-
-    def replace(match: re.Match[str]) -> str:
-        return f"{match[1]}{tables[match[2]]}\n{match[3]}" if match[2] in tables else match[0]
-
-    page.write_text(marked.sub(replace, page.read_text()))
+    before, mark, rest = page.read_text().partition(f"<!-- {name} -->\n")
+    page.write_text(f"{before}{mark}{table}\n{rest[rest.index('<!-- end -->') :]}")
 
 
 def lottery(program: Path, simulator: Simulator, at_once: int) -> None:
@@ -48,7 +42,7 @@ def main() -> None:
     parser.add_argument("names", nargs="*", help="tables, or rows of them")
     parser.add_argument("--list", action="store_true", help="print the names, with each row's options")
     parser.add_argument("--write", action="store_true", help="put the tables and the plot into the docs")
-    parser.add_argument("--seeds", type=int, default=SEEDS)
+    parser.add_argument("--seeds", type=int, help="how many for each row [default: each table has its own]")
     parser.add_argument("--extra", default="", help="more options for every simulation")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--at-once", type=int, default=os.cpu_count(), help="simulations at once")
@@ -61,8 +55,8 @@ def main() -> None:
     known = {"lottery", "plot", *TABLES, *(row.name for table in TABLES.values() for row in table.rows)}
     if unknown := set(args.names) - known:
         sys.exit(f"no table or row is called {', '.join(sorted(unknown))}; see --list")
-    if args.write and (args.extra or args.seeds != SEEDS):
-        sys.exit(f"the page's tables are of {SEEDS} seeds, with no --extra")
+    if args.write and (args.extra or args.seeds):
+        sys.exit("the page's tables have their own seeds, and no --extra")
     names = args.names or [*TABLES, "plot"]
 
     with ThreadPoolExecutor(args.at_once) as pool:
@@ -73,16 +67,15 @@ def main() -> None:
             if rows:
                 started[name] = table.start(simulator, rows)
         plot = Plot(simulator) if "plot" in names and args.write else None
-        tables = {}
         for name, finish in started.items():
-            tables[name] = finish()
-            print(tables[name], end="\n\n", flush=True)
+            text = finish()
+            print(text, end="\n\n", flush=True)
+            if args.write and name in names:
+                rewrite(name, text)
         if plot:
             (DOCS / "exchange.svg").write_text(plot.svg())
     if "lottery" in names:
         lottery(args.binary.resolve().parent / "examples" / "lottery", simulator, args.at_once)
-    if args.write:
-        rewrite({name: table for name, table in tables.items() if name in names})
 
 
 if __name__ == "__main__":

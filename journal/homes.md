@@ -4,7 +4,7 @@ Each intermediate had one name. If that stopped answering, the job waited and th
 in 500 stops every job. On 100 machines, cutting off one store of 40 for 45 s cost 66 s, because its 503s were taken for load.
 
 Figures are simulated unless they say otherwise: 10 TB of clicks, with 1% killed and 1% slow, in seconds later than the calm job's 178.
-Each is of seed 0. [The manual](../docs/internals/simulation.md#when-part-of-the-cloud-fails) has the worst of ten.
+Each is of seed 0. [The manual](../docs/internals/simulation.md#when-part-of-the-cloud-fails) has today's figures.
 
 ## Where a copy lies
 

@@ -17,7 +17,7 @@ LINES = [
 WIDTH = 340
 HEIGHT = 240
 TOP = 40
-SEEDS = 3
+SEEDS = 1
 
 
 class Plot:

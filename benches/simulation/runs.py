@@ -10,6 +10,7 @@ from pathlib import Path
 from rig.product import Json, Skysort
 
 FAULTS = "--kill 1% --slow 1%"
+FIRST_SEED = 1101
 
 Figure = Callable[[Json], float]
 
@@ -48,7 +49,7 @@ class Runs:
 class Simulator:
     """Starts simulations, each only once."""
 
-    def __init__(self, binary: Path, pool: ThreadPoolExecutor, seeds: int, extra: str) -> None:
+    def __init__(self, binary: Path, pool: ThreadPoolExecutor, seeds: int | None, extra: str) -> None:
         self.skysort = Skysort(binary, Path())
         # A simulation jumps all over its memory, so huge pages save about a fifth of its time.
         self.skysort.env["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
@@ -57,8 +58,8 @@ class Simulator:
         self.extra = extra
         self.started: dict[str, Future[Json | None]] = {}
 
-    def start(self, options: str, most_seeds: int | None = None) -> Runs:
-        seeds = range(min(self.seeds, most_seeds or self.seeds))
+    def start(self, options: str, usual_seeds: int = 1) -> Runs:
+        seeds = range(FIRST_SEED, FIRST_SEED + (self.seeds or usual_seeds))
         commands = [" ".join(f"simulate {options} {self.extra} --seed {seed}".split()) for seed in seeds]
         for command in commands:
             if command not in self.started:
@@ -67,7 +68,9 @@ class Simulator:
 
     def run(self, command: str) -> Json | None:
         try:
-            return self.skysort.run(command)
+            figures = self.skysort.run(command)
         except RuntimeError as error:
             print(str(error).strip(), file=sys.stderr)
             return None
+        sys.stderr.write(f"{command}: {seconds(figures):.1f} s, ${dollars(figures):.2f}\n")
+        return figures

@@ -19,7 +19,6 @@ class Row:
     name: str
     title: str
     options: str
-    most_seeds: int | None = None
 
 
 Show = Callable[[Runs], str]
@@ -60,13 +59,13 @@ class Table:
     heading: str
     columns: list[Column]
     rows: list[Row]
-    most_seeds: int | None = None
+    seeds: int = 1
 
     def start(self, simulator: Simulator, rows: list[Row]) -> Callable[[], str]:
         """Starts the simulations of `rows`. The function that it returns waits for them, and gives the table."""
 
         def runs(row: Row, column: Column) -> Runs:
-            return simulator.start(f"{row.options} {column.options}", row.most_seeds or self.most_seeds)
+            return simulator.start(f"{row.options} {column.options}", self.seeds)
 
         def cell(row: Row, column: Column) -> str:
             done = runs(row, column)
@@ -85,14 +84,14 @@ class Table:
         return finish
 
 
-def sized(size: str, most_seeds: int | None = None) -> Row:
+def sized(size: str) -> Row:
     name = size.replace(" ", "")
-    return Row(name, size, f"--size {name} {FAULTS} --keys clickstream", most_seeds)
+    return Row(name, size, f"--size {name} {FAULTS} --keys clickstream")
 
 
-def changed(name: str, options: str, title: str) -> Row:
-    """The 10 TB job with more options."""
-    return Row(name, title, f"{TEN_TB} {options}")
+def changed(name: str, options: str, title: str | None = None) -> Row:
+    """The 10 TB job of random records, with more options."""
+    return Row(name, title or f"`{options}`", f"{TEN_TB} {options}")
 
 
 def clicks(name: str, options: str, title: str | None = None) -> Row:
@@ -101,25 +100,49 @@ def clicks(name: str, options: str, title: str | None = None) -> Row:
 
 
 PRICED = columns("seconds", "cost", "reads", "writes")
-# For jobs that take long to simulate, and tables with many rows.
-FEW_SEEDS = 3
-SLOW_CONNECTIONS = "--round-trip 2ms --stream-rate 40MiB"
-LARGE_QUOTA = "--concurrency 10000"
+HUNDRED_TB = f"--size 100TB {FAULTS} --concurrency 10000 --scratch-buckets 256"
 
+# The tables start in this order, so the longest simulations come first.
 TABLES = {
+    "large": Table(
+        "100 TB on 10,000 workers",
+        columns("seconds", "cost", "forecast"),
+        [
+            Row("100TB-clicks", "clicks", f"{HUNDRED_TB} --keys clickstream"),
+            Row("100TB", "random records", HUNDRED_TB),
+        ],
+        seeds=2,
+    ),
     "headline": Table(
         "10 TB",
         PRICED,
         [
             clicks("10TB-clicks", "", "clicks"),
-            clicks("10TB-zstd", "--compress zstd", "clicks, with a zstd result"),
-            clicks("one-bucket", ONE_BUCKET, "clicks, on one bucket"),
-            clicks("slow-connections", SLOW_CONNECTIONS, f"clicks, `{SLOW_CONNECTIONS}`"),
-            clicks("shared-link", "--shared-link", "clicks, `--shared-link`"),
-            clicks("slow-copies", "--copy-rate 20MB", "clicks, `--copy-rate 20MB`"),
-            changed("10TB", "", "incompressible"),
-            changed("10TB-cheap", "--prefer cost --arch arm64", "incompressible, `--prefer cost` on arm64"),
+            changed("10TB", "", "random records"),
+            clicks("slow-processors", "--limit-cpu --cpu-speed 50%", "clicks, on processors half as fast as planned"),
         ],
+        seeds=5,
+    ),
+    "faults": Table(
+        "10 TB of random records",
+        columns("seconds", "cost"),
+        [
+            changed("no-more", "", "no further fault"),
+            changed("stall", "--stall 10%", "10% of requests stall"),
+            changed("vanish", "--vanish 20%", "20% of workers vanish"),
+            changed("bucket", "--dead-buckets 1 --dead-after 140s", "a scratch bucket dies between the merges"),
+        ],
+        seeds=3,
+    ),
+    "sorted": Table(
+        "10 TB",
+        columns("seconds", "cost"),
+        [
+            clicks("9TB-sorted", "--sorted 9TB", "1 TB of clicks joins a result of 9 TB"),
+            clicks("ten-sorted", "--sorted 10x1TB --sorted-file-size 132MB", "ten results of 1 TB become one"),
+            changed("in-order", "--keys sorted", "records that arrive in key order"),
+        ],
+        seeds=3,
     ),
     "formats": Table(
         "10 TB of clicks",
@@ -129,25 +152,13 @@ TABLES = {
             changed("jsonl-parquet", "--format jsonl --compress gzip --to parquet", "the same with `--to parquet`"),
             changed("parquet", "--format parquet", "Parquet"),
         ],
+        seeds=3,
     ),
     "sizes": Table(
         "clicks",
         columns("passes", "seconds", "cost", "forecast") + on_one_bucket("seconds", "cost"),
-        [*map(sized, ["1 GB", "10 GB", "100 GB", "1 TB"]), sized("100 TB", most_seeds=1)],
-    ),
-    "quotas": Table(
-        "clicks",
-        columns("seconds", "cost", "forecast"),
-        [
-            clicks("quota-1000", "--concurrency 1000", "10 TB on 1,000 workers"),
-            clicks("quota-10000", LARGE_QUOTA, "10 TB on 10,000"),
-            Row(
-                "100TB-quota-10000",
-                "100 TB on 10,000, with 64 scratch buckets",
-                f"{sized('100 TB').options} {LARGE_QUOTA} --scratch-buckets 64",
-            ),
-        ],
-        most_seeds=1,
+        [*map(sized, ["1 GB", "10 GB", "100 GB", "1 TB"])],
+        seeds=5,
     ),
     "queue": Table(
         "clicks",
@@ -157,45 +168,48 @@ TABLES = {
             clicks("small-behind", "--also 100GB@21s", "100 GB, 21 s into a 10 TB job"),
         ],
     ),
+    "variants": Table(
+        "10 TB of clicks",
+        columns("seconds", "cost"),
+        [
+            clicks("10TB-zstd", "--compress zstd", "with a zstd result"),
+            clicks("10TB-cheap", "--prefer cost --arch arm64", "`--prefer cost` on arm64"),
+            clicks("one-bucket", ONE_BUCKET, "on one bucket"),
+            clicks("quota-1000", "--concurrency 1000", "on 1,000 workers"),
+            clicks("quota-10000", "--concurrency 10000", "on 10,000 workers"),
+        ],
+    ),
     "files": Table(
         "10 TB of clicks in",
         columns("seconds", "cost"),
         [
             clicks("100000-files", "--input-file-size 100MB", "100,000 files"),
             clicks("million-files", "--input-file-size 10MB", "a million"),
-            clicks("5-million-files", "--input-file-size 2MB --hourly-folders", "5 million, in hourly folders"),
         ],
-        most_seeds=1,
     ),
     "surprises": Table(
         "10 TB of clicks",
         columns("seconds", "cost"),
         [
+            clicks("shared-link", "--shared-link"),
+            clicks("slow-connections", "--round-trip 2ms --stream-rate 40MiB"),
+            clicks("slow-copies", "--copy-rate 20MB"),
             clicks("latency", "--latency 100ms"),
-            clicks("vanish", "--vanish 1%"),
-            clicks("pause", "--pause 1%"),
-            clicks("stall", "--stall 1%"),
             clicks("shared-limits", "--shared-limits", "the scratch buckets share one bucket's limits"),
-            clicks("reads-2500", f"{ONE_BUCKET} --reads-per-second 2500", "one bucket, with 2,500 reads a second"),
-            clicks("reads-1000", f"{ONE_BUCKET} --reads-per-second 1000", "one bucket, with 1,000"),
+            clicks("reads-1000", f"{ONE_BUCKET} --reads-per-second 1000", "one bucket, with 1,000 reads a second"),
             clicks("rival", f"{ONE_BUCKET} {RIVAL}", "one bucket, with a rival reader for 30 s in each 90"),
         ],
-        most_seeds=FEW_SEEDS,
     ),
     "failures": Table(
         "10 TB of clicks",
         columns("seconds", "cost"),
         [
-            clicks("names", DEAD_NAMES, "0.2% of the names under `_work/` dead from the start"),
-            clicks("names-later", f"{DEAD_NAMES} --dead-after 100s", "the same from 100 s on"),
-            clicks("bucket", "--dead-buckets 1", "one scratch bucket dead from the start"),
-            clicks("bucket-later", "--dead-buckets 1 --dead-after 100s", "the same from 100 s on"),
-            clicks("mass-kill", "--mass-kill 50% --mass-kill-after 50s", "half the workers killed at 50 s"),
-            clicks("mass-kill-later", "--mass-kill 50% --mass-kill-after 150s", "the same at 150 s"),
-            clicks("outage-first", f"{OUTAGE} --dead-after 30s", "the whole store down for 45 s, in the first pass"),
-            clicks("outage-middle", f"{OUTAGE} --dead-after 80s", "the same in the middle pass"),
+            clicks("names", f"{DEAD_NAMES} --dead-after 80s", "0.2% of the names under `_work/` die at 80 s"),
+            clicks("bucket-first", "--dead-buckets 1", "one scratch bucket is dead from the start"),
+            clicks("mass-kill", "--mass-kill 50% --mass-kill-after 50s", "half the workers are killed at 50 s"),
+            clicks("driver", "--kill-first-drivers 1 --strike-drivers-after 80s", "the driver is killed at 80 s"),
+            clicks("outage-first", f"{OUTAGE} --dead-after 30s", "the whole store is down for 45 s, in the first pass"),
             clicks("outage-last", f"{OUTAGE} --dead-after 120s", "the same in the last pass"),
         ],
-        most_seeds=FEW_SEEDS,
     ),
 }
