@@ -486,14 +486,9 @@ impl AttemptTable {
         self.passes() - usize::from(!self.tickets(|it| it.per_file > 0).is_empty())
     }
 
-    /// How many passes before the last have moved no records, since the runs form a [band](crate::band).
-    pub fn skipped_passes(&self) -> usize {
-        let moves = |pass| {
-            !(self.tickets(|it| it.kind.is_bulk() && usize::from(it.pass) == pass)).is_empty()
-        };
-        (1..self.full_passes())
-            .filter(|&pass| moves(0) && !moves(pass))
-            .count()
+    /// Whether a row shows that `pass` has moved records. Rows can be lost, so none shows that it has not.
+    pub fn shows_pass(&self, pass: u8) -> bool {
+        !(self.tickets(|it| it.kind.is_bulk() && it.pass == pass)).is_empty()
     }
 
     /// How many workers are running in `pass`.

@@ -30,6 +30,7 @@ use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
 use super::relay::{Relay, Subject};
 use super::request::Occupant;
 use super::sessions::{Purpose, Sessions};
+use super::stages::Stages;
 use super::sweeping::Sweep;
 use super::upgrades::{Upgrade, upgrades};
 use super::{Client, Event, SortOptions, SortRequest};
@@ -338,6 +339,15 @@ impl Client {
             let sweep = output.sweep(stored, outcome.clone(), None, records);
             sweep.await?.map_or(Ok(0), Sweep::all)
         };
+        let may_have_skipped = matches!(outcome, Outcome::Committed { .. })
+            && job.plan.band_streams.is_some()
+            && !ledger.table.shows_pass(1);
+        let skipped = async {
+            match may_have_skipped {
+                true => Ok(Stages::skipped_passes(&output.store, stored.generation, job).await?),
+                false => Ok(0),
+            }
+        };
         let clean = async {
             if ledger.recorder.has_job() {
                 let queue = ledger.queue.take();
@@ -358,8 +368,11 @@ impl Client {
                 sweep.await?.map_or(Ok(0), Sweep::all)
             }
         };
-        let (manifest, cleaned) =
-            tokio::join!(self.interruptible(manifest), self.interruptible(clean));
+        let (manifest, skipped, cleaned) = tokio::join!(
+            self.interruptible(manifest),
+            self.interruptible(skipped),
+            self.interruptible(clean)
+        );
         if let Err(error) = cleaned {
             // Readers wait for that marker, so it is no mere part of the clean-up.
             if etags.is_some() {
@@ -395,7 +408,8 @@ impl Client {
                     manifest: manifest?.ok_or_else(|| output.removed())?,
                     passes: job.plan.passes().max(ledger.table.full_passes())
                         - job.plan.idle_passes()
-                        - ledger.table.skipped_passes(),
+                        // A result that is whole does not fail for a stage that is lost.
+                        - skipped.unwrap_or(0),
                     seconds,
                     bill: ledger.bill(),
                     already,

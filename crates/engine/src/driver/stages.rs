@@ -140,6 +140,17 @@ impl<'a> Stages<'a> {
         Ok(stages)
     }
 
+    /// How many of its planned passes `job` has skipped, since its first stage leaves the runs to a [band](skysort_core::band).
+    pub async fn skipped_passes(
+        store: &Store,
+        generation: Generation,
+        job: &Job,
+    ) -> Result<usize, StoreError> {
+        let name = generation.stage(job.id, StageId::of_batch(0));
+        let first: Stage = fate::sealed(store, &name).await?;
+        Ok(usize::from(first.groups.is_empty()) * (job.plan.passes() - 2))
+    }
+
     /// Takes in that a worker of an earlier driver did all these `cells` of `step`.
     pub fn note_span(&mut self, step: StepId, cells: std::ops::Range<u32>) {
         self.shape.note_span(step, cells);
