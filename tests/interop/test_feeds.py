@@ -212,7 +212,10 @@ def test_only_the_needed_bytes_are_downloaded_and_they_are_checked(skysort, stan
     assert [json.loads(row)["k"] for row in printed] == sorted(duckdb.sql(query).df()["k"])
     if "calm" in request.node.name:
         records = [json.load(s3.get_object(Bucket="lake", Key=it)["Body"])["record"] for it in names if "session" in it]
-        read = sum(it["read_bytes"] for record in records for it in record.get("attempts", []) if it["kind"] == "sort")
+        sorts = [it for record in records for it in record.get("attempts", []) if it["kind"] == "sort"]
+        # A worker that is slow gets backups, which read its split again. Of those, the one that read most counts.
+        splits = {it["first_cell"] for it in sorts}
+        read = sum(max(it["read_bytes"] for it in sorts if it["first_cell"] == split) for split in splits)
         assert 0 < read < wide.nbytes / 2
 
 
