@@ -37,6 +37,11 @@ fn late_records_and_equal_keys_cross_the_runs() {
         assert_eq!(ran.err.contains(IS_SKIPPED), is_skipped, "{}", ran.err);
         let summary: serde_json::Value = serde_json::from_slice(&ran.out).unwrap();
         assert_eq!(summary["passes"], 3 - u8::from(is_skipped), "{lateness}");
+        for name in world.names(".session-") {
+            world.delete(&name);
+        }
+        let without_rows = world.run(&line).ok().json();
+        assert_eq!(without_rows["passes"], summary["passes"], "{lateness}");
         assert!(
             world.run(&format!("cat out{lateness}")).ok().out == sorted(lines),
             "{lateness}"
