@@ -51,6 +51,19 @@ A driver's unconditional writes and a command's first record are still not hedge
 
 I expected the shorter waits to be the main gain, since a merge meets its stalls one after another. They give 2%. The estimate of the latency and the copies gave most of it.
 
+### The same job at e5cedd5a
+
+It takes 365 s on seed 1 and 363 s on seed 901, against 222 s when calm (simulated). That is 1.64 times, and so worse than above. The changes in between were not bisected, and nothing was mended. The logs show:
+
+| seed | seconds lost | to what |
+| --- | --- | --- |
+| both | about 45 | The median sorter takes 87 s, not 68, and the mergers 74 and 82 s, not 66 and 69 (seed 901). |
+| both | about 10 at each barrier | One cut in ten takes 10 s longer. Its upload most likely gets no second try, since the model's downloads bypass the client's meter and the link seems to have 16 KiB/s. A real worker would know better. |
+| 901 | 10 | The command's first record stalled. |
+| 1 | about 30 | The last pass's first 1,068 mergers took 4 s to open, so the window held the rest back. Congestion control took that round's 599 reads for the store's rate, though nothing had been refused, and the next spans got up to 80 cells, not 38. |
+
+The last rule is older than the race. Counting such a round only once the store has refused reads would mend it, but would plan too short spans on a store that is slow and refuses nothing (reasoned, not built).
+
 ## A server with a queue
 
 50 MB in three passes on 24 workers of 256 KiB/s, with `--busy-names 4% --busy-rate 250KB` from the start. The calm job takes 39 s, and makes 4,500 requests.
