@@ -146,6 +146,21 @@ def test_a_delete_keeps_the_order_of_equal_keys_and_the_runs(lake, partitions):
     assert lake.cat() == [next(same) for _, same in itertools.groupby(rows, lambda it: it["k"])]
 
 
+@pytest.mark.parametrize("new_order", [False, True], ids=["same order", "another order"])
+def test_a_delete_keeps_the_order_of_ties_under_other_keys(lake, new_order):
+    lake.put("1.jsonl", [{"id": it, "user": 1, "event": it % 10} for it in range(9000)])
+    lake.append("--file-size=4kB", by="user")
+    assert len(lake.load().inspect.files()) > 2
+    if new_order:
+        lake.put("2.jsonl", [{"id": 9000, "user": 1, "event": 0}])
+        lake.append(by="event")
+    # Each rewritten file gets a random folder.
+    for id in range(10, 9000, 2000):
+        lake.delete(f"id = {id}")
+    lake.compact("--unique-by=event")
+    assert sorted(row["id"] for row in lake.cat()) == list(range(10))
+
+
 def test_whole_partitions_go_unread_by_their_name_or_their_column(lake):
     lake.put("1.jsonl", [{"id": it, "ts": f"2026-03-0{1 + it // 2}T0{it}:00:00Z"} for it in range(8)])
     lake.append("--partition-by=dt=day(ts)")

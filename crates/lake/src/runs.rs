@@ -44,7 +44,8 @@ pub struct Scan<'a> {
     pub table: &'a TableMetadata,
     /// Its data files, by their URLs as this program spells them.
     pub entries: HashMap<String, &'a Entry>,
-    /// The same, the oldest first.
+    /// The same, in the order of their rows: each sort's files where its oldest is, as that sort left them. It settles ties
+    /// under any keys.
     files: Vec<(String, &'a Entry)>,
     pub deletes: DeleteIndex<'a>,
 }
@@ -58,8 +59,18 @@ impl<'a> Scan<'a> {
         let data = snapshot::entries(contents).filter(|it| it.is_data);
         let files = data.map(|it| Ok((objects.locate(&it.path)?.to_string(), it)));
         let mut files: Vec<_> = files.collect::<Result<_>>()?;
-        files.sort_by(|(a, of_a), (b, of_b)| {
-            (of_a.sequence_number, a).cmp(&(of_b.sequence_number, b))
+        let origin = |url: &str| Place::of(url).map(|it| it.origin());
+        let mut ages = HashMap::new();
+        for (url, file) in &files {
+            if let Some(place) = origin(url) {
+                let age = ages.entry(place.run().to_owned()).or_insert(i64::MAX);
+                *age = file.sequence_number.min(*age);
+            }
+        }
+        files.sort_by_cached_key(|(url, file)| {
+            let place = origin(url);
+            let age = (place.as_ref()).map_or(file.sequence_number, |it| ages[it.run()]);
+            (age, place, url.clone())
         });
         Ok(Self {
             objects,
@@ -68,6 +79,11 @@ impl<'a> Scan<'a> {
             files,
             deletes: DeleteIndex::of(table, contents),
         })
+    }
+
+    /// The rank of each file's rows among equal keys, by its URL.
+    pub fn ranks(&self) -> HashMap<&str, usize> {
+        self.files.iter().map(|it| &*it.0).zip(0..).collect()
     }
 
     /// Whether any delete file applies to `file`.
@@ -129,16 +145,14 @@ impl<'a> Scan<'a> {
             let (mut runs, mut numbers) = (Vec::<Vec<_>>::new(), HashMap::new());
             for file in files {
                 let place = Place::of(&file.0).filter(|_| is_sorted(file.1));
-                let number = (place.as_ref())
-                    .map(|it| *numbers.entry(it.run().to_owned()).or_insert(runs.len()));
+                let number =
+                    place.map(|it| *numbers.entry(it.run().to_owned()).or_insert(runs.len()));
                 match number.and_then(|it| runs.get_mut(it)) {
-                    Some(run) => run.push((place, file)),
-                    None => runs.push(vec![(place, file)]),
+                    Some(run) => run.push(file),
+                    None => runs.push(vec![file]),
                 }
             }
-            for mut run in runs {
-                run.sort_by(|a, b| a.0.cmp(&b.0));
-                let files = Vec::from_iter(run.into_iter().map(|it| it.1));
+            for files in runs {
                 let describe = |(url, entry): &&(String, &'a Entry)| {
                     let [first_key, last_key] =
                         first.map_or_else(Default::default, |it| keys(entry, it));

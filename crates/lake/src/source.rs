@@ -129,14 +129,8 @@ impl Scan<'_> {
     /// The files of `dataset` as the input of a sort, the oldest run first, and their delete files.
     pub async fn roster(&self, mut dataset: Dataset) -> Result<(Roster, Deletes)> {
         self.pin(&mut dataset).await?;
-        let mut runs = Vec::from_iter(&dataset.runs);
-        runs.sort_by_cached_key(|run| {
-            let ages = run
-                .files
-                .iter()
-                .map(|it| (self.entries[&dataset.url(it)].sequence_number, &it.pin.path));
-            ages.min()
-        });
+        let (mut runs, ranks) = (Vec::from_iter(&dataset.runs), self.ranks());
+        runs.sort_by_cached_key(|run| run.files.first().map(|it| ranks[&*dataset.url(it)]));
         let files = Vec::from_iter(
             runs.into_iter()
                 .flat_map(|it| &it.files)

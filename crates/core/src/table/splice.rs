@@ -38,6 +38,8 @@ impl Splice {
 pub struct Place(pub String);
 
 const JOB_BYTES: usize = 12;
+/// What follows this in a place is the one that its rows had in another run.
+const MOVED_FROM: char = '_';
 
 impl Place {
     /// That of the file at `url`, if it is the part of a sort.
@@ -56,6 +58,13 @@ impl Place {
     /// The job that began its run.
     pub fn run(&self) -> &str {
         &self.0[..JOB_BYTES]
+    }
+
+    /// Where its rows stand among those that were sorted with them, though a rewrite may have made them a run of their own.
+    pub fn origin(&self) -> Self {
+        let origin = self.0.rsplit_once(MOVED_FROM).map(|it| it.1);
+        let origin = origin.filter(|it| it.is_char_boundary(JOB_BYTES));
+        Self(origin.unwrap_or(&self.0).to_owned())
     }
 
     /// How often the file in this place has been replaced.
@@ -81,12 +90,14 @@ pub struct InPlace {
 impl InPlace {
     /// The place that the rows of the file at `url` take.
     pub fn place(&self, url: &str) -> Place {
-        let own = Place::of(url).filter(|it| self.runs.contains(it.run()) && it.fits_folder());
-        own.unwrap_or_else(|| {
-            let name = format!("{} {url}", self.salt);
-            let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes());
-            Place(format!("{:0JOB_BYTES$x}", crc >> (64 - 4 * JOB_BYTES)))
-        })
+        let name = format!("{} {url}", self.salt);
+        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes());
+        let new_run = format!("{:0JOB_BYTES$x}", crc >> (64 - 4 * JOB_BYTES));
+        let place = Place::of(url).map(|own| match self.runs.contains(own.run()) {
+            true => own,
+            false => Place(format!("{new_run}{MOVED_FROM}{}", own.origin().0)),
+        });
+        place.filter(Place::fits_folder).unwrap_or(Place(new_run))
     }
 }
 
