@@ -20,6 +20,8 @@ from .job import Input, Job
 from .judge import RULES, verdict
 from .lake.feed import Feed
 from .lake.judge import TABLE_RULES
+from .lake.upkeep import Upkeep
+from .lake.upkeep_judge import UPKEEP_RULES
 from .processes import signal_session
 from .record import Layout
 from .stores import SCRATCH, BucketWithScratch, Folder
@@ -39,6 +41,8 @@ SCRATCH_BUCKETS = (0, 0, 0, 3, 16, 16)
 PROBE_STAYS = "nothing-is-left-behind: 1 objects remain once settled, such as job-0/out/_job/.probe"
 Script = Callable[["Trial"], None]
 S = TypeVar("S", bound=Subject)
+F = TypeVar("F", bound=Feed)
+RULES_OF = {Job: RULES, Feed: TABLE_RULES, Upkeep: UPKEEP_RULES}
 
 
 class Unavailable(Exception):
@@ -185,13 +189,13 @@ class Trial:
         store = disk or Folder(self.folder / "objects")
         return self._add(Job(self.binary, self.folder, store, root, dataset or self.dataset(), options, {}))
 
-    def feed(self) -> Feed:
+    def feed(self, kind: type[F]) -> F:
         """A new table. The trial's form may make it `local`, or give it a `catalog` or `cloud` drivers."""
         root, words = f"job-{len(self.jobs)}/", self.form.split("-")
         if "local" in words:
-            return self._add(Feed(self.binary, self.folder, Folder(self.folder / "objects"), root, self.rng, None))
+            return self._add(kind(self.binary, self.folder, Folder(self.folder / "objects"), root, self.rng, None))
         store = BucketWithScratch(self.cloud.bucket, f"{root}out/", self.cloud.scratch, tuple)
-        feed = Feed(self.binary, self.folder, store, root, self.rng, self.cloud, "catalog" in words)
+        feed = kind(self.binary, self.folder, store, root, self.rng, self.cloud, "catalog" in words)
         if "cloud" in words:
             feed.env["SKYSORT_DRIVER"] = "cloud"
         return self._add(feed)
@@ -230,7 +234,7 @@ class Trial:
         for number, job in enumerate(self.jobs):
             job.record.save(self.folder / f"record-{number}.json")
             history = History(job.record, requests, invocations, complete=True, skew_seconds=0)
-            broken, excused = verdict(job.record, history, RULES if isinstance(job, Job) else TABLE_RULES, known_issues)
+            broken, excused = verdict(job.record, history, RULES_OF[type(job)], known_issues)
             known += excused
             if broken:
                 findings += [*broken, f"(job {number}: {job}; {len(job.record.scratch)} scratch buckets)"]

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import json
 import random
+import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,7 +15,7 @@ from pyiceberg.exceptions import NoSuchTableError, RESTError
 from pyiceberg.table import StaticTable, Table
 
 from ..cloud import Cloud
-from ..gate import Rewrite, Trap
+from ..gate import Exchange, Rewrite, Trap
 from ..job import REJECTED, bad_row
 from ..record import Command, Json, Record
 from ..rows import bad_line
@@ -23,9 +24,15 @@ from ..subject import Run, Subject
 from .reader import IDS_OF_A_FILE, KEY, describe
 
 ROWS_OF_A_FILE = 1500
-_FIRST_DAY = datetime.datetime(2026, 3, 1, tzinfo=datetime.UTC)
+FIRST_DAY = datetime.datetime(2026, 3, 1, tzinfo=datetime.UTC)
 #: The stand-in's catalog keeps its faults, so the checker's own requests meet them too.
 _CATALOG_TRIES = 30
+
+
+def committing(exchange: Exchange) -> bool:
+    if exchange.op == "put":
+        return bool(re.search(r"metadata/v\d+\.metadata\.json$", exchange.key))
+    return exchange.op == "post" and exchange.key.endswith("/tables/out")
 
 
 class Feed(Subject):
@@ -78,7 +85,7 @@ class Feed(Subject):
     def _draw_rows(self, column: str) -> list[Json]:
         rng, first = self.rng, len(self.inputs) * IDS_OF_A_FILE
         rows: list[Json] = [
-            {"id": first + n, "ts": _FIRST_DAY + datetime.timedelta(seconds=rng.randrange(3 * 86_400))}
+            {"id": first + n, "ts": FIRST_DAY + datetime.timedelta(seconds=rng.randrange(3 * 86_400))}
             | ({KEY: rng.randrange(50)} if rng.random() < 0.98 else {})
             | {column: rng.randrange(10**9), "secret": rng.randrange(1000)}
             for n in range(ROWS_OF_A_FILE)
@@ -149,11 +156,15 @@ class Feed(Subject):
         yield table
         self._foreign |= {it.snapshot_id for it in table.snapshots()} - earlier
 
-    def _load(self) -> Table | None:
-        """A table with no catalog is found by its hint, as other engines find it."""
+    @property
+    def s3_properties(self) -> dict[str, str]:
         names = {"endpoint": "ENDPOINT_URL", "access-key-id": "ACCESS_KEY_ID", "secret-access-key": "SECRET_ACCESS_KEY"}
         # Without a region, pyiceberg would ask AWS for the bucket's.
-        s3 = {"s3.region": "us-east-1"} | {f"s3.{it}": self.env[f"AWS_{names[it]}"] for it in names if self.cloud}
+        return {"s3.region": "us-east-1"} | {f"s3.{it}": self.env[f"AWS_{names[it]}"] for it in names if self.cloud}
+
+    def _load(self) -> Table | None:
+        """A table with no catalog is found by its hint, as other engines find it."""
+        s3 = self.s3_properties
         for _ in range(_CATALOG_TRIES):
             try:
                 if not self.has_catalog:

@@ -1,10 +1,12 @@
 """Describes a table's snapshots for the judge. All of Iceberg is read by pyiceberg."""
 
 import datetime
-from collections import defaultdict
+import re
+from collections import Counter, defaultdict
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from pyiceberg.avro.codecs import KNOWN_CODECS
 from pyiceberg.conversions import from_bytes
 from pyiceberg.manifest import DataFile
 from pyiceberg.table import Table
@@ -12,6 +14,7 @@ from pyiceberg.table.snapshots import Snapshot, ancestors_of
 from pyiceberg.types import LongType
 
 from ..record import Json
+from ..stores import Store
 
 KEY = "user"
 #: A row's `id` is its input file's number times this, plus its place there.
@@ -73,3 +76,58 @@ def _file(table: Table, file: DataFile) -> Json:
     order = [place[:2] for place in places]
     ordering = {"is_sorted": order == sorted(order), "is_stable": places == sorted(places)}
     return {"listed": listed, "actual": actual, "first": order[0], "last": order[-1]} | ordering
+
+
+def contents_by_row(table: Table, snapshot: Snapshot, inputs: list[list[Json]], described: set[str]) -> Json:
+    """The `ids` of a snapshot's rows, and those that are `wrong`, and its `files` that are not yet `described`."""
+    scan = table.scan(snapshot_id=snapshot.snapshot_id)
+    found: Json = {"id": snapshot.snapshot_id, "parent": snapshot.parent_snapshot_id}
+    found |= {"sequence": snapshot.sequence_number, "type": str(table.schema().find_field("value").field_type)}
+    try:
+        rows = scan.to_arrow().to_pylist()
+        found["files"] = {
+            it.file_path: _file(table, it) | {"claims_order": it.sort_order_id == table.sort_order().order_id}
+            for it in (task.file for task in scan.plan_files() if task.file.file_path not in described)
+        }
+    except (OSError, pa.ArrowException) as error:
+        return found | {"unreadable": str(error)}
+    described.update(found["files"])
+    counts = Counter(row["id"] for row in rows)
+
+    def is_right(row: Json) -> bool:
+        given = inputs[row["id"] // IDS_OF_A_FILE][row["id"] % IDS_OF_A_FILE]
+        return counts[row["id"]] == 1 and bool(row == given)
+
+    return found | {"ids": sorted(counts), "wrong": [row["id"] for row in rows if not is_right(row)]}
+
+
+def traces(store: Store, prefix: str, users: tuple[int, ...]) -> Json:
+    """For each object, the `ids` of its rows, and those of the `users` that it has as text or as a bound."""
+    found = {}
+    for key in store.versions(prefix):
+        contents = store.get(key) or b""
+        rows: Json = {"id": [], KEY: []}
+        if key.endswith(".parquet"):
+            rows = pq.ParquetFile(pa.BufferReader(contents)).read(["id", KEY]).to_pydict()
+        if key.endswith(".avro"):
+            contents = _inflated(contents)
+        spellings = {it: (str(it).encode(), it.to_bytes(8, "little")) for it in users}
+        named = [it for it in users if it in rows[KEY] or any(spelling in contents for spelling in spellings[it])]
+        found[key] = {"ids": rows["id"], "users": named}
+    return found
+
+
+def _inflated(avro: bytes) -> bytes:
+    """Its header and its blocks, each of which follows the mark that also ends the file."""
+    header, *blocks, _ = avro.split(avro[-16:])
+    codec = next(
+        (
+            it
+            for name, it in KNOWN_CODECS.items()
+            if bytes([2 * len(name)]) + name.encode() in header[header.find(b"avro.codec") :][:21]
+        ),
+        None,
+    )
+    # A block starts with two numbers, of whose bytes all but the last have the high bit set.
+    bodies = (re.sub(rb"\A([\x80-\xff]*[\x00-\x7f]){2}", b"", block) for block in blocks)
+    return header + b"".join(codec.decompress(body) if codec else body for body in bodies)

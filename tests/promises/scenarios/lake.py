@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 
 from ..gate import Exchange, Matcher, Rewrite, Trap
 from ..history import PART, History
-from ..lake.feed import Feed
+from ..lake.feed import Feed, committing
 from ..lake.judge import SHARED_RULES, TABLE_RULES
 from ..lake.reader import compare
 from ..processes import wait_until
@@ -26,11 +26,6 @@ from .store import MILD_MIX
 
 #: With and without the REST catalog, driven from the laptop and from a function.
 PLACES = ("", "catalog", "cloud", "catalog-cloud")
-_creates_a_version = writing(r"metadata/v\d+\.metadata\.json$")
-
-
-def committing(exchange: Exchange) -> bool:
-    return _creates_a_version(exchange) or (exchange.op == "post" and exchange.key.endswith("/tables/out"))
 
 
 def _steps(feed: Feed, verb: str) -> list[Matcher]:
@@ -41,21 +36,25 @@ def _steps(feed: Feed, verb: str) -> list[Matcher]:
 
 
 def in_places(
-    repeats: int, quick: dict[str, tuple[int, ...]], places: tuple[str, ...] = PLACES, needs: str = "table-commit"
+    repeats: int,
+    quick: dict[str, tuple[int, ...]],
+    places: tuple[str, ...] = PLACES,
+    needs: str | None = "table-commit",
+    known_issues: tuple[str, ...] = (),
 ) -> Callable[[Script], Script]:
     """Registers a scenario for each place. `quick` has the turns that a quick run plays there."""
 
     def register(script: Script) -> Script:
         for place in places:
             name = f"{script.__name__.replace('_', '-')}@{place}".removesuffix("@")
-            scenario(repeats, needs, name, quick.get(place, ()))(script)
+            scenario(repeats, needs, name, quick.get(place, ()), known_issues)(script)
         return script
 
     return register
 
 
 def _table(trial: Trial, appends: int) -> Feed:
-    feed = trial.feed()
+    feed = trial.feed(Feed)
     for _ in range(appends):
         feed.arrive()
         feed.run()
@@ -83,7 +82,7 @@ def _sorts_nothing_twice(feed: Feed) -> None:
     feed.expect(_parts_written(feed) <= set(feed.store.versions(feed.output)), "a finished sort should be kept")
 
 
-def _losing_the_reply(trial: Trial) -> Rewrite:
+def losing_the_reply(trial: Trial) -> Rewrite:
     """The commit takes effect, and the command gets an error or a broken connection."""
     hangs_up = trial.rng.random() < 0.5
 
@@ -124,13 +123,13 @@ def compact_killed_in_its_commit(trial: Trial) -> None:
 @in_places(4, {"": (0, 1), "catalog": (0, 1)})
 def append_and_compact_lose_their_replies(trial: Trial) -> None:
     """In half of the trials another append commits before either can ask what became of its own commit."""
-    feed, lose = _table(trial, 1), _losing_the_reply(trial)
+    feed, lose = _table(trial, 1), losing_the_reply(trial)
     for verb in ("append", "compact"):
         feed.arrive()
         rows = len(feed.inputs[-1]) if verb == "append" else sum(map(len, feed.inputs[:-1]))
         lost = trial.struck["table-commit"]
         if trial.seed % 2:
-            run = _held(trial, feed, verb, _once_struck(trial, lost), lose)
+            run = _held(trial, feed, verb, once_struck(trial, lost), lose)
             feed.arrive(f"after_{verb}")
             feed.run()
         else:
@@ -140,7 +139,7 @@ def append_and_compact_lose_their_replies(trial: Trial) -> None:
     feed.finish()
 
 
-def _once_struck(trial: Trial, earlier: int) -> Trap:
+def once_struck(trial: Trial, earlier: int) -> Trap:
     return Trap("before", lambda _: trial.struck["table-commit"] > earlier)
 
 
@@ -211,7 +210,7 @@ def append_or_compact_overtaken_by_another_tool(trial: Trial) -> None:
 def append_or_compact_commits_what_its_cloud_driver_finished(trial: Trial) -> None:
     feed, verb = _table(trial, 2), ("append", "compact")[trial.seed % 2]
     feed.arrive()
-    _held(trial, feed, verb, Trap("after", _sees_a_driver)).kill()
+    _held(trial, feed, verb, Trap("after", sees_a_driver)).kill()
     is_sorted = wait_until(lambda: len({it.key for it in feed.history().stored(r"/_manifest\.json$")}) == 3, every=0.2)
     feed.expect(is_sorted, "the sort should outlive its command")
     parts = _parts_written(feed)
@@ -238,7 +237,7 @@ def append_that_has_lost_is_killed(trial: Trial) -> None:
     feed.settle()
 
 
-def _sees_a_driver(exchange: Exchange) -> bool:
+def sees_a_driver(exchange: Exchange) -> bool:
     return exchange.key.endswith("bulletin.json") and exchange.status in (200, 206)
 
 
@@ -251,7 +250,7 @@ def append_meets_cancel_or_clean(trial: Trial) -> None:
     """They strike its job as that begins, before the table's commit, or after it."""
     feed, turn = _table(trial, 1), trial.seed % 3
     feed.arrive()
-    begins = Trap("after", lambda exchange: invoking(exchange) or _sees_a_driver(exchange))
+    begins = Trap("after", lambda exchange: invoking(exchange) or sees_a_driver(exchange))
     held = _held(trial, feed, "append", (begins, Trap("before", committing), Trap("after", committing))[turn])
     wait_until(lambda: len(feed.history().stored(r"\.job\.json$")) > 1, every=0.1)
     for verb in ("cancel", "clean")[trial.seed // 3 % 2 :]:

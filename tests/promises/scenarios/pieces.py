@@ -1,12 +1,16 @@
 """Files that are larger than their workers' memory, and so are joined from pieces."""
 
+import signal
 from dataclasses import replace
 
 from ..data import STANDARD, draw
 from ..job import Job
+from ..processes import wait_until
 from ..steps import STEPS, alter, reaches, spoil
 from ..trial import MB, Trial, scenario
 from . import tables  # noqa: F401 (so that these get no other forms)
+from .store import MILD_MIX
+from .workers import signal_workers
 
 PIECES = "/pieces/"
 LABELS = "/labels/"
@@ -134,3 +138,33 @@ def streamed_file_is_mended_after_the_commit(trial: Trial) -> None:
     trial.cloud.wait_for_workers()
     alter(trial, job, job.keys(JOINED)[0], None)
     job.finish(job.start("resume"))
+
+
+@scenario(repeats=8, needs="moved", quick_turns=(0, 1))
+def streamed_file_leaves_a_slow_name(trial: Trial) -> None:
+    """Once it has moved, its driver dies, its workers die or sleep through a resume, or the store fails."""
+    job, slow_name = _streaming_job(trial), "00000001.dat"
+    trial.cloud.set_faults(f"--servers 1 --server-rate 500kB --fault-keys {slow_name}")
+    run = job.start("sort")
+
+    def has_moved() -> bool:
+        return any(it["key"].endswith("00000001-1.dat") and it["op"] == "put-part" for it in job.requests())
+
+    # A file that stays would take over a minute, so the name is slow only for a while.
+    wait_until(lambda: run.ended() or any(it["key"].endswith(slow_name) for it in job.requests()), every=0.1)
+    trial.struck["moved"] += wait_until(has_moved, 20, every=0.1)
+    turn = trial.seed % 4
+    trial.cloud.set_faults(MILD_MIX if turn == 3 else "")
+    workers = trial.cloud.workers()
+    if turn == 1:
+        signal_workers(workers, signal.SIGKILL)
+    if turn == 2:
+        job.record.frozen += workers
+        signal_workers(workers, signal.SIGSTOP)
+    if turn in (0, 2):
+        run.kill()
+        run = job.start("resume", "--workers 6")
+    run.wait()
+    if turn == 2:
+        signal_workers(workers, signal.SIGCONT)
+    job.finish(run)
