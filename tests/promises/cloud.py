@@ -1,10 +1,13 @@
 """One stand-in cloud, started for one scenario."""
 
 import json
+import socket
 import subprocess
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from .history import foreign_folders
 from .processes import children, wait_until
@@ -33,18 +36,30 @@ class Programs:
 
 class Cloud:
     def __init__(self, programs: Programs, folder: Path, seed: int, options: str) -> None:
-        self.folder = folder
-        self._requests, self._invocations = Log(folder / "requests.jsonl"), Log(folder / "invocations.jsonl")
+        self.folder, self._program = folder, programs.stand_in
+        #: The logs of requests and invocations of each of its lives.
+        self._logs: list[tuple[Log, Log]] = []
         given = options.split()
-        arguments = [word for pair in DEFAULTS.items() if pair[0] not in given for word in pair] + given
-        arguments += ["--no-sync", "--dir", str(folder / "objects"), "--seed", str(seed)]
-        arguments += ["--request-log", str(self._requests.path), "--invocation-log", str(self._invocations.path)]
+        self._arguments = [word for pair in DEFAULTS.items() if pair[0] not in given for word in pair] + given
+        self._arguments += ["--no-sync", "--dir", str(folder / "objects"), "--seed", str(seed)]
         if programs.product != programs.stand_in:
-            arguments += ["--other-version", "100%", "--other-worker", str(programs.product)]
-        with (folder / "cloud.log").open("w") as log:
+            self._arguments += ["--other-version", "100%", "--other-worker", str(programs.product)]
+        self.env: Mapping[str, str] = self._start([]) | {"SKYSORT_DRIVER": programs.driver}
+        self.bucket = Bucket.create(self.env, "checked")
+        self.scratch = [f"{SCRATCH}{number}" for number in range(int(given[given.index("--scratch-buckets") + 1]))]
+        self.faults = ""
+        #: What commands have sent to workers. The invocation log has a task only once it has ended.
+        self.tasks: list[Json] = []
+
+    def _start(self, extra: list[str]) -> dict[str, str]:
+        life = f"-{len(self._logs)}" if self._logs else ""
+        requests, invocations = (self.folder / f"{name}{life}.jsonl" for name in ("requests", "invocations"))
+        self._logs.append((Log(requests), Log(invocations)))
+        arguments = [*self._arguments, *extra, "--request-log", str(requests), "--invocation-log", str(invocations)]
+        with (self.folder / "cloud.log").open("a") as log:
             print("local-cloud", *arguments, file=log, flush=True)
             self.process = subprocess.Popen(
-                [programs.stand_in, "local-cloud", *arguments],
+                [self._program, "local-cloud", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=log,
@@ -53,14 +68,24 @@ class Cloud:
         assert self.process.stdout
         line = self.process.stdout.readline()
         if not line:
-            raise RuntimeError(f"the stand-in did not start: {(folder / 'cloud.log').read_text()}")
-        self.env: Mapping[str, str] = json.loads(line)["env"] | {"SKYSORT_DRIVER": programs.driver}
-        self.bucket = Bucket.create(self.env, "checked")
-        self.scratch = [f"{SCRATCH}{number}" for number in range(int(given[given.index("--scratch-buckets") + 1]))]
-        self.faults = ""
-        #: What commands have sent to workers. The invocation log has a task only once it has ended.
-        self.tasks: list[Json] = []
+            raise RuntimeError(f"the stand-in did not start: {(self.folder / 'cloud.log').read_text()}")
         self._own_processes = children(self.process.pid)
+        return dict(json.loads(line)["env"])
+
+    @property
+    def has_whole_logs(self) -> bool:
+        return len(self._logs) == 1
+
+    def kill_and_restart(self, seconds: float) -> None:
+        """Its workers die with it. It needs a `--secret-file`, and holds its port meanwhile so that no one takes it."""
+        address = urlsplit(self.env["AWS_ENDPOINT_URL"])
+        self.process.kill()
+        self.process.communicate()
+        with socket.socket() as holder:
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            holder.bind((address.hostname, address.port))
+            time.sleep(seconds)
+            self._start(["--listen", address.netloc])
 
     def store_of(self, root: str) -> Bucket:
         """The store as the job under `root` sees it."""
@@ -84,10 +109,10 @@ class Cloud:
         functions.invoke(FunctionName="skysort", InvocationType="Event", Payload=json.dumps(payload))
 
     def requests(self) -> list[Json]:
-        return self._requests.entries()
+        return [entry for log, _ in self._logs for entry in log.entries()]
 
     def invocations(self) -> list[Json]:
-        return self._invocations.entries()
+        return [entry for _, log in self._logs for entry in log.entries()]
 
     def workers(self) -> list[int]:
         return [pid for pid in children(self.process.pid) if pid not in self._own_processes]

@@ -230,10 +230,10 @@ class Trial:
         self.struck.update(kind for kind, pattern in OCCASIONAL.items() for key in stored if re.search(pattern, key))
         in_scratch = (r for r in requests if r["op"] == "put" and SCRATCH in (r.get("bucket") or ""))
         self.struck["scratch-write"] += sum("_work/" in r["key"] for r in in_scratch)
-        findings, known = [], []
+        findings, known, complete = [], [], not self._cloud or self._cloud.has_whole_logs
         for number, job in enumerate(self.jobs):
             job.record.save(self.folder / f"record-{number}.json")
-            history = History(job.record, requests, invocations, complete=True, skew_seconds=0)
+            history = History(job.record, requests, invocations, complete, skew_seconds=0)
             broken, excused = verdict(job.record, history, RULES_OF[type(job)], known_issues)
             known += excused
             if broken:

@@ -63,7 +63,8 @@ class Upkeep(Feed):
         self.inputs.append(rows)
         folder = self.record.root + folder
         text = "".join(json.dumps(row | {"ts": row["ts"].isoformat()}) + "\n" for row in rows)
-        self.protect({f"{folder}{number:03}.jsonl": text.encode()})
+        with self.turn, self.healed():
+            self.protect({f"{folder}{number:03}.jsonl": text.encode()})
         facts = [(row["id"], row[KEY], row["event"], row["ts"].date().isoformat()) for row in rows]
         self.record.arrivals.append({"folder": self.store.address(folder), "at": time.time(), "rows": facts})
 

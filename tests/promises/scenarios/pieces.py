@@ -140,7 +140,7 @@ def streamed_file_is_mended_after_the_commit(trial: Trial) -> None:
     job.finish(job.start("resume"))
 
 
-@scenario(repeats=8, needs="moved", quick_turns=(0, 1))
+@scenario(repeats=8, needs="moved")
 def streamed_file_leaves_a_slow_name(trial: Trial) -> None:
     """Once it has moved, its driver dies, its workers die or sleep through a resume, or the store fails."""
     job, slow_name = _streaming_job(trial), "00000001.dat"

@@ -1,5 +1,6 @@
 """A store that throttles, stalls, garbles, loses replies and goes away."""
 
+import signal
 import time
 
 from ..gate import Exchange
@@ -117,6 +118,24 @@ def store_storm(trial: Trial) -> None:
 @scenario(repeats=2, needs="outage")
 def outage_of_a_minute(trial: Trial) -> None:
     _interrupted(trial, "--outage", 60)
+
+
+@scenario(repeats=6, needs="store-struck", quick_turns=(1,))
+def store_is_restarted_or_frozen(trial: Trial) -> None:
+    """The stand-in's process sleeps, or is killed and started again on its disk. Lost workers then cost a minute."""
+    secret = trial.folder / "secret"
+    secret.write_text(f"the secret of seed {trial.seed}")
+    cloud = trial.start_cloud(f"--link 4MiB --secret-file {secret}")
+    job = trial.staged_job()
+    run = job.start("sort")
+    trial.struck["store-struck"] += reaches(job, run, trial.rng.choice(("runs-", "part-")))
+    if trial.seed % 2:
+        cloud.process.send_signal(signal.SIGSTOP)
+        time.sleep(trial.rng.uniform(2, 8))
+        cloud.process.send_signal(signal.SIGCONT)
+    else:
+        cloud.kill_and_restart(trial.rng.uniform(0, 3))
+    job.finish(run)
 
 
 @scenario(repeats=2, needs="outage")

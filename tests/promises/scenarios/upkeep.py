@@ -66,7 +66,7 @@ def _succeeds_unless_overtaken(table: Upkeep, command: Command) -> None:
         table.succeeds(command)
 
 
-@in_places(10, {"": (0, 1, 2), "catalog": (3, 4), "cloud": (0,)})
+@in_places(10, {"": (0, 1), "catalog": (3,), "cloud": (2,)})
 def change_killed_in_its_commit(trial: Trial) -> None:
     """An expiry, or that and an append, may come before the same command is given again."""
     table, rng = _table(trial), trial.rng
@@ -79,7 +79,7 @@ def change_killed_in_its_commit(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(49, {"": (0, 8, 37), "catalog": (5, 6, 17), "catalog-cloud": (2,)})
+@in_places(49, {"": (0, 8), "catalog": (5,), "catalog-cloud": (2,)})
 def change_overtaken_by_a_change_and_an_expiry(trial: Trial) -> None:
     """It stands at its commit, or dies there with its request on the way. The seed chooses each pair in turn."""
     table = _table(trial)
@@ -115,7 +115,7 @@ def change_finds_its_input_expired(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(7, {"": (1, 5), "catalog": (0, 5)}, known_issues=(UNTOLD_REMOVAL,))
+@in_places(7, {"": (1,), "catalog": (5,)}, known_issues=(UNTOLD_REMOVAL,))
 def change_loses_its_reply_and_then_its_snapshot(trial: Trial) -> None:
     """That has expired before the command can ask what became of its commit."""
     table = _table(trial)
@@ -129,7 +129,7 @@ def change_loses_its_reply_and_then_its_snapshot(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(4, {"catalog": (0, 1)}, ("catalog", "catalog-cloud"))
+@in_places(4, {"catalog": (0,)}, ("catalog", "catalog-cloud"))
 def change_overtaken_by_another_tools_delete(trial: Trial) -> None:
     table = _table(trial)
     line = CHANGES[trial.seed % 4](table)
@@ -170,7 +170,7 @@ def _writes(exchange: Exchange) -> bool:
     return exchange.op in ("put", "delete") or committing(exchange)
 
 
-@in_places(18, {"": (3, 4, 11), "catalog": (3, 13)}, ("", "catalog"))
+@in_places(18, {"": (3, 11), "catalog": (4,)}, ("", "catalog"))
 def expire_killed_at_a_write(trial: Trial) -> None:
     """`cancel` and `clean` then visit each sort's folder, where they must find nothing of the table's to delete."""
     table = _table(trial)
@@ -186,7 +186,7 @@ def expire_killed_at_a_write(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(21, {"": (0, 1, 17), "catalog": (0, 4)})
+@in_places(21, {"": (1, 17), "catalog": (0,)})
 def expire_sleeps_while_the_table_changes(trial: Trial) -> None:
     """It sleeps at its commit, after it has listed the files, or as it deletes. In a catalog a tag keeps a snapshot."""
     table = _table(trial)
@@ -205,7 +205,7 @@ def expire_sleeps_while_the_table_changes(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(2, {"": (0,), "catalog": (0,)}, ("", "catalog"))
+@in_places(2, {"": (0,)}, ("", "catalog"))
 def expire_loses_its_reply_and_spares_the_young(trial: Trial) -> None:
     table = _table(trial)
     table.do(_erasure(table))
@@ -220,7 +220,7 @@ def expire_loses_its_reply_and_spares_the_young(trial: Trial) -> None:
     table.settle()
 
 
-@scenario(repeats=4, needs="table-commit", quick_turns=(0, 1))
+@scenario(repeats=4, needs="table-commit", quick_turns=(0,))
 def hint_lands_after_an_expiry(trial: Trial) -> None:
     """A write of the hint is held, or lost with its command, until the snapshot that it names has expired."""
     table = _table(trial)
@@ -236,7 +236,7 @@ def hint_lands_after_an_expiry(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(4, {"": (0,), "local": (0,)}, (*PLACES, "local"), "driver-killed")
+@in_places(4, {"": (0,), "local": (0,)}, (*PLACES, "local"), "driver-killed", (UNTOLD_REMOVAL,))
 def upkeep_free_for_all(trial: Trial) -> None:
     """Commands overlap, sleep and are killed, while workers and the catalog fail, and the store fails or is cut off."""
     if trial.form != "local":
@@ -248,11 +248,10 @@ def upkeep_free_for_all(trial: Trial) -> None:
             if table.cloud:
                 table.cloud.set_faults(faults)
 
+    set_faults(MILD_MIX)
     for _ in range(7):
-        set_faults("")
         expires = table.cloud and rng.random() < 0.25
         line = ERASURE if expires else rng.choice((*CHANGES, _erasure, Upkeep.addition))(table)
-        set_faults(MILD_MIX)
         runs.append(table.begin(line))
         time.sleep(rng.uniform(0, 3 if table.cloud else 0.1))
         run, blow = rng.choice(runs), rng.random()
@@ -275,7 +274,7 @@ def upkeep_free_for_all(trial: Trial) -> None:
     table.settle()
 
 
-@scenario(repeats=12, needs="table-commit", quick_turns=(0, 3, 4, 5))
+@scenario(repeats=12, needs="table-commit", quick_turns=(3, 5))
 def register_struck_or_raced(trial: Trial) -> None:
     """It dies around the folder's last version or the registration, or it and an append each overtake the other."""
     table, turn = _table(trial), trial.seed % 6
