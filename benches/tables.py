@@ -16,6 +16,7 @@ import statistics
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -47,25 +48,27 @@ def run_once(engine: str, job: Job, expected: object) -> tuple[float, float, int
         shutil.rmtree(job.spill)
 
 
-def compare(job: Job, engines: list[str], repeats: int) -> dict[str, Any]:
+def compare(job: Job, engines: list[str], against: Path | None, repeats: int) -> dict[str, Any]:
     expected, _ = data.survey(job.source, job.source_extension, job.shape, is_input=True)
-    runs: dict[str, list[tuple[float, float, int]]] = {engine: [] for engine in engines}
+    turns = {engine: (engine, job) for engine in engines}
+    turns |= {"against": ("skysort", replace(job, binary=against.resolve()))} if against else {}
+    runs: dict[str, list[tuple[float, float, int]]] = {engine: [] for engine in turns}
     failures = {}
-    for engine in engines * repeats:
+    for engine in [*turns] * repeats:
         try:
-            runs[engine].append(run_once(engine, job, expected))
+            runs[engine].append(run_once(*turns[engine], expected))
         except Exception as error:
             failures[engine] = str(error)[:300]
 
     figures: dict[str, Any] = {}
-    for engine in filter(runs.get, engines):
+    for engine in filter(runs.get, turns):
         seconds, cpu_s, sizes = zip(*runs[engine], strict=True)
         figures[engine] = {
-            "seconds": [round(pick(seconds), 2) for pick in (statistics.median, min, max)],
+            "seconds": [round(pick(seconds), 3) for pick in (statistics.median, min, max)],
             "cpu_s": round(statistics.median(cpu_s), 1),
-            "result_mb": round(sizes[0] / 1e6),
+            "result_mb": round(sizes[0] / 1e6, 2),
         }
-    medians = {engine: found["seconds"][0] for engine, found in figures.items()}
+    medians = {engine: found["seconds"][0] for engine, found in figures.items() if engine in engines}
     if (ours := medians.pop("skysort", None)) and medians:
         figures["times_faster"] = round(min(medians.values()) / ours, 2)
     return figures | ({"failures": failures} if failures else {})
@@ -75,10 +78,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=data.CASES, metavar="CASE", help="one of %(choices)s")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
+    parser.add_argument("--against", type=Path, help="another build, which also takes turns")
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
     parser.add_argument(
         "--gigabytes", type=float, nargs="+", default=[0.02, 2], help="the inputs' sizes as CSV [default: %(default)s]"
     )
+    parser.add_argument("--files", type=int, default=data.FILES, help="of each input [default: %(default)s]")
     parser.add_argument("--cores", type=int, default=16, help="[default: %(default)s]")
     parser.add_argument("--memory-gb", type=float, default=16, help="for each engine in all [default: %(default)s]")
     parser.add_argument("--engines", nargs="+", choices=ENGINES, default=list(ENGINES))
@@ -101,10 +106,10 @@ def main() -> None:
                 memory_bytes=round(args.memory_gb * 1e9),
                 binary=args.binary.resolve(),
             )
-            data.write_files(job.source, job.source_extension, job.shape, gigabytes, seed, job.cores)
+            data.write_files(job.source, job.source_extension, job.shape, gigabytes, seed, job.cores, args.files)
             # The other engines are not told nested types.
             engines = [it for it in args.engines if not job.shape.is_nested or it in ("skysort", "duckdb")]
-            figures = compare(job, engines, args.repeats)
+            figures = compare(job, engines, args.against, args.repeats)
             print(case, json.dumps({"gigabytes": gigabytes, "seed": seed} | figures), flush=True)
 
 

@@ -128,8 +128,10 @@ def write_file(path: Path, extension: str, shape: Shape, rows: range, seed: int)
         database.execute(f"COPY ({table}) TO '{path}' ({COPY_OPTIONS[extension]})")
 
 
-def write_files(folder: Path, extension: str, shape: Shape, gigabytes: float, seed: int, threads: int) -> None:
-    rows = round(gigabytes * 1e9 / shape.csv_row_bytes / FILES)
+def write_files(
+    folder: Path, extension: str, shape: Shape, gigabytes: float, seed: int, threads: int, files: int = FILES
+) -> None:
+    rows = round(gigabytes * 1e9 / shape.csv_row_bytes / files)
 
     def write(number: int) -> None:
         numbers = range(number * rows, (number + 1) * rows)
@@ -137,7 +139,7 @@ def write_files(folder: Path, extension: str, shape: Shape, gigabytes: float, se
 
     folder.mkdir()
     with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(write, range(FILES)))
+        list(pool.map(write, range(files)))
 
 
 def skysort_options(shape: Shape, source_extension: str, result_extension: str) -> list[str]:
