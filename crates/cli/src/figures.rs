@@ -295,6 +295,7 @@ fn table_keys(table: &Table, keys: &[Vec<u8>]) -> String {
     };
     let show = |encoded: &Vec<u8>| {
         let values = table.keys.iter().zip(key::decode(&table.keys, encoded));
+        let values = values.filter(|(key, _)| table.shows(&key.name));
         format!("({})", Vec::from_iter(values.map(show_value)).join(", "))
     };
     keys.iter().map(show).collect::<Vec<_>>().join(", ") + ", …"

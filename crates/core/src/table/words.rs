@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use super::{Compression, Format, Key, KeyRequest, KeyType, Period, Quote, Table};
+use super::{Compression, Format, Key, KeyRequest, KeyType, Period, Quote, Splice, Table};
 
 /// Makes each variant of an enum show as its word, and parse from that or an alias, in any case.
 macro_rules! words {
@@ -119,6 +119,13 @@ impl Key {
     }
 }
 
+impl Table {
+    /// Whether users are shown the key with this `name`. The [level](Splice::LEVEL) of places is none of theirs.
+    pub fn shows(&self, name: &str) -> bool {
+        name != Splice::LEVEL || !self.target.as_ref().is_some_and(|it| it.has_places())
+    }
+}
+
 /// Like `csv by user_id:number,ts:timestamp:desc, to zstd parquet`.
 impl Display for Table {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -131,7 +138,10 @@ impl Display for Table {
         if !self.sort_keys().is_empty() {
             write!(f, " by {}", Key::list(self.sort_keys()))?;
         }
-        let partitions = Vec::from_iter(self.partition_requests().map(|it| it.to_string()));
+        let shown = self
+            .partition_requests()
+            .filter(|it| self.shows(&it.key.name));
+        let partitions = Vec::from_iter(shown.map(|it| it.to_string()));
         if !partitions.is_empty() {
             write!(f, ", partitioned by {}", partitions.join(","))?;
         }
