@@ -16,6 +16,10 @@ const CHUNKS_PER_TRIAL: u32 = 8;
 const LEAST_TRIAL_VALUES: usize = 1024;
 /// A dictionary is kept without a trial if each of its entries stands for so many values.
 const SURE_REPEATS: usize = 16;
+/// A trial compresses one slice in so many, or a small file's trials would cost more than its pages.
+const SLICES_PER_SAMPLE: usize = 8;
+const SLICE_BYTES: usize = 1 << 10;
+const LEAST_SLICES: usize = 4;
 
 /// What the last trial of one column has shown.
 #[derive(Clone, Copy, Default)]
@@ -103,6 +107,11 @@ impl Choice {
     }
 }
 
+/// About how many bytes `encoded` takes once it is compressed.
 fn stored_bytes(encoded: &[u8], codec: &mut Codec) -> io::Result<usize> {
-    Ok(codec.compress(encoded, &mut Search::default())?.len())
+    let slices = encoded.chunks(SLICE_BYTES);
+    let step = (slices.len() / LEAST_SLICES).clamp(1, SLICES_PER_SAMPLE);
+    let sample = Vec::from_iter(slices.step_by(step)).concat();
+    let stored = codec.compress(&sample, &mut Search::default())?;
+    Ok(stored.len() * encoded.len() / sample.len().max(1))
 }
