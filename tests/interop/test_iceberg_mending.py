@@ -1,5 +1,7 @@
 """Mending a table's history: `append --replace`, and `compact` with `--unique-by`, `--type` and `--by`."""
 
+import os
+import subprocess
 from decimal import Decimal
 
 import pyarrow as pa
@@ -184,3 +186,12 @@ def test_a_tables_file_size_is_set_at_its_creation_and_followed(lake):
     assert first / 2 < lake.append()["files"] < first * 2
     other(lake).transaction().set_properties({"write.target-file-size-bytes": str(2**29)}).commit_transaction()
     assert lake.compact("--by=user")["files"] == 1
+
+
+def test_a_delete_shows_only_the_tables_own_partitions_and_keys(lake):
+    lake.put("1.jsonl", events(1, 1, 2, 3))
+    lake.append("--partition-by=region")
+    command = [os.environ["SKYSORT"], "delete", *lake.table, "--where=id = 3"]
+    said = subprocess.run(command, env=lake.env, capture_output=True, text=True, check=True).stderr
+    assert "partitioned by region:text, to zstd parquet" in said and 'Keys: ("us", 1)' in said, said
+    assert lake.ids() == [1, 2]
