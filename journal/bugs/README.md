@@ -114,6 +114,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Converted ids that outgrew their padding sort as text (not fixed)](converted-padded-ids-sort-as-text.md)
 - [Converted phone numbers needed `:text` as a key](converted-phone-numbers-refused.md)
 - [A result that was converted later joined folder values](converted-result-joins-folders.md)
+- [`--unique` dropped a row of folders that had been converted later](later-conversion-forgets-folders.md)
 - [`--type x=date` moved a value with an offset to another day](date-with-offset.md)
 - [Files that stored one decimal in two ways were refused](decimal-stored-two-ways.md)
 - [`--format parquet` panicked on an input with no bytes](empty-input-as-parquet.md)

@@ -1,5 +1,8 @@
 """`--unique` drops no row for one that only an earlier conversion has made equal to it."""
 
+import itertools
+from pathlib import Path
+
 import pytest
 
 CONVERT = "--by id --to parquet"
@@ -81,3 +84,47 @@ def test_a_padded_folder_is_not_dropped_for_a_stored_digit(place, kind, to, firs
         assert place.ids(f"{options}:number --restart", inputs=inputs) == [1]
     else:
         assert place.ids(options, inputs=inputs) == [2, 1]
+
+
+def convert_folders(place, values, text_sorts):
+    """Makes Parquet of one folder for each of `values`, after so many sorts that keep it as CSV."""
+    for number, value in enumerate(values):
+        place.put(f"{number}/k={value}/a.csv", f"id\n{number}\n")
+        names = [f"in/{number}", *(f"text{number}-{it}" for it in range(text_sorts))]
+        for source, output in itertools.pairwise(names):
+            place.sort("--by id", inputs=[source], output=output)
+        place.sort(CONVERT, inputs=names[-1:], output=f"week{number}")
+
+
+@pytest.mark.parametrize("text_sorts", range(3))
+@pytest.mark.parametrize("values", [("4.1", "4.10"), ("4.10", "4.1")], ids=str)
+def test_folders_of_two_spellings_need_a_type_whenever_they_were_converted(place, values, text_sorts):
+    convert_folders(place, values, text_sorts)
+    others = ["week1", "in/1", *(f"text1-{it}" for it in range(text_sorts))]
+    for number, other in enumerate(others):
+        merge = {"inputs": ["week0", other], "output": f"out{number}"}
+        assert "k:number" in place.refusal(UNIQUE, **merge)
+        assert place.ids(f"{UNIQUE}:number --restart", **merge) == [0]
+
+
+@pytest.mark.parametrize("text_sorts", range(2))
+@pytest.mark.parametrize("value", ["4.1", "4.10", "4"])
+def test_folders_of_one_spelling_need_none(place, value, text_sorts):
+    convert_folders(place, [value, value], text_sorts)
+    assert place.ids(UNIQUE, inputs=["week0", "week1"]) == [0]
+
+
+def test_a_link_to_a_part_has_the_spellings_of_its_result(place):
+    convert_folders(place, ["4.10", "4.1"], 0)
+    Path("link.parquet").symlink_to(next(Path("week0").glob("part-*")))
+    assert "k:number" in place.refusal(UNIQUE, inputs=["link.parquet", "week1"])
+
+
+def test_a_padded_folder_is_remembered_from_merge_to_merge(place):
+    earlier = []
+    for number, value in enumerate(["10", "07", "11"]):
+        place.put(f"{number}/k={value}/a.jsonl", [{"id": number}])
+        place.sort("--by k --unique", inputs=[*earlier, f"in/{number}"], output=f"week{number}")
+        earlier = [f"week{number}"]
+    place.put("3/k=7/a.jsonl", [{"id": 3}])
+    assert "k:number" in place.refusal("--by k --unique", inputs=[*earlier, "in/3"])

@@ -54,6 +54,17 @@ impl Default for Fractions {
 }
 
 impl Fractions {
+    /// Those of which it is known only that they all fit these `types`, and so have their paddings.
+    pub fn fitting(types: Types) -> Self {
+        match types & Types::PADDINGS {
+            Types::NONE | Types::PADDINGS => Self::default(),
+            paddings => Self {
+                paddings,
+                distinct: None,
+            },
+        }
+    }
+
     /// Whether there are none.
     #[inline]
     pub fn is_empty(&self) -> bool {

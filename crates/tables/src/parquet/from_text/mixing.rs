@@ -104,6 +104,7 @@ fn conform(table: &Table, shape: &mut Shape, stored: &Field) {
                 other => other.map_or(Types::NONE, given::types),
             };
             if *types & alike != Types::NONE {
+                shape.keep_fractions();
                 shape.narrow(|types| types & alike);
             }
         }

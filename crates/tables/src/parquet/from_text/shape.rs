@@ -258,11 +258,21 @@ impl Shape {
         }
     }
 
-    fn fractions(&self) -> Option<&Fractions> {
+    fn fractions(&self) -> Fractions {
         match self {
             Self::Rounded(shape) => shape.fractions(),
-            Self::Fractions(_, fractions) => Some(fractions),
-            _ => None,
+            Self::Fractions(_, fractions) => fractions.clone(),
+            // A column that folders give, or once gave, lists none.
+            Self::Scalar(types) => Fractions::fitting(*types),
+            _ => Fractions::default(),
+        }
+    }
+
+    /// Keeps what its types show of its fractions, before they are narrowed to a stored one.
+    pub(super) fn keep_fractions(&mut self) {
+        let fractions = self.fractions();
+        if matches!(self, Self::Scalar(_)) && !fractions.is_empty() {
+            self.add_fractions(fractions);
         }
     }
 
@@ -358,10 +368,7 @@ impl Fields {
                 true => Sign::Empty.into(),
                 false => self.1.get(name).copied().unwrap_or_default(),
             };
-            let spelt = Spellings::new(
-                shape.fractions().unwrap_or(&Fractions::default()),
-                nulls.null_spellings(),
-            );
+            let spelt = Spellings::new(&shape.fractions(), nulls.null_spellings());
             (name.to_lowercase(), spelt)
         })
     }
