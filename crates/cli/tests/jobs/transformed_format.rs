@@ -7,7 +7,7 @@ const ROWS: &[u8] = br#"{"k":2,"u":{"id":1},"at":"2026-01-01T09:00:00Z"}
 "#;
 
 #[test]
-fn every_table_has_format_9() {
+fn every_table_has_format_10() {
     for options in [
         "--by k",
         "--by K --unique --to parquet",

@@ -250,7 +250,7 @@ fn an_unfinished_job_is_resumed_only_by_its_own_version() {
 
 #[test]
 fn each_release_is_told_by_its_protocol() {
-    for (version, protocol) in VERSIONS.into_iter().zip((1..=6).chain(8..=11)) {
+    for (version, protocol) in VERSIONS.into_iter().zip((1..=6).chain(8..)) {
         let record = fixture(&format!("{version}/committed/_job/000001.job.json"));
         let job: Job = unseal(&fs::read(record).unwrap()).unwrap();
         assert_eq!(job.protocol, Protocol(protocol));
