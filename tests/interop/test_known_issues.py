@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from killing import deliver, kill_at
 from support import assert_result, client, expect, known_issue, serving, upload_records
+from test_streamed_files import FIRST_COMPLETION, of_records
 
 OUTPUT = "s3://job/out/"
 SORT = ["sort", "s3://job/in/", OUTPUT, "--local", "--workers=4"]
@@ -159,3 +160,25 @@ def test_clean_stores_the_lost_manifest_though_an_empty_cell_dropped_nulls(skyso
     skysort(stand_in, *sort)
     assert keys(s3, r"/_manifest\.json")
     expect(was_cleaned)
+
+
+@known_issue
+def test_a_pass_that_joined_pieces_is_counted_though_its_drivers_records_are_lost(skysort, stand_in, s3):
+    s3.put_object(Bucket="job", Key="in/a.csv", Body="id,k,v\n" + "".join(f"{n},a,{n:01000}\n" for n in range(40_000)))
+    sort = [*SORT, "--by=id:number", "--partition-by=k", "--memory=64MiB", "--file-size=1GB", "--json"]
+    assert json.loads(skysort(stand_in, *sort).stdout)["passes"] == 3
+    for key in keys(s3, r"\.session-"):
+        s3.delete_object(Bucket="job", Key=key)
+    expect(json.loads(skysort(stand_in, *sort).stdout)["passes"] == 3)
+
+
+@known_issue
+def test_a_resume_has_the_store_check_a_large_file_that_has_no_receipt(skysort, stand_in):
+    """It looks for the copy, since a copy that is slow may always be overtaken by a read."""
+    job, expected = of_records(stand_in)
+    assert deliver(kill_at(FIRST_COMPLETION, stand_in, *job.sort), stand_in) == 200
+    [first] = job.names(r"/part-\w+-0+\.")
+    _, requests = job.watch(skysort, *job.sort)
+    assert_result(job.s3, job.bucket, "out/", expected)
+    copied = {it.headers.get("x-amz-copy-source", "").rpartition("part-")[2] for it in requests}
+    expect(first.removeprefix("out/part-") in copied)

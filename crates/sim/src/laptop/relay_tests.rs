@@ -5,6 +5,7 @@ mod cost;
 mod crowding;
 mod handover;
 mod input;
+mod known_issues;
 mod outages;
 mod relieving;
 mod sharing;
