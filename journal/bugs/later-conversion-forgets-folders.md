@@ -5,4 +5,4 @@
 - **Cause:** [A result notes how its columns were spelt](../spellings-across-weeks.md), from its own columns' fractions and from its folders' names. A column that folders once gave had neither: it lists no fractions, and the folders are gone.
 - **Fix:** The types that such a column fits show its paddings, and those are its note. They are kept when it takes the type of Parquet beside it. Conversions of 0.10.0 that had no Parquet beside them stored those types too (reasoned).
 - **Test:** `test_folders_of_two_spellings_need_a_type_whenever_they_were_converted` in `tests/interop/test_spellings.py`. Four of its six cases fail without the fix.
-- **Cost:** None. Folders of one spelling still need no type.
+- **Cost:** None was found. Folders of one spelling still need no type, and `benches/merge_feeds.py` newly refuses none of 80 feeds (measured).
