@@ -34,7 +34,7 @@ use tokio::time::{Instant, timeout};
 pub(crate) use self::examining::{label_beside, last_edition};
 pub(crate) use self::index::{Indexed, manifest_of_cells, store_index};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
-pub(crate) use self::mending::{create, mend, stream_into};
+pub(crate) use self::mending::{create, create_by, mend, stream_into};
 pub(crate) use self::publishing::{NOT_AS_COMMITTED, check_manifest};
 pub(crate) use self::read_back::{Kept, holds, read_back, time_to_read};
 pub(crate) use self::service::{inspect, serve};

@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use skysort_core::names::PART;
 use skysort_core::safeguard::Safeguard;
 use tokio::time::timeout;
@@ -59,19 +59,22 @@ pub struct Pending<'a> {
 impl Store {
     /// Creates the object `name`, which must not be an intermediate, unless it no longer `is_wanted`
     /// once its upload is open. Then it gives nothing. While that is open it has a note in any folder of `notes`.
-    pub async fn create_revocably<'a, F: Future<Output = Result<bool>>>(
+    /// Each upload is filled by `send`, which calls [`Pending::send`]. One for which that fails is never completed.
+    pub async fn create_revocably<'a, F, S>(
         &'a self,
         name: &'a str,
         payload: &Payload,
         notes: Option<&str>,
         is_wanted: impl Fn() -> F,
-    ) -> Result<Option<Written>> {
+        send: impl Fn(Pending<'a>) -> S,
+    ) -> Result<Option<Written>>
+    where
+        F: Future<Output = Result<bool>>,
+        S: Future<Output = Result<Option<Vec<SentPiece>>>>,
+    {
         let mut backoff = Backoff::new(self.policy());
         loop {
-            let fill = |upload: Pending<'a>| async move {
-                let sent = upload.send(payload).await?;
-                Ok(sent.map(|pieces| (pieces, payload.clone())))
-            };
+            let fill = |upload| send(upload).map_ok(|sent| sent.map(|it| (it, payload.clone())));
             let written = self.upload_revocably(name, payload, notes, &is_wanted, fill);
             match written.await {
                 // A completion whose reply was lost has ended the upload too.
@@ -381,9 +384,11 @@ mod tests {
                     _ => Ok(is_wanted_again),
                 }
             };
-            let payload = vec![7].into();
+            let payload = &vec![7].into();
             let written = store
-                .create_revocably(name, &payload, None, is_wanted)
+                .create_revocably(name, payload, None, is_wanted, |it| async move {
+                    it.send(payload).await
+                })
                 .await;
             assert_eq!(written.unwrap().is_some(), is_wanted_again);
             let files = store

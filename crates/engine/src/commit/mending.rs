@@ -21,16 +21,28 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Creates the file `name` of a result, by a write that the end of its job revokes. Gives nothing if the job
 /// has ended.
-pub(crate) async fn create(
-    store: &Store,
+pub(crate) async fn create<'a>(
+    store: &'a Store,
     context: &Context,
-    name: &str,
+    name: &'a str,
     payload: &Payload,
+) -> Result<Option<Written>> {
+    let send = |upload: Pending<'a>| async move { upload.send(payload).await };
+    create_by(store, context, name, payload, send).await
+}
+
+/// The same, for a writer that watches the `send` of its bytes.
+pub(crate) async fn create_by<'a, S: Future<Output = Result<Option<Vec<SentPiece>>>>>(
+    store: &'a Store,
+    context: &Context,
+    name: &'a str,
+    payload: &Payload,
+    send: impl Fn(Pending<'a>) -> S,
 ) -> Result<Option<Written>> {
     let is_wanted = || fate::wants_files(store, context);
     let notes = context.notes_uploads.then(|| context.job.uploads_folder());
     match context.generation {
-        Some(_) => (store.create_revocably(name, payload, notes.as_deref(), is_wanted)).await,
+        Some(_) => (store.create_revocably(name, payload, notes.as_deref(), is_wanted, send)).await,
         None => (store.write(name, payload, &Condition::Absent).await).map(Some),
     }
 }

@@ -257,7 +257,12 @@ impl Trial<'_> {
             }
             Ok(true)
         };
-        let written = (store.create_revocably(name, &payload, None, is_wanted)).await;
+        let payload = &payload;
+        let written = store
+            .create_revocably(name, payload, None, is_wanted, |it| async move {
+                it.send(payload).await
+            })
+            .await;
         let stored =
             written
                 .map_err(|it| it.to_string())

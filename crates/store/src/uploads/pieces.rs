@@ -43,7 +43,7 @@ struct Cursor {
 impl Pending<'_> {
     /// Sends all of `payload`, and gives its pieces unless the upload has been aborted. An extent that is lost or
     /// damaged is [`StoreError::Damaged`].
-    pub(crate) async fn send(&self, payload: &Payload) -> Result<Option<Vec<SentPiece>>> {
+    pub async fn send(&self, payload: &Payload) -> Result<Option<Vec<SentPiece>>> {
         if payload.extents.is_empty() {
             return Ok(self.send_piece(0, 0, payload).await?.map(|it| vec![it]));
         }

@@ -12,6 +12,7 @@ use skysort_core::names::Series;
 use skysort_core::task::Stop;
 
 use super::Invocation;
+use super::trials::Trials;
 use crate::worker::outbox::PartFile;
 
 /// How many files of one batch are stored side by side. They are small, so each takes only round trips.
@@ -32,7 +33,13 @@ impl Invocation {
     ///
     /// Those that an earlier worker has stored are only read. It began no later file before it had stored one
     /// of the first few, so if none of those is there, the others are not looked for.
-    pub(super) async fn store_files(&self, cell: u32, files: Vec<PartFile>, held: &Held) {
+    pub(super) async fn store_files(
+        &self,
+        cell: u32,
+        files: Vec<PartFile>,
+        held: &Held,
+        trials: &Trials,
+    ) {
         let absent = &AtomicUsize::new(0);
         let store = |place: usize, file: PartFile| async move {
             let PartFile {
@@ -49,7 +56,7 @@ impl Invocation {
             }
             // In a local folder a label is one more file, and the list says the same.
             payload.label.take_if(|_| is_local);
-            let stored = self.store_part(cell, first.clone(), &summary, payload, is_there);
+            let stored = self.store_part(cell, first.clone(), &summary, payload, is_there, trials);
             if let Some((name, etag)) = stored.await?.checked {
                 let file = CheckedFile {
                     name,

@@ -93,7 +93,8 @@ impl Invocation {
         let own = &own;
         let store = |cell: u32, payload: Payload| async move {
             let name = self.name(Series::Pieces, cell);
-            let stored = (uplink.timed(payload.bytes(), self.store_unread(name, payload))).await?;
+            let (bytes, stored) = (payload.bytes(), self.store_unread(name.clone(), payload));
+            let stored = uplink.trials.timed(&name, bytes, stored).await?;
             let is_last = {
                 let mut report = self.report();
                 let mut others = own.clone().filter(|it| *it != cell);

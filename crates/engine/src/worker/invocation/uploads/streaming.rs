@@ -4,20 +4,17 @@
 //! from a worker that failed stores the cells of that file one by one, and a job goes on however often its workers fail.
 //! Whoever goes on from one that yielded streams nothing.
 //!
-//! All of a file hangs on the store that its name lies on. So its first send is a trial of that name. If it is far
-//! slower than the worker's other uploads, the file begins again as its next edition (`journal/late-checks.md`).
+//! A file's first send is a [trial](super::trials) of its name.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::PoisonError;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::Reason;
-use skysort_core::names::{Series, edition_of, next_edition};
+use skysort_core::names::{Series, next_edition};
 use skysort_core::pieces::{
     Checksums, LEAST_PIECE_BYTES, MOST_STREAMED_PIECES, PieceLabel, add_up,
 };
@@ -30,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Invocation;
 use super::checks::{Check, Checks, Unchecked};
+use super::trials::Trials;
 use crate::commit::stream_into;
 use crate::store::{Chunk, Payload, Pending, SentPiece, StoreError, Stores, Written};
 use crate::worker::cell::checksums;
@@ -46,12 +44,6 @@ const REFUSALS_TO_FILL: u64 = 3;
 /// It waits for no longer than so many cells take, since the next may need the memory of those that it holds.
 const MOST_AWAITED_CELLS: u32 = 4;
 
-/// A name fails its trial once its first send has taken this many times the worker's best time, and a little more.
-const SLOW_FACTOR: f64 = 3.0;
-const TRIAL_SLACK: Duration = Duration::from_secs(1);
-/// If so many names are slow, the worker or the whole store is.
-const MOST_TRIALS: u32 = 2;
-
 /// A worker's cells of one file, as they are made.
 pub(super) type Made = mpsc::UnboundedReceiver<(u32, Payload)>;
 
@@ -66,10 +58,7 @@ pub(super) struct Uplink {
     /// The memory that a send may hold. That is half the pool, and leaves the other half for the next.
     room_bytes: u64,
     stores: Stores,
-    /// The least time that any upload has taken for each byte, in seconds.
-    best_byte_s: std::sync::Mutex<Option<f64>>,
-    /// The size of the uploads that are under way.
-    sending_bytes: AtomicU64,
+    pub trials: Trials,
 }
 
 /// A merger's cells of one file, and what it knows of those that it has taken for sends.
@@ -129,8 +118,7 @@ impl Uplink {
             most_cells: most_cells.max(1) as usize,
             room_bytes: room,
             stores: invocation.stores.clone(),
-            best_byte_s: Default::default(),
-            sending_bytes: AtomicU64::new(0),
+            trials: Trials::new(invocation),
         }
     }
 
@@ -138,39 +126,6 @@ impl Uplink {
     fn filling_deadline(&self) -> Option<Instant> {
         let is_refused = self.stores.traffic().refused_writes >= REFUSALS_TO_FILL;
         is_refused.then(|| Instant::now() + self.cell_time * MOST_AWAITED_CELLS)
-    }
-
-    /// Runs an `upload` of so many `bytes`, and learns from its time.
-    pub async fn timed<T, E>(
-        &self,
-        bytes: u64,
-        upload: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        let started = Instant::now();
-        self.sending_bytes.fetch_add(bytes, Relaxed);
-        let stored = upload.await;
-        self.sending_bytes.fetch_sub(bytes, Relaxed);
-        let stored = stored?;
-        let byte_s = started.elapsed().as_secs_f64() / bytes.max(1) as f64;
-        let mut best = (self.best_byte_s.lock()).unwrap_or_else(PoisonError::into_inner);
-        *best = Some(best.map_or(byte_s, |it| it.min(byte_s)));
-        Ok(stored)
-    }
-
-    /// Returns once an upload of so many `bytes` that starts now has shown its name to be slow. It shows nothing if the
-    /// store refuses writes meanwhile, or if there is no other to compare it with.
-    /// It shares the link with `earlier_bytes` of other uploads, which can be many times its size.
-    async fn until_slow(&self, bytes: u64, earlier_bytes: u64) {
-        let best = *(self.best_byte_s.lock()).unwrap_or_else(PoisonError::into_inner);
-        let refusals = self.stores.traffic().refused_writes;
-        if let Some(byte_s) = best {
-            let allowed_s = byte_s * (SLOW_FACTOR * bytes as f64 + earlier_bytes as f64);
-            sleep(Duration::from_secs_f64(allowed_s) + TRIAL_SLACK).await;
-            if self.stores.traffic().refused_writes == refusals {
-                return;
-            }
-        }
-        std::future::pending().await
     }
 
     async fn turn(&self) -> Turn<'_> {
@@ -314,7 +269,7 @@ impl Invocation {
         let (written, filled) = loop {
             self.note_written(name.clone());
             let abandoned = self.halted.child_token();
-            let trial = Some(&abandoned).filter(|_| edition_of(&name) < MOST_TRIALS);
+            let trial = (&name[..], &abandoned);
             let mut filled = Err(Unfilled::Aborted);
             let (cells, others, outcome) = (&mut cells, &others, &mut filled);
             let fill = move |upload| async move {
@@ -328,7 +283,6 @@ impl Invocation {
             if !matches!(filled, Err(Unfilled::SlowName)) {
                 break (written, filled);
             }
-            tracing::debug!(name, "a file leaves a slow name");
             name = next_edition(&name);
         };
         let url = self.output.url(&name);
@@ -362,7 +316,7 @@ impl Invocation {
     }
 
     /// Sends the `cells` of the file `number` that are made here, has the `others` copied, and stores the label.
-    /// Gives that label, the upload's pieces and the file's end. A name on `trial` comes with what abandons its upload.
+    /// Gives that label, the upload's pieces and the file's end. The name on `trial` comes with what abandons its upload.
     async fn fill(
         &self,
         upload: Pending<'_>,
@@ -370,7 +324,7 @@ impl Invocation {
         cells: &mut Cells,
         others: &[Stored],
         uplink: &Uplink,
-        trial: Option<&CancellationToken>,
+        trial: (&str, &CancellationToken),
     ) -> Result<(PieceLabel, Vec<SentPiece>, Payload), Unfilled> {
         let used = Vec::from_iter(others.iter().filter(|it| it.label.has_records()));
         let extents = Vec::from_iter(used.iter().map(|it| it.extent(false)));
@@ -410,25 +364,24 @@ impl Invocation {
         upload: &Pending<'_>,
         uplink: &Uplink,
         cells: &mut Cells,
-        trial: Option<&CancellationToken>,
+        (name, abandoned): (&str, &CancellationToken),
     ) -> Result<Vec<SentPiece>, Unfilled> {
         let failed = &CancellationToken::new();
         // The sends so far, which keep their memory until the first has passed its trial.
-        let kept = &Mutex::new(trial.map(|_| VecDeque::new()));
+        let kept = &Mutex::new(uplink.trials.may_leave(name).then(VecDeque::new));
         let send = async |batch: Batch, turn| {
             let (bytes, is_first) = (batch.payload.bytes(), batch.start.0 == 0);
-            let earlier_bytes = uplink.sending_bytes.load(Relaxed);
-            let mut sent = std::pin::pin!(self.send(upload, uplink, batch, turn));
-            let Some(abandoned) = trial.filter(|_| is_first) else {
+            let mut sent = std::pin::pin!(self.send(upload, name, uplink, batch, turn));
+            if !is_first {
                 return sent.await;
-            };
+            }
             tokio::select! {
                 biased;
                 sent = &mut sent => {
                     kept.lock().await.take();
                     sent
                 }
-                () = uplink.until_slow(bytes, earlier_bytes) => {
+                () = uplink.trials.until_slow(name, bytes) => {
                     abandoned.cancel();
                     failed.cancel();
                     let _ = sent.await;
@@ -459,6 +412,7 @@ impl Invocation {
     async fn send(
         &self,
         upload: &Pending<'_>,
+        name: &str,
         uplink: &Uplink,
         batch: Batch,
         (turn, _place): Turn<'_>,
@@ -475,9 +429,10 @@ impl Invocation {
             drop(turn);
             std::future::pending().await
         };
+        let sent = upload.send_piece(start.0, start.1, &payload);
         let sent = tokio::select! {
             biased;
-            sent = uplink.timed(payload.bytes(), upload.send_piece(start.0, start.1, &payload)) => sent,
+            sent = uplink.trials.timed(name, payload.bytes(), sent) => sent,
             never = end_turn => never,
         };
         self.report().streamed += (cells as u64).div_ceil(2);
