@@ -142,8 +142,13 @@ fn a_bucket_that_dies_between_the_merges_costs_little_more_than_its_share() {
 #[test]
 fn the_promises_hold_while_part_of_the_store_is_slow() {
     let seeds = Family::Busy.standing_seeds().into_par_iter();
-    let failures: Vec<_> = (seeds.filter_map(|seed| Family::Busy.replay(seed).err())).collect();
+    let endings: Vec<_> = seeds.map(|seed| Family::Busy.replay(seed)).collect();
+    let failures = Vec::from_iter(endings.iter().filter_map(|it| it.as_ref().err()));
     assert!(failures.is_empty(), "{failures:#?}");
+    // None of these has a file of several pieces.
+    let with_moves = endings.iter().flatten().filter(|it| it.moved_files > 0);
+    let with_moves = with_moves.count();
+    assert!(with_moves >= 5, "parts left slow names in {with_moves}");
 }
 
 #[test]

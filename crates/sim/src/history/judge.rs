@@ -6,7 +6,7 @@ use std::ops::Bound;
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{MANIFEST, PART, WORK, cell_of_piece, without_home};
+use skysort_core::names::{MANIFEST, PART, WORK, cell_of_piece, first_edition, without_home};
 use skysort_core::report::{Phase, Report};
 
 use crate::records::Flaws;
@@ -180,7 +180,10 @@ impl<'a> Judge<'a> {
                     !(replaces && is_misread),
                     "a run was written over with a misread one",
                 );
-                self.finished.insert(name_of(&key).to_owned());
+                self.finished.insert(match name_of(&key) {
+                    name if name.starts_with(PART) => first_edition(name),
+                    name => name.to_owned(),
+                });
             }
             _ => {}
         }
@@ -229,6 +232,19 @@ impl<'a> Judge<'a> {
         }
         self.result = Some(keys);
     }
+}
+
+/// How many of `tenant`'s parts were first stored under the name of a later edition.
+pub fn moved_files(tenant: &Tenant) -> usize {
+    let (parts, mut stored) = (tenant.output() + PART, BTreeSet::new());
+    let has_moved = |event: &Event| match event {
+        Event::Stored { key, .. } if key.starts_with(&parts) => {
+            let first = first_edition(name_of(key));
+            stored.insert(first.clone()) && first != name_of(key)
+        }
+        _ => false,
+    };
+    tenant.log().into_iter().filter(has_moved).count()
 }
 
 /// The name of the intermediate or the part that lies at `key`.

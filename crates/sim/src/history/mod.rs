@@ -38,6 +38,8 @@ pub struct Ending {
     pub invocations: u64,
     /// How many commands ran.
     pub commands: usize,
+    /// How many files were first stored as a later edition, since they had left a slow name.
+    pub moved_files: usize,
 }
 
 /// A kind of history. Each draws its own from a seed.
@@ -175,6 +177,7 @@ fn play(seed: u64, script: Script) -> Result<Ending, Failure> {
         for play in plays {
             ending.invocations += play.tenant.bill.lock().invocations;
             ending.commands += play.tenant.commands();
+            ending.moved_files += judge::moved_files(&play.tenant);
             broken.extend(play.verdict());
         }
         if broken.is_empty() {
