@@ -22,17 +22,14 @@ const SLACK: Duration = Duration::from_secs(1);
 /// If so many names are slow, the worker or the whole store is.
 const MOST_TRIALS: u32 = 2;
 
-pub(super) fn x(name: &str) -> Option<f64> {
-    std::env::var(name).ok()?.parse().ok()
-}
-
 /// What a worker has seen of its own uploads.
 pub(super) struct Trials {
     stores: Stores,
     /// A local folder has all its names on one disk.
     is_local: bool,
     link: watch::Sender<Link>,
-    /// The time and the size of a cell, if the driver has learnt that time from other workers with the same work.
+    /// The time and the size of a cell, as the driver has seen them. Only a worker that takes over goes by that, until
+    /// it has an upload of its own: it may have one cell, which is the slow one, and others have done the same work.
     usual_cell: Option<(Duration, u64)>,
 }
 
@@ -59,8 +56,7 @@ impl Drop for Sending<'_> {
 impl Trials {
     pub fn new(invocation: &Invocation) -> Self {
         let launch = invocation.task.heartbeat.as_ref().and_then(|it| it.launch);
-        let plan = x("X_PLAN").unwrap_or(1.0);
-        let later = launch.filter(|it| it.reason != Reason::First && plan > 0.0 || plan > 1.0);
+        let later = launch.filter(|it| it.reason != Reason::First);
         Self {
             stores: invocation.stores.clone(),
             is_local: invocation.output.is_local(),
@@ -88,17 +84,19 @@ impl Trials {
 
     /// Whether a file may leave `name`.
     pub fn may_leave(&self, name: &str) -> bool {
-        edition_of(name) < x("X_TRIALS").map_or(MOST_TRIALS, |it| it as u32) && !self.is_local
+        edition_of(name) < MOST_TRIALS && !self.is_local
     }
 
     /// Returns once a first send of so many `bytes` that starts now has shown `name` to be slow. It shows nothing
-    /// until another upload has ended, nor if the store refuses writes meanwhile.
+    /// while there is no time to compare it with, nor if the store refuses writes meanwhile.
     /// Nor does a small one, whose time is mostly the wait for an answer.
     pub async fn until_slow(&self, name: &str, bytes: u64) {
-        if !self.may_leave(name) || bytes < x("X_LEAST").map_or(LEAST_PIECE_BYTES, |it| it as u64) {
+        if !self.may_leave(name) || bytes < LEAST_PIECE_BYTES {
             return pending().await;
         }
         let (started, refusals) = (Instant::now(), self.stores.traffic().refused_writes);
+        let usual_byte_s = (self.usual_cell)
+            .map(|(time, size)| time.as_secs_f64() / bytes.min(size).max(1) as f64);
         // The most that other names have had on the link beside it, which can be many times its size.
         let (mut link, mut crowd_bytes) = (self.link.subscribe(), 0);
         loop {
@@ -106,11 +104,9 @@ impl Trials {
                 let link = link.borrow_and_update();
                 let others = link.sending.iter().filter(|it| it.0 != name);
                 crowd_bytes = others.map(|it| it.1).sum::<u64>().max(crowd_bytes);
-                let factor = x("X_LATE").unwrap_or(SLOW_FACTOR);
-                let allowed_bytes = factor * bytes as f64 + crowd_bytes as f64;
-                let planned = (self.usual_cell).map(|(time, size)| time.as_secs_f64() / bytes.min(size).max(1) as f64);
-                (link.best_byte_s.or(planned))
-                    .map(|it| Duration::from_secs_f64(it * allowed_bytes) + SLACK)
+                let allowed_bytes = SLOW_FACTOR * bytes as f64 + crowd_bytes as f64;
+                let byte_s = link.best_byte_s.or(usual_byte_s);
+                byte_s.map(|it| Duration::from_secs_f64(it * allowed_bytes) + SLACK)
             };
             tokio::select! {
                 biased;
