@@ -58,7 +58,7 @@ The `streamed` histories pass with `X_LATE=0.5`, at which sends of the usual spe
 
 ## Not done
 
-- A name that turns slow after the first send, or whose second copy is slow, still holds its file. So does the first file of a span that has no upload before it.
-- A file of one piece does not leave a slow name.
+- A name that turns slow after the first send, or whose second copy is slow, still holds its file.
+- A span's first file and a file of one piece did not leave a slow name. [They do now](leaving-a-slow-name.md).
 - Checking each send as it goes would overlap better, but S3 cannot copy from an open upload.
 - Reading only the range that stalls would replace rule 2 and most of rule 3 with one. The simulator has no bytes for a range of a file, so it was reasoned, not built.
