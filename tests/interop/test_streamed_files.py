@@ -107,6 +107,9 @@ def test_neighbours_share_a_file(skysort, request, store):
     skysort(job.env, *job.sort)
     skysort(job.env, "verify", job.output, "--input", job.sort[1], *SMALL)
     assert len(job.files()) == 5 and not job.names("/_work/")
+    # MinIO lists other buckets' uploads too.
+    own = job.files()[0]["path"].split("-")[1]
+    assert not [it for it in job.s3.list_multipart_uploads(Bucket=job.bucket).get("Uploads", []) if own in it["Key"]]
     for file in job.files():
         assert_pieces(file, job.read(file["path"]))
 
