@@ -258,6 +258,20 @@ async fn an_upload_that_drains_from_buffers_over_a_slow_link_is_sent_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_write_that_passes_at_once_does_not_make_a_slow_link_seem_fast() {
+    for small_bytes in [1 << 10, 4 << 10, 16 << 10] {
+        // The large one drains at 16 KiB/s.
+        let fates = [Fate::Served, Fate::AnswersAfter(7 * SECOND)];
+        let (stores, store) = Scripted::new(fates, Fate::Trickles(FOR_EVER)).client(0);
+        create(&store, small_bytes).await.unwrap();
+        sleep(7 * SECOND).await;
+        create(&store, 112 << 10).await.unwrap();
+        let requests = stores.usage().requests;
+        assert_eq!((requests.put, requests.get), (2, 0), "{small_bytes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn refused_reads_do_not_keep_a_silent_upload_from_further_tries() {
     let silent = Fate::Trickles(FOR_EVER);
     let next = [

@@ -16,6 +16,8 @@ use crate::{Backend, Condition, Fault, Payload, Progress, Result};
 const BUFFERED_BYTES: u64 = 1 << 20;
 /// The most that they hold.
 const MOST_BUFFERED_BYTES: u64 = 8 << 20;
+/// Even a slow link may let so many through at once, so their time says nothing of its rate.
+const BURST_BYTES: u64 = 16 << 10;
 /// Bytes whose progress cannot be seen are given time at this rate, unless the link is known to be
 /// faster.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
@@ -55,7 +57,8 @@ impl Policy {
         if !matches!(upload.condition, Condition::Matches(_)) {
             self.arrears.clear();
         }
-        let rate = bytes as f64 / started.elapsed().as_secs_f64().max(1e-3);
+        let paced_bytes = bytes.saturating_sub(BURST_BYTES);
+        let rate = paced_bytes as f64 / started.elapsed().as_secs_f64().max(1e-3);
         self.fastest_upload.fetch_max(rate as u64, Relaxed);
         if bytes >= BUFFERED_BYTES {
             self.slowest_upload.fetch_min(rate as u64, Relaxed);
