@@ -86,6 +86,7 @@ def main() -> None:
         with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
             skysort = Skysort(args.binary.resolve(), Path(scratch), generator=args.generator)
             figures = benchmarks(args.gigabytes)[name](skysort, seed)
+        figures.pop("span", None)
         steps = figures.pop("timeline", [])
         rounded = {figure: round(value, 2) for figure, value in figures.items()}
         print("\n  ".join([f"{name} {json.dumps({'seed': seed} | rounded)}", *steps * args.timeline]), flush=True)

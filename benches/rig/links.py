@@ -19,6 +19,7 @@ def sort(skysort: Skysort, seed: int, gigabytes: float, passes: int, data: str, 
         client.run(f"gen s3://bench/in/ --size {round(gigabytes * 1e9)} --seed {seed} {data} {makers}")
         start = time.time()
         job = client.run(f"sort s3://bench/in/ s3://bench/out/ --passes {passes} --workers {WORKERS}")
+        end = time.time()
         client.run(f"verify s3://bench/out/ --input s3://bench/in/ {QUICKLY}")
         invocations = client.invocations(start)
     fates = Counter(invocation["fate"] for invocation in invocations)
@@ -33,6 +34,7 @@ def sort(skysort: Skysort, seed: int, gigabytes: float, passes: int, data: str, 
         "cpu_s_per_gb": sum(invocation["cpu_seconds"] for invocation in invocations) / gigabytes,
         "killed": fates["killed"],
         "peak_mib": max(invocation["peak_memory_bytes"] for invocation in invocations) / 2**20,
+        "span": (start, end),
         "timeline": timeline(invocations, start),
     }
 
