@@ -70,11 +70,14 @@ impl Flags {
         // Cells vary in size, so no worker is asked for nearly all its records.
         let record_bytes = (usual_cells / trial_tolerance * step.cell_bytes as f64) as u64;
         let record_bytes = record_bytes.min(bytes / 2);
+        // A merge reads a block of every source before its first record. On a slow link that outlasts a short
+        // span's trial, and copies that raise flags count as lost (journal/where-the-time-goes.md).
+        let overreading = speeds.time_for(step, step.overread_bytes);
+        let length = length.max(overreading + length.div_f64(trial_tolerance));
         // A merge shows little progress at first, since it counts only whole blocks.
         let lag = speeds.lag_time(step, speeds.time_for(step, bytes));
         let length = length + lag.mul_f64(trial_lag_share);
-        let opening = speeds.lead_time(step) + speeds.time_for(step, step.overread_bytes);
-        let opening = opening.mul_f64(opening_tolerance);
+        let opening = (speeds.lead_time(step) + overreading).mul_f64(opening_tolerance);
         let watch = Watch {
             from: now + length + speeds.lead_time(step) / 2,
             until: now + opening + 2 * length + flag_delay,
@@ -144,6 +147,18 @@ mod tests {
         assert_eq!(flags.begin_listing(2 * SECOND), None);
         flags.end_listing(2 * SECOND, Vec::new());
         assert_eq!(flags.begin_listing(20 * SECOND), None);
+    }
+
+    #[test]
+    fn a_trial_is_long_enough_for_a_usual_worker_to_pass_however_short_its_span() {
+        let (mut flags, speeds) = (Flags::new(TUNING), Speeds::new(&platform(), TUNING));
+        let mut step = merge(400);
+        step.overread_bytes = step.cell_bytes;
+        for cells in [1, 2, 8, 100] {
+            let trial = flags.watch(Duration::ZERO, 0.into(), (&step, &(0..cells)), &speeds);
+            let needed = speeds.time_for(&step, trial.read_bytes);
+            assert!(needed <= trial.length.mul_f64(1.001), "{cells}: {trial:?}");
+        }
     }
 
     #[test]
