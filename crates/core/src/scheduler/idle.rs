@@ -140,9 +140,7 @@ impl Scheduler<'_> {
     /// The victim cannot be told. It is revoked once the cells that it keeps are stored, or yields
     /// when it finds the thief's.
     fn steal(&mut self) -> Option<Action> {
-        // The slot that a dead worker leaves is idle only until the store has said what that one stored.
-        let is_work_returning = (self.leftovers.values()).any(|it| it.returning_span().is_some());
-        if is_work_returning || self.concurrency.only_spares_left(self.table.running()) {
+        if self.concurrency.only_spares_left(self.table.running()) {
             return None;
         }
         let (end, ticket) = loop {
