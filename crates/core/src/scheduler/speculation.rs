@@ -199,11 +199,13 @@ impl Speculation {
     pub fn reply_due_at(&self, attempt: &Attempt, step: &Step, speeds: &Speeds) -> Duration {
         let usual = speeds.span_time(step, &attempt.span.cells);
         let allowed = usual.mul_f64(self.tolerance(speeds.basis(step))) + self.tuning.jitter;
-        // How long a listing takes cannot be known beforehand.
-        let least = if step.kind == Kind::List {
-            VANISHED / 2
-        } else {
-            Duration::ZERO
+        let least = match step.kind {
+            // How long a listing takes cannot be known beforehand.
+            Kind::List => VANISHED / 2,
+            // A second worker that is late too most likely waits for the same server. Neither can be stopped, so each
+            // further one would add its upload to theirs.
+            Kind::Generate if attempt.tries > 0 => self.extended(VANISHED, attempt.tries),
+            _ => Duration::ZERO,
         };
         attempt.started
             + self

@@ -3,6 +3,7 @@
 //! One rule serves reads, writes, listings and deletions. When a request has been silent for longer than is
 //! harmless, a later try starts beside its first, if [`Hedging`](super::Hedging) allows, and more follow, the
 //! sooner the more they have won. The first try is never dropped for silence, since it may have a place in a queue.
+//! A large upload gets one such hedge, unless many requests stall (`journal/uploads-in-vain.md`).
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -22,6 +23,8 @@ use crate::{Fault, Progress};
 const CROWDED_LIMITS: u32 = 4;
 /// A request that has been silent for this long, and for twice what is harmless, is jammed.
 const JAM: Duration = Duration::from_secs(1);
+/// Two silent tries of a large upload are left to their server for one part in so many of the patience.
+const BEHIND_PARTS: u32 = 4;
 const STALLED: &str = "an upload stalled";
 
 /// What went before a try.
@@ -147,6 +150,15 @@ where
             }
             if self.is_watched && silence >= harmless {
                 self.note_stall(backoff, is_long(silence, harmless), url);
+                let has_sent = self.later.as_ref().is_some_and(|it| it.sent.1 > 0);
+                if x("X_DROP")
+                    && has_sent
+                    && !self.is_late
+                    && self.is_costly()
+                    && is_long(silence.min(unhedged), harmless)
+                {
+                    self.later = None;
+                }
                 if silence >= harmless + self.price_of_try() && self.may_hedge(unhedged, harmless) {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
@@ -230,7 +242,9 @@ where
                 .note_win(self.op, self.hedges, took_effect);
         } else if self.settles(&answer) {
             self.learn_silence(harmless);
-            if is_long(self.first_silence, harmless) && self.later.is_some() {
+            if is_long(self.first_silence, harmless)
+                && (self.later.is_some() || x("X_DROP") && self.is_costly() && self.hedges > 0)
+            {
                 self.policy.hedging.note_queue();
             }
         }
@@ -273,7 +287,8 @@ where
         };
         if has_sent(&mut self.first) {
             self.learn_silence(harmless);
-            (self.later, self.hedges, self.first_silence) = (None, 0, Duration::ZERO);
+            (self.later, self.first_silence) = (None, Duration::ZERO);
+            self.hedges *= u32::from(self.is_costly());
             return true;
         }
         self.first_silence += step;
@@ -320,6 +335,12 @@ where
         }
     }
 
+    /// Whether further tries would do more harm to a server that is behind than good against a stall. Such a server
+    /// must take in each body, even one that is dropped, as far as it has entered the buffers.
+    fn is_costly(&self) -> bool {
+        self.upload.is_some_and(Upload::is_large) && !self.policy.hedging.expects_many_stalls()
+    }
+
     /// About the time that a further try would take from the link or from the store. It is made only after as
     /// long a wait, so neither a slow store nor a stall costs much over twice the least that it could.
     fn price_of_try(&self) -> Duration {
@@ -343,6 +364,7 @@ where
         let doublings = match self.op {
             // Each opening that loses leaves an upload, which the job's end must abort.
             Op::Post { .. } if hedges > 0 && !hedging.expects_many_stalls() => return false,
+            Op::Put if hedges > 0 && self.is_costly() => return false,
             _ if hedges == 0 || hedging.expects_stalls() => hedges / 3,
             // A read's time limit is short, and brings its own further tries.
             Op::Get => return false,
@@ -358,10 +380,13 @@ where
     /// Whether a request that has timed out most likely waits in a queue, where another try would only add load.
     fn keeps_its_place(&self, backoff: &Backoff<'_>) -> bool {
         let hedging = &self.policy.hedging;
-        (self.later.is_some() || hedging.expects_queue())
+        let is_queued = (self.later.is_some() || hedging.expects_queue())
             && hedging.suspects_queue(self.tries_before)
-            && backoff.waited < self.policy.longest_queue()
-            && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
+            && backoff.waited < self.policy.longest_queue();
+        let is_behind = self.is_costly()
+            && (self.later.is_some() || x("X_HOLD") && self.hedges > 0)
+            && backoff.waited < self.policy.patience / BEHIND_PARTS;
+        (is_queued || is_behind) && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
     }
 
     fn note_stall(&mut self, backoff: &Backoff<'_>, is_jammed: bool, url: &impl Fn() -> String) {
@@ -375,6 +400,13 @@ where
             stall.set_jammed(true);
         }
     }
+}
+
+/// An experiment's switch, which is part of the program's name.
+fn x(name: &str) -> bool {
+    static PATH: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| format!("{:?}", std::env::current_exe()));
+    PATH.contains(name)
 }
 
 /// Whether a `silence` is more than an answer that is a little late.

@@ -85,8 +85,8 @@ impl Upload<'_> {
         let is_create = matches!(self.condition, Condition::Absent) && bytes > 0;
         let looks = match after {
             After::Nothing => false,
-            After::Silence => bytes > SMALL_BYTES && !policy.hedging.expects_many_stalls(),
-            After::Break => bytes > SMALL_BYTES || is_create,
+            After::Silence => self.is_large() && !policy.hedging.expects_many_stalls(),
+            After::Break => self.is_large() || is_create,
         };
         if looks {
             let head = policy.counted(Op::Get, self.backend.head(self.name)).await;
@@ -100,6 +100,11 @@ impl Upload<'_> {
         };
         let put = self.backend.put(self.name, &payload, self.condition);
         policy.counted(Op::Put, put).await
+    }
+
+    /// Whether its body is more work for a store than a look at its name.
+    pub(super) fn is_large(&self) -> bool {
+        self.payload.bytes() > SMALL_BYTES
     }
 
     pub(super) fn is_abandoned(&self) -> bool {
