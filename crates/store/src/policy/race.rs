@@ -123,7 +123,7 @@ where
                 () = self.answered() => {
                     let more = started.elapsed().min(step);
                     self.first_silence += more;
-                    return (self.settle(harmless), (took + more).min(limit));
+                    return (self.settle(unhedged, harmless), (took + more).min(limit));
                 }
                 () = sleep(step) => took += step,
             }
@@ -150,15 +150,6 @@ where
             }
             if self.is_watched && silence >= harmless {
                 self.note_stall(backoff, is_long(silence, harmless), url);
-                let has_sent = self.later.as_ref().is_some_and(|it| it.sent.1 > 0);
-                if x("X_DROP")
-                    && has_sent
-                    && !self.is_late
-                    && self.is_costly()
-                    && is_long(silence.min(unhedged), harmless)
-                {
-                    self.later = None;
-                }
                 if silence >= harmless + self.price_of_try() && self.may_hedge(unhedged, harmless) {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
@@ -231,20 +222,20 @@ where
         }
     }
 
-    /// Takes the answer that has come, and learns from who gave it.
-    fn settle(&mut self, harmless: Duration) -> Result<T, Fault> {
+    /// Takes the answer that has come after a `silence` of the newest try, and learns from who gave it.
+    fn settle(&mut self, silence: Duration, harmless: Duration) -> Result<T, Fault> {
         let (answer, is_later) = self.answer.take().expect("a try has been answered");
         self.stall = None;
         if is_later && self.settles(&answer) {
             let took_effect = self.op == Op::Put && answer.is_err();
-            self.policy
-                .hedging
-                .note_win(self.op, self.hedges, took_effect);
+            // Of two bodies that both wait for their server, either may be stored first.
+            match self.is_costly() && is_long(silence, harmless) {
+                true => self.policy.hedging.note_queue(),
+                false => (self.policy.hedging).note_win(self.op, self.hedges, took_effect),
+            }
         } else if self.settles(&answer) {
             self.learn_silence(harmless);
-            if is_long(self.first_silence, harmless)
-                && (self.later.is_some() || x("X_DROP") && self.is_costly() && self.hedges > 0)
-            {
+            if is_long(self.first_silence, harmless) && self.later.is_some() {
                 self.policy.hedging.note_queue();
             }
         }
@@ -288,7 +279,9 @@ where
         if has_sent(&mut self.first) {
             self.learn_silence(harmless);
             (self.later, self.first_silence) = (None, Duration::ZERO);
-            self.hedges *= u32::from(self.is_costly());
+            if !self.is_costly() {
+                self.hedges = 0;
+            }
             return true;
         }
         self.first_silence += step;
@@ -384,7 +377,7 @@ where
             && hedging.suspects_queue(self.tries_before)
             && backoff.waited < self.policy.longest_queue();
         let is_behind = self.is_costly()
-            && (self.later.is_some() || x("X_HOLD") && self.hedges > 0)
+            && self.later.is_some()
             && backoff.waited < self.policy.patience / BEHIND_PARTS;
         (is_queued || is_behind) && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
     }
@@ -400,13 +393,6 @@ where
             stall.set_jammed(true);
         }
     }
-}
-
-/// An experiment's switch, which is part of the program's name.
-fn x(name: &str) -> bool {
-    static PATH: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| format!("{:?}", std::env::current_exe()));
-    PATH.contains(name)
 }
 
 /// Whether a `silence` is more than an answer that is a little late.

@@ -657,3 +657,57 @@ async fn stalls_add_up_until_something_is_stored() {
         assert!(stores_between || patience.contains(&took), "{took:?}");
     }
 }
+
+/// The uploads of a client with the default patience, that has `won` one of its many reads by a second try, when its
+/// tries of a large one meet `fates`. It is given so many `seconds`. Also tells whether the object was stored.
+async fn tries_of_upload(
+    has_won: bool,
+    fates: &[Fate],
+    seconds: u32,
+) -> (u64, bool, crate::Stores) {
+    let backend = Scripted::new([], Fate::Served);
+    let opened = backend.clone();
+    let stores =
+        crate::Stores::with_backends(move |_| opened.clone(), 300 * SECOND, Box::new(drop), 0);
+    let store = stores.open(&"s3://bucket/".parse().unwrap());
+    stores.policy.meter.add_read(1 << 40);
+    if has_won {
+        (backend.next.lock().unwrap()).push_back(Fate::AnswersAfter(FOR_EVER));
+        for _ in 0..100 {
+            read(&store, 1).await.unwrap();
+        }
+    }
+    backend.next.lock().unwrap().extend(fates);
+    let stored = tokio::time::timeout(seconds * SECOND, create(&store, 100_000)).await;
+    let is_stored = stored.is_ok_and(|it| it.is_ok());
+    (stores.usage().requests.put, is_stored, stores)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upload_whose_server_is_behind_gets_one_second_try() {
+    for has_won in [false, true] {
+        for seconds in [5, 20, 80] {
+            let late = [Fate::AnswersAfter(seconds * SECOND); 20];
+            let (tries, is_stored, _) = tries_of_upload(has_won, &late, seconds + 1).await;
+            assert_eq!((tries, is_stored), (2, true), "{has_won}, {seconds} s");
+        }
+        let halting = [Fate::Trickles(20 * SECOND); 20];
+        assert_eq!(tries_of_upload(has_won, &halting, 600).await.0, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upload_is_stored_though_two_tries_hang() {
+    let hung = [Fate::Trickles(FOR_EVER); 2];
+    let (tries, is_stored, _) = tries_of_upload(false, &hung, 100).await;
+    assert_eq!((tries, is_stored), (3, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_upload_that_wins_shows_a_stall_only_if_it_is_quick() {
+    for (second, finding) in [(0, Silence::Stalls), (10, Silence::Queue)] {
+        let fates = [20, second].map(|it| Fate::AnswersAfter(it * SECOND));
+        let (_, _, stores) = tries_of_upload(false, &fates, 20).await;
+        assert_eq!(stores.finding(), Some(finding));
+    }
+}
