@@ -16,6 +16,12 @@ use crate::tuning::VANISHED;
 /// Cells that were slow for so many workers are likely to be slow for any, so they get no trial and no backup.
 pub(super) const SLOW_FOR_ANY: u32 = 2;
 
+/// Whether `attempt` is not the first at a file of `gen`, and so is replaced only once it has died or vanished. Such
+/// workers can neither say that they wait for the store nor be stopped, so each copy would add its upload to the others.
+pub(super) fn is_last_copy(attempt: &Attempt) -> bool {
+    attempt.launch.kind == Kind::Generate && attempt.tries > 0
+}
+
 #[derive(Debug)]
 pub(super) struct Speculation {
     tuning: Tuning,
@@ -143,9 +149,10 @@ impl Speculation {
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = self.tuning.least_overdue + speeds.usual_span_time(step, 1) / 2 + unseen / 8;
-        now > end
+        let due = end
             + speeds.joining_time(step, attempt.span.count())
-            + self.extended(slack, attempt.slow_tries)
+            + self.extended(slack, attempt.slow_tries);
+        now > due && !is_last_copy(attempt)
     }
 
     /// Takes in that a record has come, with this `lateness`.
@@ -202,9 +209,7 @@ impl Speculation {
         let least = match step.kind {
             // How long a listing takes cannot be known beforehand.
             Kind::List => VANISHED / 2,
-            // A second worker that is late too most likely waits for the same server. Neither can be stopped, so each
-            // further one would add its upload to theirs.
-            Kind::Generate if attempt.tries > 0 => self.extended(VANISHED, attempt.tries),
+            _ if is_last_copy(attempt) => self.extended(VANISHED, attempt.tries),
             _ => Duration::ZERO,
         };
         attempt.started

@@ -23,7 +23,7 @@ use crate::{Fault, Progress};
 const CROWDED_LIMITS: u32 = 4;
 /// A request that has been silent for this long, and for twice what is harmless, is jammed.
 const JAM: Duration = Duration::from_secs(1);
-/// Two silent tries of a large upload are left to their server for one part in so many of the patience.
+/// A large upload that has had its hedge is left to its server for one part in so many of the patience.
 const BEHIND_PARTS: u32 = 4;
 const STALLED: &str = "an upload stalled";
 
@@ -377,7 +377,7 @@ where
             && hedging.suspects_queue(self.tries_before)
             && backoff.waited < self.policy.longest_queue();
         let is_behind = self.is_costly()
-            && self.later.is_some()
+            && self.hedges > 0
             && backoff.waited < self.policy.patience / BEHIND_PARTS;
         (is_queued || is_behind) && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
     }
