@@ -23,8 +23,6 @@ use crate::{Fault, Progress};
 const CROWDED_LIMITS: u32 = 4;
 /// A request that has been silent for this long, and for twice what is harmless, is jammed.
 const JAM: Duration = Duration::from_secs(1);
-/// A large upload that has had its hedge is left to its server for one part in so many of the patience.
-const BEHIND_PARTS: u32 = 4;
 const STALLED: &str = "an upload stalled";
 
 /// What went before a try.
@@ -373,13 +371,10 @@ where
     /// Whether a request that has timed out most likely waits in a queue, where another try would only add load.
     fn keeps_its_place(&self, backoff: &Backoff<'_>) -> bool {
         let hedging = &self.policy.hedging;
-        let is_queued = (self.later.is_some() || hedging.expects_queue())
+        (self.later.is_some() || hedging.expects_queue())
             && hedging.suspects_queue(self.tries_before)
-            && backoff.waited < self.policy.longest_queue();
-        let is_behind = self.is_costly()
-            && self.hedges > 0
-            && backoff.waited < self.policy.patience / BEHIND_PARTS;
-        (is_queued || is_behind) && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
+            && backoff.waited < self.policy.longest_queue()
+            && !backoff.doubt.as_ref().is_some_and(Doubt::needs_tries)
     }
 
     fn note_stall(&mut self, backoff: &Backoff<'_>, is_jammed: bool, url: &impl Fn() -> String) {

@@ -658,7 +658,7 @@ async fn stalls_add_up_until_something_is_stored() {
     }
 }
 
-/// The uploads of a client with the default patience, that has `won` one of its many reads by a second try, when its
+/// The uploads of a client that `has_won` one of its many reads by a second try, when its
 /// tries of a large one meet `fates`. It is given so many `seconds`. Also tells whether the object was stored.
 async fn tries_of_upload(
     has_won: bool,
@@ -666,10 +666,7 @@ async fn tries_of_upload(
     seconds: u32,
 ) -> (u64, bool, crate::Stores) {
     let backend = Scripted::new([], Fate::Served);
-    let opened = backend.clone();
-    let stores =
-        crate::Stores::with_backends(move |_| opened.clone(), 300 * SECOND, Box::new(drop), 0);
-    let store = stores.open(&"s3://bucket/".parse().unwrap());
+    let (stores, store) = backend.client(0);
     stores.policy.meter.add_read(1 << 40);
     if has_won {
         (backend.next.lock().unwrap()).push_back(Fate::AnswersAfter(FOR_EVER));
@@ -684,9 +681,9 @@ async fn tries_of_upload(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_upload_whose_server_is_behind_gets_one_second_try() {
+async fn a_large_upload_whose_server_is_behind_gets_one_hedge() {
     for has_won in [false, true] {
-        for seconds in [5, 20, 80] {
+        for seconds in [5, 20] {
             let late = [Fate::AnswersAfter(seconds * SECOND); 20];
             let (tries, is_stored, _) = tries_of_upload(has_won, &late, seconds + 1).await;
             assert_eq!((tries, is_stored), (2, true), "{has_won}, {seconds} s");
@@ -699,7 +696,7 @@ async fn a_large_upload_whose_server_is_behind_gets_one_second_try() {
 #[tokio::test(start_paused = true)]
 async fn a_large_upload_is_stored_though_two_tries_hang() {
     let hung = [Fate::Trickles(FOR_EVER); 2];
-    let (tries, is_stored, _) = tries_of_upload(false, &hung, 100).await;
+    let (tries, is_stored, _) = tries_of_upload(false, &hung, 30).await;
     assert_eq!((tries, is_stored), (3, true));
 }
 
