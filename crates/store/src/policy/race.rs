@@ -3,7 +3,7 @@
 //! One rule serves reads, writes, listings and deletions. When a request has been silent for longer than is
 //! harmless, a later try starts beside its first, if [`Hedging`](super::Hedging) allows, and more follow, the
 //! sooner the more they have won. The first try is never dropped for silence, since it may have a place in a queue.
-//! A large upload gets one such hedge, unless many requests stall (`journal/uploads-in-vain.md`).
+//! A large upload gets another only after a whole time limit, unless many requests stall (`journal/uploads-in-vain.md`).
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -355,7 +355,12 @@ where
         let doublings = match self.op {
             // Each opening that loses leaves an upload, which the job's end must abort.
             Op::Post { .. } if hedges > 0 && !hedging.expects_many_stalls() => return false,
-            Op::Put if hedges > 0 && self.is_costly() => return false,
+            Op::Put if hedges > 0 && self.is_costly() => {
+                if unhedged < self.policy.time_limit() {
+                    return false;
+                }
+                0
+            }
             _ if hedges == 0 || hedging.expects_stalls() => hedges / 3,
             // A read's time limit is short, and brings its own further tries.
             Op::Get => return false,

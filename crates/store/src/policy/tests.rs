@@ -696,7 +696,7 @@ async fn a_large_upload_whose_server_is_behind_gets_one_hedge() {
 #[tokio::test(start_paused = true)]
 async fn a_large_upload_is_stored_though_two_tries_hang() {
     let hung = [Fate::Trickles(FOR_EVER); 2];
-    let (tries, is_stored, _) = tries_of_upload(false, &hung, 30).await;
+    let (tries, is_stored, _) = tries_of_upload(false, &hung, 75).await;
     assert_eq!((tries, is_stored), (3, true));
 }
 
