@@ -1,7 +1,7 @@
 # Checking the tests of 0.11.0
 
 A reviewer (a model) that wrote none of them read the tests that were removed or rewritten since 6d13babc, and that [two](checking-the-tests-of-0.10.0.md) [earlier](checking-0.11.0.md) reviews and [a third](checking-the-faster-exchange.md) do not name.
-Where a check had gone, it ran that check's input. **One deleted test had guarded against a loss that was back:** [`--unique` dropped a row](bugs/later-conversion-forgets-folders.md). That is mended.
+It ran the inputs of the tests that `text_merges.rs` had lost. **One deleted test had guarded against a loss that was back:** [`--unique` dropped a row](bugs/later-conversion-forgets-folders.md). That is mended.
 
 0.10.0 withdrew two demands on purpose: that a later release [re-enacts an old job](old-releases.md), and that a result [remembers its guesses](one-schema.md). Tests of those may go.
 
@@ -12,7 +12,7 @@ Where a check had gone, it ran that check's input. **One deleted test had guarde
 | `text_merges.rs`: `a_result_that_is_converted_later_remembers_its_folders` | d64089b2 deleted it, when results [forgot their spellings](spellings-of-folders.md). 9f3fcfb2 [brought the refusal back](spellings-across-weeks.md), but not for this case, and not the test. | Restored in `test_spellings.py`, with more cases, and with the fix in 6bb0739d. `true` beside `TRUE` stays out, since they are one value. |
 | the same file: `a_merge_makes_no_two_folders_one_value`, half of `a_link_to_a_part…`, and `07` in `a_folders_value_is_not_respelt…` | They went in the same way. The product refuses all but the last again, and nothing tested that. | The first two are restored. `07` now joins integers by a documented rule, and `test_a_padded_folder_is_not_dropped_for_a_stored_digit` guards its rows. |
 | `upgrade.rs`: `each_release_is_told_by_its_protocol` | It paired eleven versions with ten protocols, and so passed over 0.10.0. | It checks all eleven (65968ed0). |
-| `test_neighbours_share_a_file` | It no longer looked for open uploads, since MinIO lists other buckets' too. | It looks for the job's own. |
+| `test_neighbours_share_a_file` | It no longer looked for open uploads, since MinIO lists other buckets' too. | It looks for the job's own (b3650dda). |
 
 ## The others
 
@@ -40,3 +40,4 @@ These were judged by reading.
 | `test_only_the_needed_bytes…` (00b7031b) | Of the attempts at one split, only the one that read most counts. | Fair, with the same bound. It no longer fails on a slow worker's backups, which are not its subject. |
 | `nearly_sorted.rs` (d17fd6ed) | `passes` must hold without the drivers' records. | Stricter. |
 | the checker's tables (55265d29, 1298e1f9) | Helpers moved, and a stand-in may restart. | The same rules. Only a trial that has restarted its store is judged as having incomplete logs, and one new scenario excuses one finding, which is a known issue. |
+| the simulator's judge, and the busy histories (f65b2a7d) | A part counts as finished under any edition, and five seeds must move one. | Stricter, on the same seeds. |

@@ -10,7 +10,6 @@ Rust marks one with `should_panic(expected = "known issue")`, and pytest with `k
 | 10,000 workers can throttle OUTPUT until a live driver is replaced. | With 90 or 95% of the requests for the driver's records refused for 30 s, no driver was replaced in 18 runs (simulated). That fault refuses the standby's requests too. The true case is a job of 100 TB. |
 | The bill can miss workers that end just as their driver dies. | Only the checker excuses it, in `cloud-driver-is-killed-in-the-commit`. Of 180 kills in a small job's last 6 s, the worst left 94% of the GB-seconds (simulated). That is too near the 95% that passes to fail for good. |
 | `status` has estimated 11% too many requests. | It was seen on an overloaded machine, which no deterministic test has. |
-| A lost reply and `expire` make a command report no rows. | Only the checker excuses it, in `change-loses-its-reply-and-then-its-snapshot`. |
 
 These clauses have none either, though their lines do: `gen`'s repeated uploads, a hung local worker of `gen` or `verify`, a hung worker's bill and its minute over the limit, a refused sort's retrieval fee, `cancel` of local partitions, and a location that only an earlier version was told.
 
@@ -41,6 +40,7 @@ The tests in bold are new. `git grep` finds each by its name.
 | a column is refused late | `test_so_is_one_that_the_first_row_of_json_lacks` |
 | a snapshot names the wrong order | `test_a_file_names_its_own_order_though_another_writer_has_just_added_one` |
 | Spark dies in its commit | `test_a_spark_that_has_died_in_its_commit_stops_no_append_in_s3` |
+| a lost reply, and then `expire` | **`test_a_delete_counts_its_rows_though_its_reply_is_lost_and_its_snapshot_expires`** |
 | DuckDB and a table with no row | `test_duckdb_opens_a_table_that_has_had_no_rows_yet` |
 | an ordered category | `test_a_category_keeps_its_order` |
 | JSON lacks a key | **`test_a_week_of_json_that_lacks_a_named_column_is_told_a_way_on`** |
