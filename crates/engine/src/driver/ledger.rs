@@ -616,13 +616,14 @@ impl Recorder {
         }
     }
 
-    /// The sum of the job's sessions, if this driver leads and that is due. A successor stores the next after a handover.
+    /// The sum of the job's sessions, if that is due and this driver has the last word: it goes on leading, or has
+    /// cleaned up, which takes no lease.
     fn overall(&self, table: &AttemptTable) -> Option<Overall> {
         let (job, bill) = (self.job.as_ref()?, self.bill(table));
         let (period, mut last) = (overall::period(&bill)?, job.last_overall.lock().ok()?);
         let is_handing_over = self.shift.as_ref().is_some_and(|it| it.is_handing_over());
-        if self.term.is_none() || is_handing_over || !self.session.ended && last.elapsed() < period
-        {
+        let has_last_word = self.session.has_cleaned || self.term.is_some() && !is_handing_over;
+        if !has_last_word || !self.session.ended && last.elapsed() < period {
             return None;
         }
         *last = Instant::now();

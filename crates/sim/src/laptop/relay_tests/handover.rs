@@ -131,6 +131,45 @@ fn the_status_of_a_job_of_thousands_of_invocations_takes_a_laptop_under_three_se
     });
 }
 
+/// The second driver takes no lease, since the job has committed.
+#[test]
+fn the_driver_that_ends_another_s_clean_up_leaves_the_sum_for_a_brief_status() {
+    let scenario = Scenario {
+        bytes: 50_000_000_000,
+        driver: Some(Driver::Laptop),
+        workers: Some(800),
+        ..large_scenario("")
+    };
+    run(async {
+        let job = Tenant::new(&World::new(scenario), 0, false);
+        let deletes = || job.bill.lock().requests.delete;
+        let cleaning = async {
+            while job.committed_at().is_none() {
+                sleep(SAMPLE_PERIOD).await;
+            }
+            let before = deletes();
+            while deletes() < before + 1000 {
+                sleep(SAMPLE_PERIOD / 10).await;
+            }
+        };
+        let first = Command::new(&job);
+        tokio::select! {
+            biased;
+            () = cleaning => {}
+            _ = first.sort(false) => panic!("the clean-up was not cut short"),
+        }
+        drop(first);
+        Command::new(&job).sort(false).await.unwrap();
+
+        let (brief, _) = Command::new(&job).brief_status().await;
+        let (_, full) = Command::new(&job).status().await.unwrap();
+        assert_eq!([&brief, &full].map(|it| it.sessions.len()), [2, 2]);
+        assert!(brief.sessions.iter().all(|it| it.attempts.is_empty()));
+        let dollars = [brief, full].map(|it| it.bill.dollars());
+        assert!((dollars[0] / dollars[1] - 1.0).abs() < 0.002, "{dollars:?}");
+    });
+}
+
 #[test]
 fn a_handover_in_the_last_pass_has_no_large_file_read_back_before_the_commit() {
     let cloud = "--concurrency 43 --timeout 300s --kill 20% --slow 10%";
