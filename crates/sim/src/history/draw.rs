@@ -110,8 +110,7 @@ impl Script {
     /// A job that is long enough for its bill to be judged, under the faults that hide its workers
     /// from its drivers.
     pub fn draw_billed(seed: u64) -> Self {
-        let script = std::env::var("X_SCRIPT").map_or(seed, |it| it.parse().unwrap());
-        let dice = &mut Dice(SmallRng::seed_from_u64(script));
+        let dice = &mut Dice(SmallRng::seed_from_u64(seed));
         let mut conditions = Conditions {
             seed,
             link: 10e6,

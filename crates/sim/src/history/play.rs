@@ -252,12 +252,6 @@ impl<'a> Play<'a> {
         foreseeable.gb_seconds -= self.unforeseeable_gb_seconds(reported, *at);
         let check = |what, untold: f64, figure: fn(&Usage) -> f64| {
             let (said, used) = (figure(&reported.usage), figure(&foreseeable));
-            if std::env::var_os("X_BILL").is_some() && what == "GB-seconds" {
-                let f = &self.script.faults;
-                let all = self.tenant.bill.lock().gb_seconds;
-                let is_sort = self.reported.get().is_some_and(|it| it.1 == *at);
-                eprintln!("XB {} {} {:.0} {:.4} {:.4} {:.1} pause {} swallow {} cut {} kill {}", self.script.scenario.conditions.seed, if is_sort {"sort"} else {"status"}, at.as_secs_f64(), said / used, said / all, used, f.functions.pause, f.store.swallow_reply, f.store.cut_invoke, f.functions.kill);
-            }
             if said < (1.0 - BILL_TOLERANCE) * (used - untold)
                 || said > (1.0 + BILL_TOLERANCE) * used
             {
@@ -287,17 +281,7 @@ impl<'a> Play<'a> {
     async fn check_later_bill(&self) {
         if self.script.judges_bill && self.reported.get().is_some() {
             match self.command().status().await {
-                Ok((_, status)) => {
-                    if std::env::var_os("X_ROWS").is_some() {
-                        for (n, s) in status.sessions.iter().enumerate() {
-                            eprintln!("XS {n} {:.1} {:?}", s.seconds, s.silences);
-                            for it in &s.attempts {
-                                eprintln!("XT {n} {} {:.1} {:?} {:?} est={} owes={} frozen={:?} silent={:?} end={:.1}", it.ticket, it.billed_s, it.kind, it.fate, it.estimated, it.owes_reply, it.frozen_s, it.silent_s, it.end_s);
-                            }
-                        }
-                    }
-                    self.check_bill(&(status.bill, self.tenant.world.elapsed()))
-                }
+                Ok((_, status)) => self.check_bill(&(status.bill, self.tenant.world.elapsed())),
                 Err(error) => self.fail(format!("the status failed: {error}")),
             }
         }
