@@ -8,7 +8,7 @@ use std::time::Duration;
 use tracing::{debug, info};
 
 use super::board::Claim;
-use super::speculation::SLOW_FOR_ANY;
+use super::speculation::{SLOW_FOR_ANY, is_last_copy};
 use super::speeds::Basis;
 use super::{Action, Reason, Scheduler};
 use crate::attempts::{Attempt, Role};
@@ -76,6 +76,7 @@ impl Scheduler<'_> {
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && (!attempt.replace || matches!(attempt.launch.series, Some(Series::Merged(_))))
                 && (attempt.slow_tries < SLOW_FOR_ANY || is_mass_loss)
+                && !is_last_copy(attempt)
                 && match attempt.launch.kind {
                     // The store does that work, so a second worker only doubles it.
                     Kind::Join => is_mass_loss,

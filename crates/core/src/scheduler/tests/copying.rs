@@ -1,6 +1,8 @@
 //! Slow workers, and objects that are slow for any worker.
 
+use super::super::testing::CELL_BYTES;
 use super::*;
+use crate::step::Kind;
 
 const SLOW_CELLS: usize = 8;
 
@@ -89,4 +91,33 @@ fn a_jammed_worker_with_no_peers_gives_up_its_later_cells_and_is_not_copied() {
     let cells = BTreeSet::from_iter(rig.invoked.iter().flat_map(|it| it.span.cells.clone()));
     assert_eq!(cells, BTreeSet::from_iter(2..10));
     assert!(!rig.revoked.contains(&of_another(0)));
+}
+
+#[test]
+fn a_file_of_gen_that_is_late_for_two_workers_gets_a_third_only_after_a_minute() {
+    let mut rig = Rig::new(1, 8);
+    let step = Step {
+        series: Some(Series::Generated),
+        ..Step::new(Kind::Generate, 8, CELL_BYTES)
+    };
+    let config = Config {
+        has_records: false,
+        ..rig.scheduler.config
+    };
+    let table = Box::leak(Box::new(table()));
+    rig.scheduler = Scheduler::new(table, vec![step], [], &platform(), config, TUNING);
+    rig.answers_probes = true;
+    rig.run(1.0);
+    (1..8).for_each(|ticket| rig.finish(ticket));
+    let mut workers_after = |seconds| {
+        rig.run(seconds);
+        rig.invoked.len() - 7
+    };
+    assert_eq!(
+        [10.0, 45.0, 20.0, 90.0].map(&mut workers_after),
+        [2, 2, 3, 3]
+    );
+    rig.finish(0);
+    rig.run(1.0);
+    assert_eq!(rig.verdict, Some(Ok(())));
 }
