@@ -63,11 +63,15 @@ impl Board {
         if is_damaged && !matches!(self.steps[step].series, Some(Series::Merged(_))) {
             return (1, true);
         }
-        let states = self.cells[step].states[start as usize..].iter();
-        let is_alike = |&(&state, cell): &(&State, u32)| {
-            state == State::Open && self.is_damaged(step, cell) == is_damaged
+        // A step can have millions of cells, so the repairs are not searched for each.
+        let repairs = self.repairs.range((step, start)..(step + 1, 0));
+        let mut damaged = repairs.filter_map(|(&(_, cell), at)| at.is_none().then_some(cell));
+        let most = match is_damaged {
+            true => damaged.zip(start..).take_while(|(a, b)| a == b).count(),
+            false => (damaged.next()).map_or(usize::MAX, |cell| (cell - start) as usize),
         };
-        let count = states.zip(start..).take_while(is_alike).count();
+        let states = self.cells[step].states[start as usize..].iter().take(most);
+        let count = states.take_while(|&&it| it == State::Open).count();
         (count as u32, is_damaged)
     }
 
@@ -77,5 +81,32 @@ impl Board {
             Some(_) => Urgency::Repair(self.steps[step].pass),
             None => Urgency::Usual,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::super::testing::merge;
+    use super::*;
+    use crate::names::GroupId;
+    use crate::step::Step;
+
+    #[test]
+    fn a_stretch_is_all_damaged_or_all_sound() {
+        let step = || Step {
+            series: Some(Series::Merged(GroupId { pass: 1, number: 0 })),
+            ..merge(10)
+        };
+        let stored = [(0, 2), (0, 3), (0, 4), (0, 6), (1, 1)];
+        let mut board = Board::new(vec![step(), step()], stored, true);
+        for (step, cell) in stored {
+            assert!(board.handle_damage(step, cell, Duration::ZERO));
+        }
+        let stretches = |board: &Board| [0, 2, 5, 6, 7].map(|it| board.stretch_at(0, it));
+        let mut expected = [(2, false), (3, true), (1, false), (1, true), (3, false)];
+        assert_eq!(stretches(&board), expected);
+        board.mark_done(Duration::ZERO, 0, &[3, 9]);
+        (expected[1], expected[4]) = ((1, true), (2, false));
+        assert_eq!(stretches(&board), expected);
     }
 }
