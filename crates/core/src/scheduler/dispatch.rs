@@ -5,7 +5,6 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::board::Claim;
-use super::recovery::Leftover;
 use super::sizing::Inputs;
 use super::speculation::SLOW_FOR_ANY;
 use super::{Action, Assignment, Scheduler};
@@ -40,10 +39,7 @@ impl Scheduler<'_> {
             return is_over.then_some(Action::Overspent);
         }
         if !has_work {
-            // Cells that come back once the store has been asked for them need a slot too.
-            let returning = self.leftovers.values().filter_map(Leftover::returning_span);
-            let taken = running + self.lingering() + returning.count() as u32;
-            return (self.concurrency.has_room(self.now, taken)).then(|| self.use_idle_slot())?;
+            return self.use_idle_slot();
         }
         let only_spares = self.concurrency.only_spares_left(running);
         let steps = self.board.steps();

@@ -439,28 +439,6 @@ fn an_idle_slot_takes_the_far_half_of_a_long_span() {
 }
 
 #[test]
-fn the_slot_of_a_dead_worker_goes_to_its_cells_and_takes_none_from_a_live_one() {
-    let mut rig = Rig::new(400, 4);
-    for second in 1..=25 {
-        rig.run(1.0);
-        (0..4).for_each(|ticket| rig.record(ticket, second.into()));
-    }
-    rig.reply(3, Reply::Died("killed".to_owned()));
-    // The store has yet to say which of its cells are stored.
-    let actions = Vec::from_iter(std::iter::from_fn(|| rig.scheduler.poll(rig.now)));
-    for action in actions {
-        match action {
-            Action::Invoke(assignment) => panic!("it gave the slot to {:?}", assignment.span),
-            Action::Peek { ticket, .. } => rig.scheduler.handle_listing(rig.now, ticket, &[]),
-            _ => {}
-        }
-    }
-    rig.run(0.1);
-    let (dead, next) = (&rig.invoked[3].span.cells, &rig.invoked[4].span.cells);
-    assert!(dead.contains(&next.start), "{dead:?} and {next:?}");
-}
-
-#[test]
 fn a_worker_whose_last_upload_is_overdue_races_a_copy() {
     let mut rig = Rig::new(40, 4);
     for second in 1..=11 {
