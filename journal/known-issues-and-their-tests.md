@@ -9,15 +9,15 @@ Rust marks one with `should_panic(expected = "known issue")`, and pytest with `k
 | --- | --- |
 | 10,000 workers can throttle OUTPUT until a live driver is replaced. | With 90 or 95% of the requests for the driver's records refused for 30 s, no driver was replaced in 18 runs (simulated). That fault refuses the standby's requests too. The true case is a job of 100 TB. |
 | The bill can miss workers that end just as their driver dies. | Only the checker excuses it, in `cloud-driver-is-killed-in-the-commit`. Of 180 kills in a small job's last 6 s, the worst left 94% of the GB-seconds (simulated). That is too near the 95% that passes to fail for good. |
-| `status` has estimated 11% too many requests. | It was seen on an overloaded machine, which no deterministic test has. |
 
-These clauses have none either, though their lines do: `gen`'s repeated uploads, a hung local worker of `gen` or `verify`, a hung worker's bill and its minute over the limit, a refused sort's retrieval fee, `cancel` of local partitions, and a location that only an earlier version was told.
+These clauses have none either, though their lines do: `gen`'s repeated uploads, a later `status` that misses, a hung local worker of `gen` or `verify`, a hung worker's bill and its minute over the limit, a refused sort's retrieval fee, `cancel` of local partitions, and a location that only an earlier version was told.
 
 ## Lines that went
 
 | line | what became of it |
 | --- | --- |
 | `--where` asks for the type of codes that 0.8.0 converted. | Its cause went in f4dbae2e, with its test. On that test's input 6d13babc asks for a type, and e5cedd5a gives the right row (measured). |
+| `status` estimates 11% too many requests. | [Its cause is mended](bugs/a-small-write-makes-a-link-seem-fast.md), by that page's measurements. A miss of 7% remains beside killed functions, and that line says so. |
 | S3 may bill a piece of an aborted upload. | S3's behaviour, now among [the costs](../docs/reference/aws.md#costs). |
 | Spark 3.5 cannot open `k=/`. | Spark's, now under [partitions](../docs/reference/rows.md#partitions). |
 | On MinIO an empty file is refused, and files are read back. | MinIO's, now under [input](../docs/reference/input.md#which-files-are-read) and [limits](../docs/reference/limits.md). |

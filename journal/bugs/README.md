@@ -298,6 +298,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 ## The bill and the limits
 
+- [On a slow link, healthy uploads were sent twice, and the bill was up to 11% too high](a-small-write-makes-a-link-seem-fast.md)
+- [After a handover in the clean-up, `status` showed a stale sum](stale-sum-after-a-handover-in-the-clean-up.md)
 - [Two drivers that were killed together were billed to their time limit](killed-drivers-billed-as-cut-off.md)
 - [A job took the sessions of an earlier one for its own](earlier-sessions-counted.md)
 - [The bill lacked a killed driver's first requests](first-requests-unbilled.md)
