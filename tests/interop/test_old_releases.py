@@ -72,7 +72,7 @@ def test_a_stand_in_has_its_objects_and_its_open_upload(skysort, isolated, tmp_p
         assert s3.get_object(Bucket="bucket", Key="open")["Body"].read() == b"piece"
 
 
-@pytest.mark.parametrize("release", ["0.9.1", "0.10.0"])
+@pytest.mark.parametrize("release", ["0.9.1", "0.10.0", "0.11.0"])
 def test_a_table_with_a_stopped_batch_goes_on_with_no_file_taken_twice(stand_in, tmp_path, release):
     lake = Lake(stand_in, tmp_path)
     unpack("table", release, objects := tmp_path / "objects")

@@ -382,6 +382,9 @@ fn a_table_opens_and_merges() {
         ("0.10.0/csv", csv),
         ("0.10.0/parquet", json),
         ("0.10.0/folders", folders),
+        ("0.11.0/csv", csv),
+        ("0.11.0/parquet", json),
+        ("0.11.0/folders", folders),
     ] {
         let world = World::cloud("");
         let cat = |name| String::from_utf8(world.run(&format!("cat @{name}/")).ok().out).unwrap();
@@ -411,6 +414,8 @@ fn results_with_bad_rows_and_partitions_open_and_merge() {
         "0.9.1/partitioned",
         "0.10.0/transformed",
         "0.10.0/partitioned",
+        "0.11.0/transformed",
+        "0.11.0/partitioned",
     ] {
         let world = World::cloud("");
         world.put_fixture(result, "out");
