@@ -41,3 +41,4 @@ These were judged by reading.
 | `nearly_sorted.rs` (d17fd6ed) | `passes` must hold without the drivers' records. | Stricter. |
 | the checker's tables (55265d29, 1298e1f9) | Helpers moved, and a stand-in may restart. | The same rules. Only a trial that has restarted its store is judged as having incomplete logs, and one new scenario excuses one finding, which is a known issue. |
 | the simulator's judge, and the busy histories (f65b2a7d) | A part counts as finished under any edition, and five seeds must move one. | Stricter, on the same seeds. |
+| `upgrade.rs` and `test_old_releases.py` (be52e9ce) | They also open the fixtures of 0.11.0. | Only additions. |

@@ -6,3 +6,5 @@
 - **Fix:** The types that such a column fits show its paddings, and those are its note. They are kept when it takes the type of Parquet beside it. Conversions of 0.10.0 that had no Parquet beside them stored those types too (reasoned).
 - **Test:** `test_folders_of_two_spellings_need_a_type_whenever_they_were_converted` in `tests/interop/test_spellings.py`. Four of its six cases fail without the fix.
 - **Cost:** None was found. Folders of one spelling still need no type, and `benches/merge_feeds.py` newly refuses none of 80 feeds (measured).
+- **Still open:** A conversion notes the digit `7` only if a folder gives it, so a raw folder `07` can still be dropped for a `7` that was converted from a column (measured). Noting it for every column of integers would set a job's own folder `07` against itself, unless the note said where each value came from (reasoned, not built).
+  `4` beside `4.0` is a rule and no bug: a fraction of zeros is no part of a version.

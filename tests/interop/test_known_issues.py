@@ -208,3 +208,16 @@ def test_a_delete_counts_its_rows_though_its_reply_is_lost_and_its_snapshot_expi
         said, _ = lake.start("delete", NAME, f"--catalog={url}/_catalog", "--where=id = 2").communicate(timeout=600)
     assert lake.ids() == [4, 5]
     expect(json.loads(said).get("removed") == 1)
+
+
+@known_issue
+def test_a_compaction_that_drops_duplicates_keeps_equal_sort_keys_in_their_order(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    for name, event in [("1.csv", 9), ("2.csv", 3)]:
+        lake.put(name, f"id,event\n1,{event}\n")
+        lake.append()
+    assert [it["event"] for it in lake.cat()] == [9, 3]
+    lake.compact("--unique-by=event")
+    events = [it["event"] for it in lake.cat()]
+    assert sorted(events) == [3, 9]
+    expect(events == [9, 3])

@@ -4,6 +4,7 @@ import itertools
 from pathlib import Path
 
 import pytest
+from support import expect, known_issue
 
 CONVERT = "--by id --to parquet"
 UNIQUE = "--unique --to parquet --by k"
@@ -128,3 +129,23 @@ def test_a_padded_folder_is_remembered_from_merge_to_merge(place):
         earlier = [f"week{number}"]
     place.put("3/k=7/a.jsonl", [{"id": 3}])
     assert "k:number" in place.refusal("--by k --unique", inputs=[*earlier, "in/3"])
+
+
+@known_issue
+@pytest.mark.parametrize("name", ["k=7/a.csv", "a.csv"], ids=["once a folder", "its own"])
+def test_a_padded_folder_is_not_dropped_for_a_digit_that_was_converted_from_a_column(place, name):
+    place.put(f"0/{name}", "id\n1\n" if "=" in name else "id,k\n1,7\n")
+    place.put("1/k=07/a.csv", "id\n2\n")
+    place.sort("--by id", inputs=["in/0"], output="text")
+    place.sort(CONVERT, inputs=["text"], output="week")
+    assert "k:number" in place.refusal(UNIQUE, inputs=["text", "in/1"], output="as_text")
+    try:
+        expect(len(place.ids(UNIQUE, inputs=["week", "in/1"])) == 2)
+    except AssertionError as refusal:
+        assert "k:number" in str(refusal)
+
+
+@pytest.mark.parametrize("values", [("4", "4.0"), ("4.0", "4.00"), ("0.0", "-0.0")], ids=str)
+def test_a_converted_whole_number_has_no_spelling(place, values):
+    convert_apart(place, [[it] for it in values])
+    assert place.ids(UNIQUE, inputs=["week0", "week1"]) == [0]
