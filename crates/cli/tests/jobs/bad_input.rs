@@ -23,6 +23,20 @@ fn assert_no_worker_ran(cloud: &World) {
 }
 
 #[test]
+fn a_file_that_no_sample_has_seen_is_refused_with_its_way_on() {
+    let world = World::local();
+    let record = DATA.records(1);
+    for number in 0..2000 {
+        world.put(&format!("in/{number:04}"), &record);
+    }
+    world.put("in/1001", &[GZIP, &record[GZIP.len()..]].concat());
+    let line = "sort in out --record-size 100";
+    (world.run(line)).fails(1, &["Plan:", "1001", "--format fixed"]);
+    world.run(&format!("{line} --format fixed --restart")).ok();
+    assert_eq!(world.manifest("out").records, 2000);
+}
+
+#[test]
 fn input_that_is_not_whole_records() {
     let padded = |start: &[u8]| [start, &DATA.records(1)[start.len()..]].concat();
     let worlds = World::all();

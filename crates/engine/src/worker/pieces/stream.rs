@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use bytes::BytesMut;
-use skysort_core::input::{HEAD_BYTES, Piece, Waivers};
+use skysort_core::input::{HEAD_BYTES, Piece, Refusal, Waivers};
 use skysort_core::records::Layout;
 use skysort_core::task::Stop;
 use tokio::sync::{mpsc, oneshot};
@@ -283,7 +283,15 @@ impl<'a> PlainReading<'a> {
                     .await
                     .map_err(input_stop)?
         {
-            return Err(Stop::Abort(refusal.to_string()));
+            // A worker's error carries no remedies.
+            return Err(Stop::Abort(match refusal {
+                Refusal::Foreign { .. } => {
+                    format!(
+                        "{refusal}. If it does hold fixed-width records, it needs --format fixed"
+                    )
+                }
+                _ => refusal.to_string(),
+            }));
         }
         Ok(Self {
             source,
