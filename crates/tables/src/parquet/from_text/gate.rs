@@ -428,8 +428,7 @@ impl Node {
             }
             _ if matches!(self.rule, Rule::Pinned(_)) => "Correct it".to_owned(),
             _ => format!(
-                "A table's type is for good, so correct the value, pass --drop {}, or start a table whose first \
-                 run has the right --type",
+                "Correct the value, pass --drop {}, or widen the table's column with `skysort compact --type`",
                 word!(
                     "{}",
                     name.split(&format!(".{ELEMENT}")).next().unwrap_or(name)
