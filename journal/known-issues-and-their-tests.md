@@ -9,9 +9,8 @@ Rust marks one with `should_panic(expected = "known issue")`, and pytest with `k
 | --- | --- |
 | 10,000 workers can throttle OUTPUT until a live driver is replaced. | With 90 or 95% of the requests for the driver's records refused for 30 s, no driver was replaced in 18 runs (simulated). That fault refuses the standby's requests too. The true case is a job of 100 TB. |
 | The bill can miss workers that end just as their driver dies. | Only the checker excuses it, in `cloud-driver-is-killed-in-the-commit`. Of 180 kills in a small job's last 6 s, the worst left 94% of the GB-seconds (simulated). That is too near the 95% that passes to fail for good. |
-| A joined or lone file stays on a slow server. | [It was found last](using-0.11.0.md), and no test was written. |
 
-These clauses have none either, though their lines do: `gen`'s repeated uploads, a later `status` that misses, a hung local worker of `gen` or `verify`, a hung worker's bill and its minute over the limit, a refused sort's retrieval fee, `cancel` of local partitions, and a location that only an earlier version was told.
+These clauses have none either, though their lines do: a lone file on a slow server, `gen`'s repeated uploads, a later `status` that misses, a hung local worker of `gen` or `verify`, a hung worker's bill and its minute over the limit, a refused sort's retrieval fee, `cancel` of local partitions, and a location that only an earlier version was told.
 
 ## Lines that went
 
@@ -53,6 +52,7 @@ The tests in bold are new. `git grep` finds each by its name.
 | workers that are ten times slower | `it_leaves_time_to_workers_of_any_speed` |
 | a refused sort's clean-up | `nor_from_one_that_begins_while_the_deletion_is_held_up` |
 | slow servers and stalls | **`a_small_job_loses_little_to_stalls_or_to_an_overloaded_server`** |
+| a joined file on a slow server | **`test_a_joined_file_on_a_very_slow_server_does_not_stop_its_job`** |
 | a dead worker's idle slot | `a_planned_handover_leaves_no_slot_idle_for_two_seconds_while_workers_die` |
 | drivers that die every few seconds | `a_job_that_nobody_watches_gets_on_under_such_drivers` |
 | a `cancel` that races the start | `status_calls_it_cancelled_until_then` |

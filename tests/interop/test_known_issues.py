@@ -221,3 +221,10 @@ def test_a_compaction_that_drops_duplicates_keeps_equal_sort_keys_in_their_order
     events = [it["event"] for it in lake.cat()]
     assert sorted(events) == [3, 9]
     expect(events == [9, 3])
+
+
+@known_issue
+def test_a_joined_file_on_a_very_slow_server_does_not_stop_its_job(skysort, isolated):
+    simulate = ["simulate", "--size=130MB", "--concurrency=3", "--memory=64MiB", "--file-size=70MB", "--whole-cores"]
+    skysort(isolated, *simulate)
+    expect(succeeds(isolated, *simulate, "--servers=1", "--server-rate=400kB", "--fault-keys=00000001.dat"))
