@@ -69,14 +69,14 @@ The median machine was 42% busy, and the busiest 83%. The driver took 232 MB. Wo
 
 - **The last 280 s are most likely the slow machine's.** It holds a copy of about 175 parts, or 4 GB, which is 800 s at its rate. That fits the number of stuck workers, though their names were not traced to it.
   A part of one piece has one name, so nothing can route around that store. Streamed files now begin again under another name, and these parts need the same.
-- **Uploads there were given up and sent again,** which spends the slow store's rate on bytes that are thrown away. That is not mended.
+- **Uploads there were given up and sent again,** which spends the slow store's rate on bytes that are thrown away. [That is now bounded.](uploads-in-vain.md)
 - The barrier before the last pass came about 80 s late. In the simulator [the repairs explain under a third of that](repairs-at-the-barrier.md), and a slow store can explain the rest.
 - The simulator cannot lose a machine or slow one in mid-job, so the 700 s leave those faults out.
 
 ### What else differed from the plan
 
 - **`gen` buried one machine.** After 380 s it had 22 GB on its disk, five times its share, in over 200 files of the input's size, and 75 workers had not finished. The likely cause is repeated uploads to a store that answered late.
-  We destroyed it, and `gen` ended a minute later. So the job ran on 499 machines, and the sort was not touched. `gen` has no bound on such a storm that held here.
+  We destroyed it, and `gen` ended a minute later. So the job ran on 499 machines, and the sort was not touched. `gen` had no bound on such a storm that held here, and [now has one](uploads-in-vain.md).
 - Each machine sent every other a datagram each 20 s, since these machines delay the first packets between two that have been silent. That may be why the merges did not stall, as they did on 500 before. Nothing shows whether it was that, the second core or the product.
 - The slow machine had its rate back for `verify`.
 

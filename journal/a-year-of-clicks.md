@@ -42,6 +42,21 @@ Two savings were reasoned, not built, since the aim was met without them: a merg
 In the run on 10,000, the first two passes overlap and keep the links 98% busy. Slots empty from 865 s, the last merger ends at 900 s, and the last pass starts at 915 s, after its cuts. That barrier idles the fleet for about 35 s.
 The planned handover at 853 s had a silence of 0.2 s.
 
+## The runs for 0.11.0
+
+```sh
+skysort simulate --size 520TB --keys clickstream --kill 1% --slow 1% --concurrency 10000 --scratch-buckets 256 --laptop-gone-after 60s --seed 6611
+# with faults at the peak: --seed 6612, and
+#   --dead-buckets 1 --dead-after 800s --kill-first-drivers 1 --strike-drivers-after 800s
+```
+
+**The calm job takes 1,669 s and $223.99 at e5cedd5a, so both aims are still missed.** The commit now takes 17 s, not 88. The barrier before the last pass takes 31 s, from 894 to 925 s.
+The simulator took 60 minutes of a processor and 12.6 GB. The year on 2,000 workers was not run again.
+
+**The job with faults found a defect of the driver.** At e5cedd5a it stood at 928 s, the start of the last pass, for some 13 minutes of processor time, until I stopped it. `perf` had 99.75% in `Board::claim`.
+To find how many open cells lay in a row, each of 10,000 claims searched the 9,000 repairs once for each of up to 3.3 million cells. Virtual time hides that, but a real driver would have been as long about it, and would have been replaced.
+A claim now looks up the next damaged cell once (73b28c7e), and gives the same spans. It still scans the cells' states, which was not timed in a real driver of this size.
+
 ## The simulator
 
 The profile is flat, but for these. Each is measured, and none changes a result.

@@ -53,7 +53,7 @@ I expected the shorter waits to be the main gain, since a merge meets its stalls
 
 ### The same job at e5cedd5a
 
-It takes 365 s on seed 1 and 363 s on seed 901, against 222 s when calm (simulated). That is 1.64 times, and so worse than above. The changes in between were not bisected, and nothing was mended. The logs show:
+It takes 365 s on seed 1 and 363 s on seed 901, against 222 s when calm (simulated). That is 1.64 times, and so worse than above. At 73b28c7e, seeds 1101 to 1103 take 327, 339 and 342 s, or up to 1.53 times. The changes in between were not bisected, and nothing was mended. The logs show:
 
 | seed | seconds lost | to what |
 | --- | --- | --- |

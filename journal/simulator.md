@@ -50,6 +50,12 @@ Two first guesses were replaced by measurements: 2.0 processor seconds a GB (4.8
 | Real mergers showed infinite speed, and the model's did not. | Real streams download while others are still being opened. | The scheduler is fixed; the model still opens at once. |
 | At 128 KiB/s, 247 of 1,741 real mergers were replaced as silent. | Probably records queue behind downloads. The model lets them pass. | The scheduler adapts; it is not modelled. |
 
+### One seed, several histories
+
+At 73b28c7e, `--size 1TB --kill 1% --slow 1% --keys clickstream --scratch-buckets 0 --seed 1101` took from 54 to 63 s in eight runs. With 16 scratch buckets it repeats exactly.
+Three traces agree for 105,629 lines. They part at 39.2 s, in the last pass, over which request for a part the bucket refuses.
+The cause is not known. A suspect is the `watch` channel in `crates/store/src/copier.rs`, since tokio wakes its waiters in an order that no seed sets. That was not tested.
+
 ## What the fault histories found
 
 With the copy of the driver, one bug: a resumed job gave up on a full quota after 720 s, but the workers of the driver before it can
