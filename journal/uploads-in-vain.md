@@ -1,7 +1,7 @@
 # Uploads in vain
 
 [The terabyte on 500 machines](a-terabyte-unattended.md) threw away 84 GB of uploads, and its `gen` buried one machine. This goes on from [The price of a second try](the-price-of-a-second-try.md).
-*The old build* is e5cedd5a and *the new* 73b28c7e. All figures are measured, on 32 cores that other work kept at a load of 60 to 400.
+*The old build* is e5cedd5a and *the new* 73b28c7e. All figures are measured, on 32 cores that other work kept at a load of 30 to 400.
 
 ## Both still happened
 
@@ -26,6 +26,7 @@ The last two rules are dropped where many requests stall. Dropping a try saves l
 | MB in vain | 84, 1,018, 950 | **30, 489, 200** |
 | MB that the slow store took in | 142, 499, 529 | 78, 317, 147 |
 | the fullest disk, over the median | 2.1, 15.8, 5.0 | 1.5, 8.3, 2.3 |
+| seconds with no thin link | 8.0, 8.1, 8.0 | 8.0, 8.0, 8.0 |
 
 The storm is bounded, and not gone. A file can still have two workers with two tries each, and a worker gives up after 75 s of silence.
 
@@ -37,6 +38,8 @@ The storm is bounded, and not gone. A file can still have two workers with two t
 | --- | --- | --- |
 | old | 219, 207, 204 | 58, 77, 59 |
 | new, in which [parts also leave slow names](late-checks.md) | 208, 241, 212 | **31, 51, 28** |
+| old with no thin link, at a load of about 40; of about 240 | 23.2, 21.6, 22.5; 44, 44, 48 | 0 |
+| new, likewise | 22.2, 22.3, 22.2; 54, 49, 51 | 0 |
 
 **The sort wastes about half as much, and is no faster.** Its slow store takes in about 220 MB with either build, which is 150 s. It stores each part twice, as a piece and when that is completed, and most bytes in vain went to other stores.
 
@@ -50,6 +53,19 @@ For seeds 2 and 3 the three ran side by side, and for seed 1 the old build ran e
 | one hedge, which is dropped | 185, 162, 188 | 28, 52, 86 |
 
 Dropping shows no clear gain, and would lose the only live try where the first has hung. It was left out. The third rule was not measured by itself.
+
+## Two targets for a slow cloud
+
+150 MB in three passes on 64 workers of 256 KiB/s, with new uneven keys in each run. Each job ran beside its calm twin, and the builds side by side. Every result equals a stable sort's.
+
+| | calm, s | with the fault, s | worst | target |
+| --- | --- | --- | --- | --- |
+| 20% of requests hang for 30 s, from the second pass; old | 42, 42, 62 | 104, 145, 119 | 3.4 times | |
+| the same, new | 41, 43, 67 | 126, 111, 123 | **3.1 times** | 2, missed |
+| Invoke fails for 10 s, from 70% of the first pass; new | 40, 40, 60 | 48, 49, 74 | **14 s more** | 15 |
+
+Those ran at a load of 30 to 70. In six earlier runs of the new build, at 100 to 415, hangs cost 1.6 to 3.0 times. Invoke's failure then cost 3 to 10 s in five, and 24 s in one.
+Every job had one driver. The one run of 83 s in [the last entry](the-price-of-a-second-try.md) was not repeated by either build, and where the time goes was not traced again.
 
 ## Wrong guesses
 
