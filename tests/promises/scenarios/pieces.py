@@ -142,8 +142,18 @@ def streamed_file_is_mended_after_the_commit(trial: Trial) -> None:
 
 @scenario(repeats=8, needs="moved")
 def streamed_file_leaves_a_slow_name(trial: Trial) -> None:
-    """Once it has moved, its driver dies, its workers die or sleep through a resume, or the store fails."""
-    job, slow_name = _streaming_job(trial), "00000001.dat"
+    _leave_a_slow_name(trial, _streaming_job(trial))
+
+
+@scenario(repeats=8, needs="moved", quick_turns=())
+def part_of_one_piece_leaves_a_slow_name(trial: Trial) -> None:
+    trial.start_cloud("--memory 192MiB --link 20MiB")
+    _leave_a_slow_name(trial, trial.job(trial.dataset(90, STANDARD), "--workers 3 --passes 2 --file-size 10MB"))
+
+
+def _leave_a_slow_name(trial: Trial, job: Job) -> None:
+    """Once a file has moved, its driver dies, its workers die or sleep through a resume, or the store fails."""
+    slow_name = "00000001.dat"
     trial.cloud.set_faults(f"--servers 1 --server-rate 500kB --fault-keys {slow_name}")
     run = job.start("sort")
 
