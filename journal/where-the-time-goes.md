@@ -157,3 +157,73 @@ The first run and the rehearsals took 347 core-hours, and the second 259. I had 
 ## Later
 
 [A store of uneven speed](an-uneven-store.md) is now modelled, and [the terabyte on 2,000 workers](a-terabyte-unattended.md#where-the-time-went) has the next table. This job on 200 workers has not run again.
+
+## The main job on one machine
+
+`4GB-mission` had last taken 45 to 47 s and 3.1 cents, against 43 to 45 s and 2.9 for 6d13babc. **That was no regression.** On 256 seeds the simulator gives 44.69 s for e5cedd5a and 44.73 s for 6d13babc, each ± 0.07, and 2.95 cents for both.
+The faults alone spread a job from 43.3 to 46.0 s (the 10th and 90th percentiles), so three runs cannot tell two builds apart. [Timed in turn](../docs/internals/performance.md#the-main-job-scaled-down), 73b28c7e takes 43.0 to 44.4 s and 2.8 to 3.0 cents. **The targets of 40 s and 1.5 cents are missed.**
+
+Each column is one run of `benches/accounted.py`, with up to two others beside it (measured). The last build's host was busier than the others'.
+
+| seconds of the average slot | 6d13babc, calm | e5cedd5a, calm | e5cedd5a, 2 killed and 2 slow | 73b28c7e, calm | 73b28c7e, 4 killed and 5 slow |
+| --- | --- | --- | --- | --- | --- |
+| the links | 35.76 | 35.76 | 35.76 | 35.76 | 35.76 |
+| the start | 0.59 | 0.48 | 0.79 | 0.78 | 0.54 |
+| a sorter's uplink is idle | 1.37 | 1.37 | 1.34 | 1.36 | 1.36 |
+| a middle merger's is | 0.92 | 0.95 | 0.93 | 0.93 | 1.48 |
+| a last merger's is | 1.57 | 1.59 | 2.90 | 2.26 | 3.02 |
+| empty at the two barriers | 1.24 | 1.07 | 1.60 | 1.17 | 0.69 |
+| empty until the last merger and the commit | 1.14 | 1.25 | 0.54 | 1.85 | 1.15 |
+| cuts, digests and inspections | 0.30 | 0.28 | 0.43 | 0.28 | 0.60 |
+| struck workers, and bytes sent twice | 0.04 | 0.04 | 0.92 | 0.04 | 1.32 |
+| **the job** | **42.9** | **42.8** | **45.2** | **44.4** | **45.9** |
+
+| cents | | | | | |
+| --- | --- | --- | --- | --- | --- |
+| writes of the result's files, and their checks | 0.84 | 0.84 | 0.87 | 0.84 | 0.87 |
+| writes of runs and merged cells, indexes, cuts and digests | 0.57 | 0.57 | 0.58 | 0.57 | 0.58 |
+| writes of workers' records | 0.44 | 0.45 | 0.55 | 0.45 | 0.56 |
+| drivers, with their records and listings | 0.44 | 0.44 | 0.47 | 0.45 | 0.47 |
+| workers | 0.27 | 0.27 | 0.28 | 0.27 | 0.29 |
+| reads | 0.24 | 0.24 | 0.29 | 0.24 | 0.32 |
+| **the job** | **2.81** | **2.81** | **3.05** | **2.83** | **3.08** |
+
+The largest loss is one cell in each pass, whose download or upload overlaps nothing. Smaller cells shorten that and cost more, so the two targets pull apart.
+
+A busy host adds seconds to the last merge. With four jobs at once and 129 s of the processors' time lost to the host, jobs took 46.6 to 48.4 s, the calm one too.
+On a machine with a load over 100, the logs showed why: a merger of the common key reads one source at a time, through a socket of 16 KiB, and got a third of its link.
+Stripes are meant for that, but here one is larger than a source's object (reasoned).
+
+### What was tried
+
+All are simulated, with the mean of 64 to 256 seeds. None was kept.
+
+| lever | seconds | cents | verdict |
+| --- | --- | --- | --- |
+| none | 44.7 | 2.95 | |
+| `--worker-link 10MiB`, which plans smaller cells | 42.5 | 5.83 | Twice the price does not reach 40 s. |
+| `--prefer cost` | 53.2 | 2.37 | |
+| `--tune least_flagging_workers=32` | 44.3 | 3.00 | 1%, and it has not been through the fault tests. |
+| `--tune fault_margin=0.000001`, with the last row's change | 44.5 | 2.95 | The margin gives two spans a 14th cell. Without it a calm job gains 0.9 s, which repairs then lose. |
+| a dead worker's slot steals nothing while its cells are looked up (ac374ad8) | 44.6 | 2.94 | Within the noise. |
+
+The last row's fault has a worse form, which **is not mended**. Free slots can all go to backups during that look-up, and the lost cells then wait for one of those.
+In one of 19 simulated seeds of `busy_store.py`'s calm job, that made 87 s into 132. Real runs of that job took 112 and 135 s, and were not traced.
+052b36c0 keeps a slot for such cells. Only unit tests have run on it, so it is reverted.
+
+## 2,000 small workers have become slower
+
+`benches/two_thousand.py --tls`, with one run for each measured figure, and six seeds for the simulated ones:
+
+| build | measured, s | simulated, s |
+| --- | --- | --- |
+| 6d13babc | 152 | 146 to 149 |
+| e5cedd5a | 215 | 148 to 265 |
+| with longer trials (22aa7143; measured at 73b28c7e) | 198, 219 | 137 to 162 |
+
+In the simulator the cause was a trial that no worker could pass. A merger reads a block of every source before its first record, and on a slow link that outlasted the trial of a span of one or two cells.
+Repairs are such spans. Their flags counted as [copies that had lost](an-uneven-store.md#the-rules), about 30 in a job, and without credit the workers that were truly slow were left to finish.
+A trial now allows for those blocks, and at most two copies lose. 10 TB of clicks takes 161.5 to 165.5 s and $4.56 to $4.61, where it took 161.9 to 167.9 s (simulated, three seeds).
+
+**Real processes show no gain from it.** Their last merge still starts at 134 s, where 6d13babc's starts at 100, and they replace 131 to 202 workers as slow, for its 107.
+The likely cause is the same loss of credit, by flags that the real merger raises and the simulated one does not. Those runs' logs were not kept, so that is a guess. The next step is to count `was_quick=false` in `driver.log`.
