@@ -226,4 +226,5 @@ Repairs are such spans. Their flags counted as [copies that had lost](an-uneven-
 A trial now allows for those blocks, and at most two copies lose. 10 TB of clicks takes 161.5 to 165.5 s and $4.56 to $4.61, where it took 161.9 to 167.9 s (simulated, three seeds).
 
 **Real processes show no gain from it.** Their last merge still starts at 134 s, where 6d13babc's starts at 100, and they replace 131 to 202 workers as slow, for its 107.
-The likely cause is the same loss of credit, by flags that the real merger raises and the simulated one does not. Those runs' logs were not kept, so that is a guess. The next step is to count `was_quick=false` in `driver.log`.
+The guess was the same loss of credit, by flags that the real merger raises and the simulated one does not. But in one run with `--workers 600 --size 1500MB`, only one copy of 36 lost (measured).
+The logs of the larger runs were not kept, so **the cause on real processes is not known.** The next steps are to count `was_quick=false` in their `driver.log`, and to bisect.
