@@ -68,7 +68,7 @@ The median machine was 42% busy, and the busiest 83%. The driver took 232 MB. Wo
 ### What follows
 
 - **The last 280 s are most likely the slow machine's.** It holds a copy of about 175 parts, or 4 GB, which is 800 s at its rate. That fits the number of stuck workers, though their names were not traced to it.
-  A part of one piece has one name, so nothing can route around that store. Streamed files now begin again under another name, and these parts need the same.
+  A part of one piece has one name, so nothing can route around that store. Streamed files now begin again under another name, and [so do these parts](leaving-a-slow-name.md).
 - **Uploads there were given up and sent again,** which spends the slow store's rate on bytes that are thrown away. [That is now bounded.](uploads-in-vain.md)
 - The barrier before the last pass came about 80 s late. In the simulator [the repairs explain under a third of that](repairs-at-the-barrier.md), and a slow store can explain the rest.
 - The simulator cannot lose a machine or slow one in mid-job, so the 700 s leave those faults out.

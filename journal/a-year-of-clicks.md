@@ -56,6 +56,7 @@ The simulator took 60 minutes of a processor and 12.6 GB. The year on 2,000 work
 **The job with faults found a defect of the driver.** At e5cedd5a it stood at 928 s, the start of the last pass, for some 13 minutes of processor time, until I stopped it. `perf` had 99.75% in `Board::claim`.
 To find how many open cells lay in a row, each of 10,000 claims searched the 9,000 repairs once for each of up to 3.3 million cells. Virtual time hides that, but a real driver would have been as long about it, and would have been replaced.
 A claim now looks up the next damaged cell once (73b28c7e), and gives the same spans. It still scans the cells' states, which was not timed in a real driver of this size.
+With that mend the standby had the duty 7.9 s after the kill, 8,995 intermediates were made again, and the last pass got under way. **The job was at 1,556 s when this was written, so it is not known to commit.**
 
 ## The simulator
 
