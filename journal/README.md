@@ -6,6 +6,8 @@ The bugs have [an index of their own](bugs/README.md).
 The commits that followed 44907103 were lost, and only their last tree was saved, as afda834d. A hash that git does not know is one of those.
 The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be repeated, and lie between those two trees.
 
+[The targets of 0.11.0](targets-of-0.11.0.md) gives each aim of the last two releases as met or missed.
+
 ## The key decisions
 
 - [A terabyte on 1,000 machines, with nobody watching](a-terabyte-unattended.md)
@@ -75,6 +77,8 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Telling a mass loss from a straggler](mass-loss.md)
 - [Workers that hang at their memory limit](workers-that-hang.md)
 - [One race for every request](one-race-for-every-request.md)
+- [What repairs cost at the barrier](repairs-at-the-barrier.md)
+- [Freezes that leave no trace](freezes-that-leave-no-trace.md)
 - [A bucket that dies between the merges](a-bucket-that-dies.md)
 - [Checking the faster exchange](checking-the-faster-exchange.md)
 - [Limits that still broke](limits-that-still-broke.md)
@@ -95,6 +99,8 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## A worker and its link
 
+- [Every part can leave a slow name](leaving-a-slow-name.md)
+- [Uploads in vain](uploads-in-vain.md)
 - [The price of a second try](the-price-of-a-second-try.md)
 - [Silence is load](silence-is-load.md)
 - [The sort and merge kernels](kernels.md)
@@ -187,6 +193,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Measurements
 
+- [Tables against the peers, and against 6d13babc](tables-against-the-peers.md)
 - [The baseline](baseline.md)
 - [Measuring the new driver against 11ae44f](against-the-last-release.md)
 - [What broke with 2,000 live workers](two-thousand-workers.md)
@@ -195,6 +202,10 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tests and reviews
 
+- [Checking the promises of 0.11.0](checking-the-promises-of-0.11.0.md)
+- [Using 0.11.0](using-0.11.0.md)
+- [Checking the tests of 0.11.0](checking-the-tests-of-0.11.0.md)
+- [The known issues of 0.11.0, and their tests](known-issues-and-their-tests.md)
 - [Checking 0.11.0](checking-0.11.0.md)
 - [The old and the new build on 5,000 feeds](old-and-new-feeds.md)
 - [Checking the tests of 0.10.0](checking-the-tests-of-0.10.0.md)

@@ -35,3 +35,12 @@ The last two also ran out of open files, which the real suite does not: it had 8
 - That Ctrl-C came before the watcher had read its first bulletin. The code had that race, and it is mended, but 33 of 36 then failed at a load of 440.
 
 At that load, 13 other tests of jobs failed before the run was stopped, and one more ran into the limit for a hang at 290. Their workers run at the lowest priority. I did not trace them.
+
+## At 0.11.0
+
+| test | cause | what was done |
+| --- | --- | --- |
+| `more-workers-than-a-session-lists` | [A small write made a link seem fast.](bugs/a-small-write-makes-a-link-seem-fast.md) | The product is mended. |
+| `result-loses-every-record-of-its-empty-cells` | A pass whose rows were lost was taken for one that had been skipped. | The job's first stage is asked (d17fd6ed has the test). |
+| `test_only_the_needed_bytes_are_downloaded…` | It added up the reads of a slow worker and of its backups. On a slow link with slow workers it read 10.7 to 13.1 MB, for 6.8 (measured). | The test was wrong. It counts the largest read of each split, against the same bound. |
+| four tests of thousands of tiny files, in `ranges`, `memory` and `manifest_index` | They outlasted 180 s in one CI run that shared 32 cores with other work, at a load of up to 540. Their workers have the lowest priority. Such a job takes 4 to 5 s with a processor, in either build (measured, in turn). | Nothing. They can still fail on so busy a machine. |
