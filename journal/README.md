@@ -234,7 +234,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Limits that stay](limits-that-stay.md)
 - [Where the documents disagreed](where-the-documents-disagreed.md)
 - [CI in minutes, not an hour](ci-in-minutes.md)
-- [Four tests that failed now and then](tests-that-failed-now-and-then.md)
+- [Tests that failed now and then](tests-that-failed-now-and-then.md)
 - [Judging handovers and limits from outside](judging-handovers-and-limits.md)
 - [Removing each safeguard](removing-safeguards.md)
 - [Judging tables from outside](tables-from-outside.md)

@@ -1,4 +1,4 @@
-# Four tests that failed now and then
+# Tests that failed now and then
 
 CI refused a release that had passed the same run, for two tests. Running the suites again and again, at a load of 150 to 290 on 32 cores, showed two more.
 One of the four had found a bug. All counts are measured, and the load changed between them.
