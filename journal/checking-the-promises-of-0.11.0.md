@@ -3,7 +3,7 @@
 The author, a model, wrote none of the product. Everything here is measured, on real processes and the stand-in, with 32 cores under a load of 30 to 430.
 
 **On 73b28c7e, 1,788 jobs gave no lost, doubled or misplaced row. Six trials failed in other ways.** An earlier build gave one wrong answer, which is mended.
-The later changes to `crates/*/src` were not part of this check.
+Two error messages changed afterwards, and [that build was checked again](#once-more-on-the-released-build).
 
 ## The promises
 
@@ -68,6 +68,22 @@ They met 2,586 workers or cloud drivers that the stand-in killed, over 400 kille
 | `joined-file-is-mended-from-harmed-pieces`, 1100412 | A part was "written with different contents". | Probably the checker's error. The deleted part was made again with other cuts, which changes a multipart ETag, and the result is right. The rule stays until a second author can review a change. |
 
 Six more trials showed only known issues that their scenarios name: two untold removals, two stray probes, a live bill of 2.5 times the truth, and a refused `cancel`.
+
+## Once more, on the released build
+
+One of the product's authors ran the same checker on ec6fc30a, with `--sample 950 --seed 1200000 --jobs 56`, and stopped it when only replays of missed faults were left.
+**Of 1,403 trials, none had a wrong row, and 12 broke a limit or the bill.** None was run again, and none is mended.
+
+| trial and seeds | what happened |
+| --- | --- |
+| `worker-timed-out`, cloud: 1200036, 1200291, 1200309, 1200310, 1201368 | Up to twice `--workers` ran, with frozen workers and a function timeout of 6 s. On 20 other seeds it failed 11 times, and 9 times at e5cedd5a, mostly near the first handover. CI's seed passes, which hides how common this is. |
+| `cost-limit-while-the-store-stalls`, 1200699 | The job spent 106% of its `--max-cost`, where 105% passes. |
+| the same, 1200708; `bill-under-swallowed-replies`, cloud, 1200548 | The bill had 134% and 113% of the true requests. |
+| `every-worker-vanishes`, cloud, 1200561 | `--patience 10s` went on for 72 s with no progress. |
+| `every-command-ends-when-the-store-hangs`, 1200236 | `--patience 70s` took 75 s. |
+| `half-of-all-requests-refused`, 1200340, under both drivers | It read just over 1.5 times the calm job's bytes. |
+
+Only the first was compared with an earlier build, and none was traced.
 
 ## Before the last build
 

@@ -9,7 +9,8 @@ Rust marks one with `should_panic(expected = "known issue")`, and pytest with `k
 | --- | --- |
 | 10,000 workers can throttle OUTPUT until a live driver is replaced. | With 90 or 95% of the requests for the driver's records refused for 30 s, no driver was replaced in 18 runs (simulated). That fault refuses the standby's requests too. The true case is a job of 100 TB. |
 | The bill can miss workers that end just as their driver dies. | Only the checker excuses it, in `cloud-driver-is-killed-in-the-commit`. Of 180 kills in a small job's last 6 s, the worst left 94% of the GB-seconds (simulated). That is too near the 95% that passes to fail for good. |
-| After a store has stalled every request, the bill counts too many. | [The last check](checking-the-promises-of-0.11.0.md#every-failure) met it once, and it was not traced. |
+| After stalls the bill counts too many requests. A sort can outlast its `--patience`. | [The last check](checking-the-promises-of-0.11.0.md) found these two, and they were not traced. |
+| Thousands of workers on very slow links are slower than they were. | It is a speed, which `benches/two_thousand.py` measures. |
 
 These clauses have none either, though their lines do: a lone file on a slow server, `gen`'s repeated uploads, a later `status` that misses, a hung local worker of `gen` or `verify`, a hung worker's bill and its minute over the limit, a refused sort's retrieval fee, `cancel` of local partitions, and a location that only an earlier version was told.
 

@@ -17,7 +17,7 @@ These aims were set at 6d13babc, for 0.10.0 and 0.11.0 together. **Most aims of 
 | 100 GB; 1 GB (s) | 12 s; 6.5 s | 9 s; 3 s | 13.2 s; 5.7 s | missed |
 | `4GB-mission`, in turn (m) | 44.9 s, 3.0 cents | 40 s, 1.5 cents | 44.4 s, 3.0 cents | missed |
 
-So the main job is 16% cheaper, and no faster. 91dd623 takes as long on `4GB-mission`, for 1.2 cents. The jobs of 100 TB now have 256 scratch buckets, where they had 64.
+So the main job is 16% cheaper, and no faster. [2,000 small workers have become slower](where-the-time-goes.md#2000-small-workers-have-become-slower): 198 and 219 s, from 152 (m). 91dd623 takes as long on `4GB-mission`, for 1.2 cents. The jobs of 100 TB now have 256 scratch buckets, where they had 64.
 
 ## Sorted input
 
@@ -26,7 +26,7 @@ So the main job is 16% cheaper, and no faster. 91dd623 takes as long on `4GB-mis
 | 1 TB joins 9 TB (s) | 82 s, $2.30 | 96 s, $2.82 | missed |
 | ten results become one (s) | 75 s, $2 | 99 s, $2.20 | missed |
 | 10 TB in key order (s) | 150 s | 171 s | missed |
-| such merges, over 6d13babc's time (m) | 0.6 | MERGES |
+| such merges, over 6d13babc's time (m) | 0.6 | 0.53 and 0.51, medians of three | **met** |
 | the store copies a file that no key touches; input is resolved in pages | | not built | missed |
 
 All of the first three took 168 s or more before. [One seed of an earlier build](nearly-sorted-input.md) sorted ordered input in 151 s. By e5cedd5a it took 170 s, and the change that lost that was not found.
@@ -43,7 +43,7 @@ All of the first three took 168 s or more before. [One seed of an earlier build]
 | 20% of workers vanish (s) | 1.62 | 1.3 | 1.17 | **met** |
 | a scratch bucket dies (s) | 1.29 | 1.15 | 1.19 | missed |
 
-The six scripts that showed the old faults pass, and CI holds `--max-cost` and `--patience` at long lags (s). [The relay](one-relay-for-each-output.md) is no shorter, where it was to lose a third.
+The six scripts that showed the old faults pass, and CI holds `--max-cost` and `--patience` at long lags (s). On real processes [each was still passed](checking-the-promises-of-0.11.0.md#once-more-on-the-released-build) now and then. [The relay](one-relay-for-each-output.md) is no shorter, where it was to lose a third.
 
 ## A year, and many machines
 
@@ -51,7 +51,7 @@ The six scripts that showed the old faults pass, and CI holds `--max-cost` and `
 | --- | --- | --- | --- |
 | [520 TB on 10,000 workers](a-year-of-clicks.md) (s, e5cedd5a) | 1,620 s, $220 | 1,669 s, $224 | missed |
 | the same on 2,000 (s, an earlier draft) | 7,900 s | 7,910 s | missed |
-| the same with a bucket lost and a driver killed (s) | commits | YEAR |
+| the same with a bucket lost and a driver killed (s) | commits | not run to its end | not shown |
 | the simulator, for a year (m) | 30 minutes, 16 GB | 60 minutes, 12.6 GB | time missed |
 | [idle slots in a planned handover](a-handover-from-the-table.md) (s) | 2 s | under 2 s; 12.8 s if workers die | met in part |
 | new work after a driver is killed | 10 s | 9.2 s (m, one run); 12.4 s in the year (s) | met in part |
@@ -84,6 +84,6 @@ The causes that the terabyte showed are [mended](leaving-a-slow-name.md) or [bou
 | 2,500 fewer lines for types and old releases | about 800 more | missed |
 | simpler code | `crates/*/src` went from 160,951 lines to 187,900 | missed |
 | a manual of 15,000 words, whose commands CI runs | 14,700, from 43,500 | **met** |
-| [1,000 real jobs under faults](checking-the-promises-of-0.11.0.md), by an independent author (m) | CHECK |
-| [each known issue has a test](known-issues-and-their-tests.md) | three lines and some clauses have none | missed |
+| [1,000 real jobs under faults](checking-the-promises-of-0.11.0.md), by an independent author (m) | no wrong row in 1,654 trials, nor in 1,403 of the released build; 18 failed, mostly on limits and the bill | done; those promises are not always kept |
+| [each known issue has a test](known-issues-and-their-tests.md) | five lines and some clauses have none | missed |
 | fixtures of every release open; a wheel and a git URL install and sort | in CI | **met** |
