@@ -140,6 +140,7 @@ def test_a_file_that_leaves_a_column_to_its_partition_is_refused(stand_in, tmp_p
     [
         ("month", "p >= '2026-03-01'", 2),
         ("month", "p > '2026-03'", 0),
+        ("month", "p >= '2026-03-01' and p <= '2026-03'", 2),
         ("year", "p = '2026-01-01'", 2),
         ("year", "p = 2026", 2),
         ("hour", "p < '2026-03-05 12:00:00'", 2),
@@ -157,8 +158,6 @@ def test_a_period_is_chosen_by_its_name_or_its_start(isolated, tmp_path, period,
     for number in range(2):
         lake.put(f"{number}.csv", f"id,ts,shop\n{number},2026-03-05T09:30:00Z,1234\n")
         lake.append(f"--partition-by=p={period}(ts),shop")
-    if period == "month":
-        assert "in one way" in lake.compact("--where", "p >= '2026-03-01' and p <= '2026-03'", fails=True)
     assert compact(lake, "--where", condition)["input_files"] == files
 
 

@@ -173,9 +173,9 @@ def test_whole_partitions_go_unread_by_their_name_or_their_column(lake):
     assert "no such column" in lake.delete("idd = 4", fails=True)
     assert "cannot be read" in lake.delete("id = 4) OR (id > 0", fails=True)
     other(lake).update_spec().remove_field("dt").commit()
-    other(lake).append(pa.table({"id": [9], "ts": pa.array([datetime(2026, 3, 9, tzinfo=UTC)])}))
+    other(lake).append(pa.table({"id": [8, 9], "ts": [datetime(2026, 3, it, tzinfo=UTC) for it in (3, 9)]}))
     assert "do not tell" in lake.delete("dt = '2026-03-03'", fails=True)
-    assert lake.ids() == [4, 5, 6, 7, 9]
+    assert lake.ids() == [4, 5, 6, 7, 8, 9]
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ use crate::catalog::Version;
 use crate::retype::Retyping;
 use crate::rewrite::{Rewriting, changed};
 use crate::runs::Scan;
+use crate::selection::Selector;
 use crate::session::{Changed, Planned, Session};
 use crate::{Lake, layout, snapshot, splicing, unfit};
 
@@ -209,11 +210,16 @@ async fn next_batch(
         ),
     };
 
-    let contents = snapshot::contents(objects, table).await?;
+    let selector = Selector::of_partitions(table, how.condition.as_deref())?;
+    let ids = Vec::from_iter(selector.iter().flat_map(Selector::ids));
+    let contents = snapshot::contents_with(objects, table, &ids).await?;
     let scan = Scan::new(objects, table, &contents)?;
     let reads_all = due.removes_duplicates || retyped.is_some();
     let newest = if reads_all { i64::MAX } else { due.last_number };
-    let mut dataset = scan.dataset(Some(&asked.order.by), how.condition.as_deref(), newest)?;
+    let mut dataset = scan.dataset(Some(&asked.order.by), newest)?;
+    if let Some(mut selector) = selector {
+        selector.keep_partitions(&scan, &mut dataset, due.removes_duplicates)?;
+    }
     let is_frayed = |run: &Run| {
         let places = run
             .files

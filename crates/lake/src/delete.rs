@@ -99,7 +99,7 @@ async fn next_batch(
         false => how.asked(table)?,
     };
     asked.transform.condition = Some(Predicate::complement(condition));
-    let mut files = scan.dataset(Some(&asked.order.by), None, i64::MAX)?;
+    let mut files = scan.dataset(Some(&asked.order.by), i64::MAX)?;
     let folder = files.folder.clone();
     files.retain(|it| to_read.contains(&format!("{folder}{}", it.pin.path)));
     // A run keeps its files' places only if all that are read of it are as the job writes them.

@@ -1,18 +1,17 @@
 //! A table's partitions and order as a job's, and a job's as the table's.
 
 use iceberg::spec::{
-    DataFile, Datum, Literal, NestedField, NullOrder, PartitionField, PartitionSpecRef,
-    PrimitiveLiteral, PrimitiveType, Schema, SortDirection, SortField, SortOrder, Struct,
-    TableMetadata, Transform, UnboundPartitionField, UnboundPartitionSpec,
+    DataFile, Datum, Literal, NestedField, NullOrder, PartitionSpecRef, PrimitiveLiteral,
+    PrimitiveType, Schema, SortDirection, SortField, SortOrder, Struct, TableMetadata, Transform,
+    UnboundPartitionField, UnboundPartitionSpec,
 };
 use iceberg::transform::create_transform_function;
 use skysort_core::table::{
-    Key, KeyRequest, KeyType, NULL_FOLDER, Partition, PartitionRequest, Period, Table, is_same_name,
+    Key, KeyRequest, KeyType, Partition, PartitionRequest, Period, Table, is_same_name,
 };
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result};
 
-use crate::objects::escape;
 use crate::{file_size, schema, unfit};
 
 const TRANSFORMS: [(Transform, Option<Period>); 5] = [
@@ -194,40 +193,6 @@ fn sort_field(source: &NestedField, key_type: KeyType, descending: bool) -> Opti
         },
         null_order: NullOrder::Last,
     })
-}
-
-/// The folder that Hive would give the partition with these `values`. A period is named by its start if it is
-/// to be compared `by_start`.
-pub fn folder_of(
-    table: &TableMetadata,
-    spec_id: i32,
-    values: &Struct,
-    by_start: &[&PartitionField],
-) -> String {
-    let fields = table
-        .partition_spec_by_id(spec_id)
-        .into_iter()
-        .flat_map(|it| it.fields());
-    String::from_iter(fields.zip(values.iter()).filter_map(|(field, value)| {
-        let source = table.current_schema().field_by_id(field.source_id)?;
-        // With a zone, the library panics on some times before 1970.
-        let kind = match field.transform.result_type(&source.field_type).ok()? {
-            kind if kind == PrimitiveType::Timestamptz.into() => PrimitiveType::Timestamp.into(),
-            kind => kind,
-        };
-        let with_times = by_start.contains(&field);
-        let text = value.map_or(NULL_FOLDER.to_owned(), |_| {
-            let name = field.transform.to_human_string(&kind, value);
-            match (field.transform, name.rsplit_once('-')) {
-                (Transform::Year, _) if with_times => name + "-01-01",
-                (Transform::Month, _) if with_times => name + "-01",
-                (Transform::Hour, Some((day, hour))) if with_times => format!("{day} {hour}:00:00"),
-                _ => name,
-            }
-        });
-        let [name, text] = [&field.name, &text].map(|it| escape(it));
-        Some(format!("{name}={text}/"))
-    }))
 }
 
 pub fn column<'a>(schema: &'a Schema, name: &str) -> Option<&'a NestedField> {

@@ -12,13 +12,12 @@ use std::collections::{BTreeMap, HashMap};
 
 use iceberg::arrow::type_to_arrow_type;
 use iceberg::spec::{NestedField, PrimitiveType, Struct, TableMetadata, TableMetadataBuilder};
-use percent_encoding::percent_decode_str;
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::form::Form;
 use skysort_core::input::{InputFile, Roster};
 use skysort_core::records::{RowEstimate, Ties};
 use skysort_core::table::{
-    Column, ColumnType, Evidence, Format, Key, KeyRequest, NULL_FOLDER, Place, Table, key,
+    Column, ColumnType, Evidence, Format, Key, KeyRequest, Place, Table, key,
 };
 use skysort_engine::Result;
 use skysort_tables::Bound;
@@ -91,14 +90,9 @@ impl<'a> Scan<'a> {
         self.deletes.for_file(file).next().is_some()
     }
 
-    /// Its files up to the sequence number `newest`, in the partitions that satisfy any `condition`. The order is `by`
-    /// those keys, or else the table's own, if this program can follow that.
-    pub fn dataset(
-        &self,
-        by: Option<&[KeyRequest]>,
-        condition: Option<&str>,
-        newest: i64,
-    ) -> Result<Dataset> {
+    /// Its files up to the sequence number `newest`. The order is `by` those keys, or else
+    /// the table's own, if this program can follow that.
+    pub fn dataset(&self, by: Option<&[KeyRequest]>, newest: i64) -> Result<Dataset> {
         let table = self.table;
         let own = layout::keys_of(table).unwrap_or_default();
         let (by, order_id) = match (
@@ -124,10 +118,6 @@ impl<'a> Scan<'a> {
         {
             partitions.entry(file.1.partition()).or_default().push(file);
         }
-        if let Some(condition) = condition {
-            let mut is_wanted = partitions::satisfying(table, condition)?;
-            partitions.retain(|&(spec_id, values), _| is_wanted(spec_id, values));
-        }
         let mut partitions = Vec::from_iter(partitions);
         partitions
             .sort_by(|((a, of_a), _), ((b, of_b), _)| a.cmp(b).then_with(|| compare(of_a, of_b)));
@@ -140,7 +130,7 @@ impl<'a> Scan<'a> {
             order_id.is_some() && of_batch.or(entry.sort_order_id) == order_id
         };
         for ((spec_id, values), files) in partitions {
-            let partition = levels(&layout::folder_of(table, spec_id, values, &[]));
+            let partition = partitions::levels(table, spec_id, values);
             // Each run comes where its oldest file does.
             let (mut runs, mut numbers) = (Vec::<Vec<_>>::new(), HashMap::new());
             for file in files {
@@ -250,15 +240,6 @@ fn compare(a: &Struct, b: &Struct) -> Ordering {
         )
     };
     rank(a).partial_cmp(&rank(b)).unwrap_or(Ordering::Equal)
-}
-
-/// The names and the values in a partition's `folder`.
-fn levels(folder: &str) -> Vec<(String, Option<String>)> {
-    let plain = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
-    let levels = folder.split('/').filter_map(|it| it.split_once('='));
-    Vec::from_iter(
-        levels.map(|(name, value)| (plain(name), (value != NULL_FOLDER).then(|| plain(value)))),
-    )
 }
 
 /// The first and the last key of `file` as far as the bounds of its first key's `column` tell.

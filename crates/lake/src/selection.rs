@@ -1,36 +1,56 @@
 //! Telling from a table's manifests whether a condition holds of none of a file's rows, or of all of them.
 //!
-//! Files are dropped unread on the answer "all", so every doubt comes out as [`Matching::Unknown`].
+//! Each name stands for one [`Term`] in the whole table, and each file is judged by the typed values of its own partition
+//! spec and by its bounds. Files are dropped unread on the answer "all", so every doubt comes out as [`Matching::Unknown`].
+
+mod periods;
+mod term;
+
+use std::collections::HashSet;
 
 use iceberg::spec::{
-    DataFile, Datum, NestedField, PrimitiveLiteral, PrimitiveType, Struct, TableMetadata, Transform,
+    DataFile, Datum, PrimitiveLiteral, PrimitiveType, Struct, TableMetadata, Transform,
 };
-use skysort_core::table::{find_columns, is_same_name, key};
+use skysort_core::dataset::Dataset;
+use skysort_core::table::{find_columns, key};
 use skysort_engine::{Error, ErrorKind, Result};
-use skysort_tables::{Bound, Extent, Matching, Predicate};
+use skysort_tables::{Bound, Matching, Predicate};
 
+use self::term::{Facts, Term};
 use crate::manifest::{ColumnBounds, Entry};
-use crate::runs::partitions::{check_values, satisfying};
+use crate::runs::Scan;
 
 const DAY_NANOS: i128 = 86_400_000_000_000;
 
-/// Tells whether a partition of some spec may satisfy a condition.
-type PartitionTest<'a> = Box<dyn FnMut(i32, &Struct) -> bool + 'a>;
-
-/// A condition on a table's columns, or on its partitions' names.
+/// A condition on a table's columns, or on its partitions.
 pub struct Selector<'a> {
+    table: &'a TableMetadata,
     predicate: Predicate,
-    /// The condition's columns, if all its names are columns.
-    columns: Option<Vec<&'a NestedField>>,
-    /// The condition and its complement, if all its names are partitions.
-    partitions: Option<[PartitionTest<'a>; 2]>,
+    /// What each of its names stands for.
+    terms: Vec<Term<'a>>,
+    /// Whether all those names are columns.
+    is_of_columns: bool,
 }
 
 impl<'a> Selector<'a> {
     /// The selector that the `option` gives as `sql`.
     pub fn new(table: &'a TableMetadata, option: &str, sql: &str) -> Result<Self> {
-        let usage = |why: String| ErrorKind::Usage.error(why.replacen("--where", option, 1));
-        let mut predicate = Predicate::parse(sql).map_err(usage)?;
+        Self::parse(table, sql, false)
+            .map_err(|why| ErrorKind::Usage.error(why.replacen("--where", option, 1)))
+    }
+
+    /// The selector of any `--where` that may name only partitions.
+    pub fn of_partitions(table: &'a TableMetadata, sql: Option<&str>) -> Result<Option<Self>> {
+        let parsed = sql.map(|it| Self::parse(table, it, true)).transpose();
+        parsed.map_err(|why| ErrorKind::Usage.error(why))
+    }
+
+    fn parse(
+        table: &'a TableMetadata,
+        sql: &str,
+        needs_partitions: bool,
+    ) -> std::result::Result<Self, String> {
+        let mut predicate = Predicate::parse(sql)?;
         let (names, schema) = (predicate.columns(), table.current_schema());
         // Only a field that no list or map holds has one value in each row.
         let (fields, all): (Vec<_>, Vec<_>) = (schema.field_id_to_name_map().iter())
@@ -39,63 +59,57 @@ impl<'a> Selector<'a> {
                 schema.accessor_by_field_id(field.id).is_some() || !field.field_type.is_primitive()
             })
             .unzip();
-        let column = |name: &String| match find_columns(&all, name)[..] {
-            [only] => Some(fields[only]),
-            _ => None,
-        };
-        let is_partition = |name: &String| {
-            let levels = table.partition_specs_iter().flat_map(|it| it.fields());
-            let mut named = levels.filter(|it| is_same_name(&it.name, name)).peekable();
-            named.peek().is_some()
-                && named.all(|level| {
-                    let source = schema.field_by_id(level.source_id);
-                    let is_it = |it: &NestedField| {
-                        (it.id, level.transform) == (level.source_id, Transform::Identity)
-                    };
-                    column(name).is_none_or(is_it) && source.is_some_and(|it| is_named_exactly(it))
-                })
-        };
-        let columns: Option<Vec<_>> = names.iter().map(column).collect();
-        let test = |sql: &str| {
-            let test = satisfying(table, sql).map_err(|it: Error| usage(it.to_string()))?;
-            Result::<PartitionTest<'a>>::Ok(Box::new(test))
-        };
-        let partitions = match names.iter().all(is_partition) {
-            true => {
-                check_values(table, sql).map_err(usage)?;
-                Some([test(sql)?, test(&Predicate::complement(sql))?])
-            }
-            false => None,
-        };
-        if let (None, None, Some(name)) = (
-            &columns,
-            &partitions,
-            names.iter().find(|it| column(it).is_none()),
-        ) {
-            return Err(usage(match is_partition(name) {
-                true => format!(
-                    "--where has the partition `{name}` beside other columns. Compare the column that it is made from instead"
-                ),
-                false => {
-                    format!("--where has `{name}`, and the table has no such column or partition")
+        let (mut terms, mut only_partition, mut only_column) = (Vec::new(), None, None);
+        for name in &names {
+            let term = match find_columns(&all, name)[..] {
+                [only] => Some(Term::new(table, fields[only], Transform::Identity)),
+                _ => {
+                    only_partition = Some(name);
+                    Term::partition_named(table, name)?
                 }
-            }));
+            };
+            if Term::partitions(table).all(|it| Some(it.2) != term) {
+                if needs_partitions {
+                    let mut own = Vec::from_iter(Term::partitions(table).map(|it| it.1));
+                    own.sort_unstable();
+                    own.dedup();
+                    return Err(format!(
+                        "--where chooses partitions, and `{name}` is none; the table has [{}]",
+                        own.join(", ")
+                    ));
+                }
+                only_column = Some(name);
+            }
+            terms.push(term.ok_or_else(|| {
+                format!("--where has `{name}`, and the table has no such column or partition")
+            })?);
+        }
+        match (only_column, only_partition) {
+            (None, _) => predicate
+                .read_literals(|at, literal, edge| terms[at].read(&names[at], literal, edge))?,
+            (Some(_), None) => {}
+            (Some(_), Some(name)) => {
+                return Err(format!(
+                    "--where has the partition `{name}` beside other columns. Compare the column that it is made from instead"
+                ));
+            }
         }
         Ok(Self {
+            table,
             predicate,
-            columns,
-            partitions,
+            terms,
+            is_of_columns: only_partition.is_none(),
         })
     }
 
     /// The ids of the columns whose bounds it needs.
     pub fn ids(&self) -> Vec<i32> {
-        self.columns.iter().flatten().map(|it| it.id).collect()
+        self.terms.iter().map(|it| it.source.id).collect()
     }
 
     /// Whether a sort can judge each row by it.
     pub fn is_of_columns(&self) -> bool {
-        self.columns.is_some()
+        self.is_of_columns
     }
 
     /// How many rows of a listed `file` satisfy it. Its manifest must have been read for the [`ids`](Self::ids).
@@ -119,48 +133,82 @@ impl<'a> Selector<'a> {
 
     fn judge(
         &mut self,
-        (spec_id, values): (i32, &Struct),
+        partition: (i32, &Struct),
         rows: u64,
         bounds_of: impl Fn(i32) -> Option<ColumnBounds>,
     ) -> Matching {
-        let extent = |column: &&NestedField| {
-            let kind = column.field_type.as_primitive_type()?;
-            let ColumnBounds { ends, nulls, .. } = bounds_of(column.id)?;
-            if nulls == Some(rows) {
-                return Some(Extent::Null);
-            }
-            let [least, most] = ends.map(|it| bound(kind, &it?, false));
-            Some(Extent::Within {
-                bounds: [least?, most?],
-                may_have_nulls: nulls != Some(0),
-            })
-        };
-        let by_bounds = self.columns.as_ref().map(|columns| {
-            let extents = columns
-                .iter()
-                .map(|it| extent(it).unwrap_or(Extent::Unknown));
-            self.predicate.matching(&Vec::from_iter(extents))
+        let extents = self.terms.iter().map(|term| {
+            let facts = Facts {
+                partition,
+                rows,
+                bounds: bounds_of(term.source.id),
+            };
+            term.extent(self.table, &facts)
         });
-        match (by_bounds.unwrap_or(Matching::Unknown), &mut self.partitions) {
-            (Matching::Unknown, Some(tests)) => {
-                match tests.each_mut().map(|may| may(spec_id, values)) {
-                    [false, _] => Matching::None,
-                    [true, false] => Matching::All,
-                    [true, true] => Matching::Unknown,
-                }
-            }
-            (known, _) => known,
-        }
+        self.predicate.matching(&Vec::from_iter(extents))
     }
-}
 
-/// Whether the name of a partition's folder spells a value of `column` as a condition does.
-fn is_named_exactly(column: &NestedField) -> bool {
-    use PrimitiveType::{Binary, Double, Fixed, Float, Time, Uuid};
-    !matches!(
-        column.field_type.as_primitive_type(),
-        Some(Binary | Double | Fixed(_) | Float | Time | Uuid)
-    )
+    /// Leaves in the `dataset` of `scan` the files whose rows satisfy it. Fails if one may have other rows too.
+    pub fn keep_files(&mut self, scan: &Scan, dataset: &mut Dataset) -> Result<()> {
+        let mut wanted = HashSet::new();
+        for file in dataset.files() {
+            let entry = scan.entries[&dataset.url(file)];
+            match self.matching(entry) {
+                Matching::None => {}
+                Matching::All => _ = wanted.insert(file.pin.path.clone()),
+                Matching::Unknown => return Err(self.refusal(entry)),
+            }
+        }
+        dataset.retain(|it| wanted.contains(&it.pin.path));
+        Ok(())
+    }
+
+    /// Leaves in the `dataset` of `scan` each whole partition that may have rows which satisfy it. If a command
+    /// `removes_rows` from those, it fails unless all their rows do.
+    pub fn keep_partitions(
+        &mut self,
+        scan: &Scan,
+        dataset: &mut Dataset,
+        removes_rows: bool,
+    ) -> Result<()> {
+        let mut wanted = Vec::new();
+        for runs in dataset.partitions() {
+            let files = runs.iter().flat_map(|it| &it.files);
+            let entries = Vec::from_iter(files.map(|it| scan.entries[&dataset.url(it)]));
+            if entries.iter().all(|it| self.matching(it) == Matching::None) {
+                continue;
+            }
+            if removes_rows
+                && let Some(other) = entries.iter().find(|it| self.matching(it) != Matching::All)
+            {
+                return Err(self.refusal(other));
+            }
+            wanted.extend_from_slice(runs);
+        }
+        dataset.runs = wanted;
+        Ok(())
+    }
+
+    /// Why the partition of `file`, which has just been judged, can be neither taken nor left out.
+    fn refusal(&mut self, file: &Entry) -> Error {
+        let present = self.table.default_partition_spec_id();
+        let is_present =
+            |term: &Term| Term::partitions(self.table).any(|it| (it.0, it.2) == (present, *term));
+        let way_on = match self.terms.iter().all(is_present) {
+            true if file.spec_id != present => {
+                "It is from before the table had these partitions. Run `skysort compact` with this --where and no \
+                 other option, which divides it, and then this command"
+            }
+            true => "To choose rows, give `skysort sort` the table and a --where on its columns",
+            false => "Name only partitions that the table has now",
+        };
+        ErrorKind::Usage.error(self.predicate.fault().unwrap_or_else(|| {
+            format!(
+                "--where chooses whole partitions, and may hold of only some rows in that of {}. {way_on}",
+                file.path
+            )
+        }))
+    }
 }
 
 /// A bound that a manifest has as `bytes` for a column of this `kind`, in the direction of a key. Floats have none, since
@@ -169,27 +217,34 @@ pub fn bound(kind: &PrimitiveType, bytes: &[u8], descending: bool) -> Option<Bou
     if matches!(kind, PrimitiveType::String | PrimitiveType::Binary) {
         return Some(Bound::Text(bytes.to_vec()));
     }
-    let value = match *Datum::try_from_bytes(bytes, kind.clone()).ok()?.literal() {
-        PrimitiveLiteral::Int(value) => i128::from(value),
-        PrimitiveLiteral::Long(value) => value.into(),
-        PrimitiveLiteral::Int128(value) => value,
-        _ => return None,
+    let datum = Datum::try_from_bytes(bytes, kind.clone()).ok()?;
+    let (value, scale) = match (kind, datum.literal()) {
+        (PrimitiveType::Int, &PrimitiveLiteral::Int(value)) => (value.into(), 0),
+        (PrimitiveType::Long, &PrimitiveLiteral::Long(value)) => (value.into(), 0),
+        (&PrimitiveType::Decimal { scale, .. }, &PrimitiveLiteral::Int128(value)) => {
+            (value, scale as i8)
+        }
+        (_, other) => return nanoseconds(kind, other).map(|it| instant(it, descending)),
     };
-    let encoded = |value, scale| {
-        let mut out = Vec::new();
-        key::decimal(value, scale, descending, &mut out);
-        out
-    };
-    let instant = |nanos| {
-        let mut out = Vec::new();
-        key::instant(nanos, descending, &mut out);
-        Bound::Instant(out)
-    };
-    Some(match kind {
-        PrimitiveType::Int | PrimitiveType::Long => Bound::Number(encoded(value, 0)),
-        PrimitiveType::Decimal { scale, .. } => Bound::Number(encoded(value, *scale as i8)),
-        PrimitiveType::Date => instant(value * DAY_NANOS),
-        PrimitiveType::Timestamp | PrimitiveType::Timestamptz => instant(value * 1000),
-        _ => return None,
-    })
+    let mut out = Vec::new();
+    key::decimal(value, scale, descending, &mut out);
+    Some(Bound::Number(out))
+}
+
+/// How long after the start of 1970 a `value` of this `kind` is, if that is a date or a timestamp.
+fn nanoseconds(kind: &PrimitiveType, value: &PrimitiveLiteral) -> Option<i128> {
+    use PrimitiveType::{Date, Timestamp, Timestamptz};
+    match (kind, value) {
+        (Date, &PrimitiveLiteral::Int(days)) => Some(i128::from(days) * DAY_NANOS),
+        (Timestamp | Timestamptz, &PrimitiveLiteral::Long(micros)) => {
+            Some(i128::from(micros) * 1000)
+        }
+        _ => None,
+    }
+}
+
+fn instant(nanoseconds: i128, descending: bool) -> Bound {
+    let mut out = Vec::new();
+    key::instant(nanoseconds, descending, &mut out);
+    Bound::Instant(out)
 }

@@ -18,6 +18,7 @@ use crate::checksums::Checksums;
 use crate::manifest::Entry;
 use crate::objects::{Objects, join};
 use crate::runs::Scan;
+use crate::selection::Selector;
 use crate::{Lake, schema, snapshot};
 
 /// A sort's manifest can take many megabytes.
@@ -40,11 +41,16 @@ impl Lake<'_> {
         let resolve = async {
             let version = self.existing().await?;
             let (objects, table) = (self.objects(&version).await?, &version.metadata);
-            let contents = snapshot::contents(&objects, table).await?;
+            let selector = Selector::of_partitions(table, condition)?;
+            let ids = Vec::from_iter(selector.iter().flat_map(Selector::ids));
+            let contents = snapshot::contents_with(&objects, table, &ids).await?;
             let scan = Scan::new(&objects, table, &contents)?;
-            let mut dataset = scan.dataset(None, condition, i64::MAX)?;
+            let mut dataset = scan.dataset(None, i64::MAX)?;
             let bounds = choose(&dataset)?;
             bounds.narrow(&mut dataset);
+            if let Some(mut selector) = selector {
+                selector.keep_files(&scan, &mut dataset)?;
+            }
             scan.pin(&mut dataset).await?;
             Ok((bounds, dataset))
         };
@@ -59,7 +65,7 @@ impl Lake<'_> {
             let (objects, table) = (self.objects(&version).await?, &version.metadata);
             let contents = snapshot::contents(&objects, table).await?;
             let scan = Scan::new(&objects, table, &contents)?;
-            let mut dataset = scan.dataset(None, None, i64::MAX)?;
+            let mut dataset = scan.dataset(None, i64::MAX)?;
             scan.pin(&mut dataset).await.map(|()| dataset)
         };
         let dataset = self.client.interruptible(resolve).await?;
@@ -80,7 +86,7 @@ impl Lake<'_> {
             let (objects, table) = (self.objects(&version).await?, version.metadata);
             let contents = snapshot::contents(&objects, &table).await?;
             let scan = Scan::new(&objects, &table, &contents)?;
-            let (roster, deletes) = scan.roster(scan.dataset(None, None, i64::MAX)?).await?;
+            let (roster, deletes) = scan.roster(scan.dataset(None, i64::MAX)?).await?;
             if roster.files.is_empty() {
                 return Err(ErrorKind::Input
                     .error(format!("the table at {} has no rows", table.location())));

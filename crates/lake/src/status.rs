@@ -110,7 +110,7 @@ impl Lake<'_> {
             batches.lost_with_files(table.uuid())
         )?;
         let scan = Scan::new(&objects, table, &contents)?;
-        let dataset = scan.dataset(None, None, i64::MAX)?;
+        let dataset = scan.dataset(None, i64::MAX)?;
         let paths =
             snapshot::entries(&contents).map(|it| Ok(objects.locate(&it.path)?.to_string()));
         let listed: HashSet<_> = paths.collect::<Result<_>>()?;

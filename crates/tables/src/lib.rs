@@ -48,7 +48,7 @@ pub use print::keyed::{KeyedLine, TableFile};
 pub use print::{Printer, Reader, printers};
 pub use text::Duplicates;
 pub use transform::Pruner;
-pub use transform::extent::{Bound, Extent, Matching, Predicate};
+pub use transform::extent::{Bound, Edge, Extent, Matching, Predicate};
 
 use folders::Folders;
 

@@ -82,6 +82,13 @@ pub struct PartitionRequest {
 }
 
 impl Period {
+    /// The nanoseconds of the period that has the instant so many `nanoseconds` after 1970 began.
+    pub fn around(self, nanoseconds: i128) -> Option<Range<i128>> {
+        let mut encoded = Vec::new();
+        key::instant(nanoseconds, false, &mut encoded);
+        key::period_around(self, &encoded)
+    }
+
     /// The keys of the instants that share a period with the one that is `encoded`, unless that is a null.
     pub fn keys_around(self, encoded: &[u8]) -> Option<Range<Vec<u8>>> {
         let Range { start, end } = key::period_around(self, encoded)?;
