@@ -3,6 +3,7 @@
 use clap::{Args, ValueHint};
 use skysort_engine::job::Outcome;
 use skysort_engine::{Client, ErrorKind, Location};
+use skysort_lake::{Lake, Withdrawal};
 
 use crate::flags::{AccessFlags, WorkerFlags};
 use crate::human;
@@ -35,6 +36,32 @@ impl Job {
 
     pub async fn cancel(self) -> anyhow::Result<()> {
         let (client, output) = self.open()?;
+        let late = |why: String| {
+            Err(ErrorKind::Output
+                .error(format!("too late to cancel: {why}"))
+                .into())
+        };
+        let committed = || {
+            late(format!(
+                "the job in {output} is committed, and its result stays"
+            ))
+        };
+        match Lake::cancel_sort(&client, &output).await? {
+            Some(Withdrawal::Cancelled) => {
+                println!(
+                    "The job in {output} is cancelled, and its table will not take it. The table's next command deletes its files."
+                );
+                return Ok(());
+            }
+            Some(Withdrawal::Committed) => return committed(),
+            Some(Withdrawal::Offered) => {
+                return late(format!(
+                    "the job in {output} has been offered to its table's catalog. It will not be offered again, and \
+                     `skysort expire` deletes its files unless the table has taken them"
+                ));
+            }
+            None => {}
+        }
         match client.job(&output).cancel().await? {
             Outcome::Cancelled => {
                 println!(
@@ -47,12 +74,7 @@ impl Job {
                     human::printable(&failure.error)
                 )
             }
-            Outcome::Committed { .. } => {
-                let late = format!(
-                    "too late to cancel: the job in {output} is committed, and its result stays"
-                );
-                return Err(ErrorKind::Output.error(late).into());
-            }
+            Outcome::Committed { .. } => return committed(),
         }
         Ok(())
     }

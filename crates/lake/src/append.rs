@@ -45,11 +45,8 @@ impl Lake<'_> {
             Ok((listed, session, feed))
         };
         let ((listed, asked), mut session, feed) = self.client.interruptible(begin).await?;
-        while let Some(batch) = self
-            .client
-            .interruptible(self.open_batch(&session, &listed, (&asked, &feed)))
-            .await?
-        {
+        let open = async |it: &Session<'_>| self.open_batch(it, &listed, (&asked, &feed)).await;
+        while let Some(batch) = session.on_current(open).await? {
             match batch.is_probe {
                 true => session.probe(&batch, &asked, options).await?,
                 false => {
@@ -58,6 +55,9 @@ impl Lake<'_> {
                     };
                     (session.see_through(&batch, (&asked, options), write)).await?
                 }
+            }
+            if batch.unread.is_some() && session.has_ended(&batch) {
+                break;
             }
         }
         let is_due = feed.is_due(&session.version.metadata);
@@ -160,6 +160,7 @@ impl Lake<'_> {
         if !batch.is_probe {
             batch.add_crcs(&session.objects).await?;
         }
+        session.record_replacement(&batch).await?;
         session.batches.store(&batch).await?;
         Ok(Some(batch))
     }
@@ -199,11 +200,9 @@ async fn next_batch(
         feed.describe(table, &session.taken.list, target);
     }
     let new = session.taken.rest_of(&session.objects, listed).await?;
-    match folders::narrow(session, asked, job, new).await? {
-        Some(fresh) => session
-            .choose(session.replacing(fresh).await?)
-            .await
-            .map(Some),
+    let fresh = folders::narrow(session, asked, job, new).await?;
+    match session.replacing(fresh, asked).await? {
+        Some(fresh) => session.choose(fresh).await.map(Some),
         None => Ok(None),
     }
 }

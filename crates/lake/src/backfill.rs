@@ -2,45 +2,133 @@
 //!
 //! No old row is read, so the condition must hold of all of a file's rows or of none, as one on partitions does.
 
+mod replacements;
+
 use iceberg::spec::TableMetadata;
+use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result};
 use skysort_tables::Matching;
 
+use self::replacements::{Choice, Replacement};
 use crate::addition::Room;
 use crate::batch::Batch;
 use crate::layout::is_blank;
-use crate::rewrite::{Unread, changed};
+use crate::rewrite::Unread;
 use crate::selection::Selector;
 use crate::session::Session;
-use crate::snapshot::{self, Draft, Listed};
+use crate::snapshot::{self, Draft};
+use crate::taken::urls;
 
 const OPTION: &str = "--replace";
+/// How to replace with rows of files that have been taken.
+const WAY_ON: &str = "copy each taken file whose rows are to stay to a new name, and choose only new files with --include";
 
 impl Session<'_> {
-    /// `batch`, as one whose rows take the place of those that satisfy the command's condition, if it has one.
-    pub async fn replacing(&self, batch: Batch) -> Result<Batch> {
-        let Some(condition) = self.replaced.as_ref().filter(|_| !batch.is_probe) else {
-            return Ok(batch);
+    /// The `fresh` batch of a command that has `asked` so, as one whose rows take the place of those that satisfy the
+    /// command's condition, if it has one. Fails if there is no batch, unless an earlier run has made the replacement.
+    pub async fn replacing(&self, fresh: Option<Batch>, asked: &JobSpec) -> Result<Option<Batch>> {
+        let is_probe = fresh.as_ref().is_some_and(|it| it.is_probe);
+        let Some(condition) = self.replaced.as_ref().filter(|_| !is_probe) else {
+            return Ok(fresh);
         };
-        // The rows of its first files would go too, and could not be appended again.
-        if self.has_seen_taken {
-            return Err(changed("has taken some of the new files".to_owned()));
+        let choice = Choice::of(asked)?;
+        let earlier = self.replacements(&choice).await?;
+        let Some(batch) = fresh else {
+            for replacement in earlier.iter().filter(|it| it.condition == *condition) {
+                if self.still_answers(replacement, &choice).await? {
+                    return Ok(None);
+                }
+            }
+            return Err(ErrorKind::Input.error(format!(
+                "no file in INPUT is new, so nothing was replaced. If another writer has taken the corrected files, {WAY_ON}"
+            )));
+        };
+        let unread = self.replaced(&self.version.metadata, condition).await?;
+        for replacement in self.reaching(&earlier, &unread).await? {
+            let taken = (self.taken).first_of(&self.objects, &replacement.roster, false);
+            let Some(url) = taken.await? else {
+                continue;
+            };
+            let taker = match self.taken.list.batches.contains(&replacement.batch) {
+                true => "an earlier --replace",
+                false => "another writer",
+            };
+            return Err(ErrorKind::Input.error(format!(
+                "{taker} has taken some of the corrected files, such as {url}, and their rows would go too, so nothing \
+                 was replaced. To add the new files' rows beside them, leave out {OPTION}. To replace, {WAY_ON}"
+            )));
         }
-        Ok(batch.removing(self.replaced(&self.version.metadata, condition).await?.0))
+        Ok(Some(batch.removing(unread)))
     }
 
-    /// The files of `table` whose rows satisfy `condition`, and all its contents.
-    async fn replaced(
+    /// Whether `replacement` has been committed and not rolled back, and no other file of this `choice` has been taken
+    /// since. Such a file may be a later correction.
+    async fn still_answers(&self, replacement: &Replacement, choice: &Choice<'_>) -> Result<bool> {
+        if !self.taken.list.batches.contains(&replacement.batch) {
+            return Ok(false);
+        }
+        let mut later = self.taken.since(&self.objects, &replacement.moment).await?;
+        for (url, _) in urls(&replacement.roster) {
+            later.remove(&url);
+        }
+        Ok(!later.iter().any(|it| choice.has(it))
+            && !self.lists_any(replacement.outgoing.iter().cloned()).await?)
+    }
+
+    /// Those of the `earlier` replacements whose rows may lie in the `unread` files.
+    async fn reaching<'a>(
         &self,
-        table: &TableMetadata,
-        condition: &str,
-    ) -> Result<(Unread, Vec<Listed>)> {
+        earlier: &'a [Replacement],
+        unread: &Unread,
+    ) -> Result<Vec<&'a Replacement>> {
+        let table = &self.version.metadata;
+        if earlier.is_empty() || unread.files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let selector = |it: &Replacement| Selector::new(table, OPTION, &it.condition).ok();
+        let selectors = Vec::from_iter(earlier.iter().map(selector));
+        let mut ids = Vec::from_iter(selectors.iter().flatten().flat_map(Selector::ids));
+        ids.sort_unstable();
+        ids.dedup();
+        let contents = snapshot::contents_with(&self.objects, table, &ids).await?;
+        let files = Vec::from_iter(snapshot::entries(&contents).filter(|file| {
+            (self.objects.locate(&file.path)).is_ok_and(|it| unread.files.contains(&it.to_string()))
+        }));
+        // A condition whose columns have been renamed since tells nothing.
+        let reaches = |selector: Option<Selector<'_>>| {
+            selector
+                .is_none_or(|mut it| files.iter().any(|file| it.matching(file) != Matching::None))
+        };
+        let pairs = earlier.iter().zip(selectors);
+        Ok(Vec::from_iter(pairs.filter_map(|(it, selector)| {
+            reaches(selector).then_some(it)
+        })))
+    }
+
+    /// A file that has come to satisfy the condition of `batch` since that was made, if it is a replacement.
+    pub async fn unforeseen_file(&self, batch: &Batch) -> Result<Option<String>> {
+        let Some(unread) = batch.unread.as_ref().filter(|_| !batch.is_rewrite()) else {
+            return Ok(None);
+        };
+        match self
+            .replaced(&self.version.metadata, &unread.condition)
+            .await
+        {
+            Err(error) if error.kind() == ErrorKind::Usage => {
+                Ok(Some(format!("something that {OPTION} cannot judge")))
+            }
+            now => Ok(now?.files.difference(&unread.files).next().cloned()),
+        }
+    }
+
+    /// The files of `table` whose rows satisfy `condition`.
+    async fn replaced(&self, table: &TableMetadata, condition: &str) -> Result<Unread> {
         let mut unread = Unread {
             condition: condition.to_owned(),
             ..Unread::default()
         };
         if is_blank(table) {
-            return Ok((unread, Vec::new()));
+            return Ok(unread);
         }
         let mut selector = Selector::new(table, OPTION, condition)?;
         let contents = snapshot::contents_with(&self.objects, table, &selector.ids()).await?;
@@ -62,11 +150,11 @@ impl Session<'_> {
                 }
             }
         }
-        Ok((unread, contents))
+        Ok(unread)
     }
 
     /// Has `draft` keep all of the table but the `unread` files of `batch`. Fails unless the new files in `room` lie
-    /// where those did, and no other writer has been there since the batch was made.
+    /// where those did.
     pub async fn keep_unreplaced(
         &self,
         draft: &mut Draft<'_>,
@@ -83,15 +171,12 @@ impl Session<'_> {
             .filter(|it| selector.matching_new(room.spec_id, it) != Matching::All);
         if let Some(stray) = strays.next() {
             return Err(ErrorKind::Input.error(format!(
-                "some new rows lie outside {OPTION}, such as in {}, so nothing was replaced. Widen it, or leave them \
-                 out with --where",
+                "some new rows lie outside {OPTION}, such as in {}, so nothing was replaced. Choose only the corrected \
+                 files, as INPUT or with --include",
                 stray.file_path()
             )));
         }
-        let (now, contents) = self.replaced(&room.table, &unread.condition).await?;
-        if let Some(url) = now.files.symmetric_difference(&unread.files).next() {
-            return Err(changed(format!("has added or removed {url}")));
-        }
+        let contents = snapshot::contents(&self.objects, &room.table).await?;
         let outgoing = self.outgoing(batch, &room.table, &contents)?;
         draft.keep_all_but(&contents, &outgoing).await.map(drop)
     }

@@ -2,7 +2,9 @@
 //!
 //! A batch is stored before its job begins, and is *open* until it has been committed. So the same command
 //! finds it again from any machine, whatever files have arrived since. One that can never be committed is
-//! *lost*. A mark with its table's UUID says so for good, since its job may go on writing at any later time.
+//! *lost*, and is [marked](marks) so.
+
+mod marks;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadata;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skysort_core::deletes::Deletes;
 use skysort_core::formats::sealed::{seal, unseal};
@@ -20,8 +23,9 @@ use skysort_engine::taken::{fingerprint, stored_crc};
 use skysort_engine::{Error, ErrorKind, Location, Result};
 use uuid::Uuid;
 
+pub use self::marks::{LostMark, Offer};
 use crate::catalog::Version;
-use crate::objects::{Objects, create, holds, join};
+use crate::objects::{Objects, create, join};
 use crate::rewrite::Unread;
 use crate::settings;
 use crate::taken::{local_crc, urls};
@@ -29,7 +33,6 @@ use crate::taken::{local_crc, urls};
 /// The folder in a table that has this program's records. Spark's search for orphans passes over it.
 pub const RECORDS: &str = "_skysort/";
 const OPEN: &str = "_skysort/open-";
-const LOST: &str = "_skysort/lost-";
 /// Older files that no snapshot lists may be on their way out. Spark's removal of orphans waits three days.
 const MOST_AGE: Duration = Duration::from_hours(24);
 const CRCS_AT_ONCE: usize = 8;
@@ -46,6 +49,9 @@ pub struct Batch {
     pub table: Option<Uuid>,
     /// The sequence number that the table had then.
     pub sequence_number: i64,
+    /// The id of its schema then. Releases up to 0.11.0 did not note it.
+    #[serde(default)]
+    pub schema_id: Option<i32>,
     /// What the user asked for, with what the table adds.
     pub spec: JobSpec,
     pub roster: Arc<Roster>,
@@ -72,6 +78,9 @@ pub struct Batch {
     /// Whether an earlier run made it, and this one would have made another.
     #[serde(skip)]
     pub is_inherited: bool,
+    /// Whether its files have passed this command's [sieve](crate::taken::Taken::sieve).
+    #[serde(skip)]
+    pub is_sieved: bool,
 }
 
 /// The batches of one table.
@@ -93,7 +102,7 @@ impl Batch {
         version: &Version,
         restart: Option<Uuid>,
     ) -> Self {
-        let table = version.url.as_ref().map(|_| version.metadata.uuid());
+        let table = version.uuid();
         let sequence_number = version.metadata.last_sequence_number();
         let (command, files) = (command(asked), (&roster.folder, &roster.files));
         Self {
@@ -108,6 +117,7 @@ impl Batch {
             command,
             table,
             sequence_number,
+            schema_id: Some(version.metadata.current_schema_id()),
             spec,
             roster: Arc::new(roster),
             crcs: Vec::new(),
@@ -118,6 +128,7 @@ impl Batch {
             unread: None,
             neighbours: None,
             is_inherited: false,
+            is_sieved: true,
         }
     }
 
@@ -156,8 +167,12 @@ impl Batch {
             let path = url.strip_prefix(&fresh.roster.folder).unwrap_or_default();
             self.deletes.of(&file.path).eq(fresh.deletes.of(path))
         };
-        // A table's own files are read by id, so only the commit need judge their columns.
-        (self.is_rewrite() || self.spec.sink.target == sink.target)
+        // A rewrite's condition and keys are names, which another schema may give to other columns.
+        let has_same_columns = match self.is_rewrite() {
+            true => self.schema_id == fresh.schema_id,
+            false => self.spec.sink.target == sink.target,
+        };
+        has_same_columns
             && self.unread == fresh.unread
             && urls(&self.roster).all(has_same_deletes)
             && !self.is_probe
@@ -177,6 +192,18 @@ impl Batch {
             .target
             .as_ref()
             .is_some_and(|it| it.is_source)
+    }
+
+    /// The URLs of the files that its commit takes out of the table.
+    pub fn outgoing_urls(&self) -> impl Iterator<Item = String> {
+        let read = urls(&self.roster).filter(|_| self.is_rewrite());
+        let unread = self.unread.iter().flat_map(|it| it.files.clone());
+        read.map(|it| it.0).chain(unread)
+    }
+
+    /// Whether each offer of it is marked first, which releases up to 0.11.0 did not do.
+    pub fn marks_offers(&self) -> bool {
+        self.schema_id.is_some()
     }
 
     /// Whether its job gives a column another field id.
@@ -250,6 +277,11 @@ pub fn table_mark(table: Uuid) -> String {
     format!("{}input-table-{table}.list", skysort_engine::job::RECORDS)
 }
 
+/// The record in a job's folder that has the URL of its table's folder, unless the job lies in that one's `data/`.
+fn home_name() -> String {
+    format!("{}input-home.list", skysort_engine::job::RECORDS)
+}
+
 /// Only the release that began a job can resume it, and it may do so under another limit on bad rows.
 fn command(asked: &JobSpec) -> String {
     let mut asked = asked.clone();
@@ -258,6 +290,14 @@ fn command(asked: &JobSpec) -> String {
         .max_bad_rows
         .and(Some(BadRowLimit::Count(0)));
     fingerprint(&seal(&(skysort_core::ENGINE_VERSION, asked)))
+}
+
+/// The sealed record `name`, unless it is missing or damaged.
+async fn read_record<T: DeserializeOwned + Send>(store: &Store, name: &str) -> Result<Option<T>> {
+    match store.fetch(name, 0..END, unseal).await {
+        Err(StoreError::Missing(_) | StoreError::Damaged(..)) => Ok(None),
+        record => Ok(Some(record?)),
+    }
 }
 
 impl Batches {
@@ -270,14 +310,36 @@ impl Batches {
         })
     }
 
+    /// The open batch whose job is in `output`, if there is one, with the others of its table.
+    pub async fn with_job_in(
+        objects: &Objects,
+        output: &Location,
+    ) -> Result<Option<(Self, Batch)>> {
+        let url = objects.stores.open(output).url("");
+        let folders = url.trim_end_matches('/').rsplit_once('/');
+        let Some((data_url, id)) = folders.filter(|it| is_id(it.1)) else {
+            return Ok(None);
+        };
+        let (data, usual) = (objects.folder(data_url)?, format!("{data_url}/"));
+        let home = read_record(&data, &format!("{id}/{}", home_name())).await?;
+        let Some(home) = home.or(usual.strip_suffix(settings::DATA).map(str::to_owned)) else {
+            return Ok(None);
+        };
+        let table = objects.folder(&home)?;
+        let batch = read_record(&table, &format!("{OPEN}{id}.json")).await?;
+        let batches = Self {
+            table,
+            data,
+            data_url: data_url.to_owned(),
+        };
+        Ok(batch.map(|it| (batches, it)))
+    }
+
     /// Those that are open. A damaged record counts for nothing until its command stores it again.
     pub async fn open(&self) -> Result<Vec<Batch>> {
         let mut batches = Vec::new();
         for object in self.table.objects(OPEN).await? {
-            match self.table.fetch(&object.path, 0..END, unseal).await {
-                Err(StoreError::Missing(_) | StoreError::Damaged(..)) => {}
-                batch => batches.push(batch?),
-            }
+            batches.extend(read_record(&self.table, &object.path).await?);
         }
         Ok(batches)
     }
@@ -292,6 +354,10 @@ impl Batches {
     }
 
     pub async fn store(&self, batch: &Batch) -> Result<()> {
+        if self.data.url("") != self.table.url(settings::DATA) {
+            let (name, home) = (join(&batch.id, &home_name()), seal(&self.table.url("")));
+            create(&self.data, &name, home.clone(), |it| it == home).await?;
+        }
         create(&self.table, &batch.record(), seal(batch), |it| {
             unseal::<Batch>(it).is_ok()
         })
@@ -320,35 +386,12 @@ impl Batches {
         Ok(self.table.delete(&[batch.record()]).await?)
     }
 
-    pub async fn mark_lost(&self, batch: &Batch, table: Uuid) -> Result<()> {
-        let mark = table.to_string().into_bytes();
-        create(
-            &self.table,
-            &format!("{LOST}{}", batch.id),
-            mark.clone(),
-            |it| it == mark,
-        )
-        .await
-    }
-
-    pub async fn unmark(&self, id: &str) -> Result<()> {
-        Ok(self.table.delete(&[format!("{LOST}{id}")]).await?)
-    }
-
-    pub async fn is_lost(&self, batch: &Batch) -> Result<bool> {
-        Ok(self
-            .table
-            .head(&format!("{LOST}{}", batch.id))
-            .await?
-            .is_some())
-    }
-
     /// Whether anyone may be deleting the files of `batch`, as a loser's or as orphans.
-    pub async fn is_spent(&self, batch: &Batch) -> Result<bool> {
-        Ok(self.is_old(batch).await? || self.is_lost(batch).await?)
+    async fn is_spent(&self, batch: &Batch) -> Result<bool> {
+        Ok(self.is_old(batch).await? || self.lost_mark(&batch.id).await?.is_some())
     }
 
-    async fn is_old(&self, batch: &Batch) -> Result<bool> {
+    pub async fn is_old(&self, batch: &Batch) -> Result<bool> {
         let records = self.table.objects(&batch.record()).await?;
         Ok(records.iter().any(|it| it.age > Some(MOST_AGE)))
     }
@@ -368,13 +411,7 @@ impl Batches {
         let young = HashSet::<_>::from_iter(young.map(|it| join(&self.data_url, &it.path)));
         let has_aged = !files.iter().all(|it| young.contains(it));
         if has_aged && records.is_empty() {
-            create(
-                &self.table,
-                &format!("{LOST}{}", batch.id),
-                Vec::new(),
-                |_| true,
-            )
-            .await?;
+            self.mark_lost(batch, LostMark::default()).await?;
         }
         Ok(has_aged)
     }
@@ -385,26 +422,6 @@ impl Batches {
             batch.id = fingerprint(batch.id.as_bytes());
         }
         Ok(())
-    }
-
-    /// The ids of those lost batches of `table` that are closed, and have a folder.
-    pub async fn lost_with_files(&self, table: Uuid) -> Result<Vec<String>> {
-        let (marks, mut ids) = (self.table.objects(LOST).await?, Vec::new());
-        if marks.is_empty() {
-            return Ok(ids);
-        }
-        let folders = self.folders().await?;
-        let is_own = |it: &[u8]| it == table.to_string().as_bytes();
-        for mark in marks {
-            let id = &mark.path[LOST.len()..];
-            if folders.contains(&format!("{id}/"))
-                && (mark.bytes == 0 || holds(&self.table, &mark.path, is_own).await?)
-                && self.table.objects(&format!("{OPEN}{id}")).await?.is_empty()
-            {
-                ids.push(id.to_owned());
-            }
-        }
-        Ok(ids)
     }
 
     async fn folders(&self) -> Result<HashSet<String>> {

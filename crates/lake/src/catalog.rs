@@ -12,6 +12,7 @@ use iceberg::spec::{
 };
 use serde_json::Value;
 use skysort_engine::{Client, ErrorKind, Location, Result};
+use uuid::Uuid;
 
 use self::folder::Folder;
 pub use self::folder::{MOVED, is_table};
@@ -72,6 +73,11 @@ impl Version {
             metadata,
             url: Some(url),
         })
+    }
+
+    /// The table's UUID, unless it has yet to be created.
+    pub fn uuid(&self) -> Option<Uuid> {
+        self.url.as_ref().map(|_| self.metadata.uuid())
     }
 
     /// Begins the next version.
@@ -153,8 +159,10 @@ impl Catalog {
     ) -> Result<Version> {
         let (mut patience, mut failure) = (Patience::new(patience), None);
         while let Some(next) = change(&base).await? {
-            if let Some(failure) = failure {
+            if let Some(failure) = failure.take() {
                 judge_offer(failure, &mut patience).await?;
+                base = self.reload(&base).await?;
+                continue;
             }
             let offered = self.offer(&base, next.build().map_err(unfit)?).await;
             let version = self.reload(&base).await?;
@@ -176,7 +184,7 @@ impl Catalog {
 }
 
 /// Waits for the next try, after an offer that was answered so and has not won, and since which the table `has_moved` or
-/// not. Fails if there is to be none.
+/// not. Fails if there is to be none. The next try must load the table again, since any commit in the pause would spoil it.
 pub async fn judge_offer(
     (offered, has_moved): (Result<()>, bool),
     patience: &mut Patience,

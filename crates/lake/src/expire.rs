@@ -26,7 +26,7 @@ use crate::batch::{RECORDS, is_id};
 use crate::catalog::Version;
 use crate::checksums::Checksums;
 use crate::objects::create;
-use crate::session::Session;
+use crate::session::{LateOffers, Session};
 use crate::snapshot::Reach;
 use crate::taken::Taken;
 use crate::{Lake, settings};
@@ -160,11 +160,14 @@ impl Lake<'_> {
                 let next = (ids.iter()).fold(version.change(), |next, &id| {
                     next.remove_statistics(id).remove_partition_statistics(id)
                 });
-                Ok(Some(next.remove_snapshots(&ids)))
+                // Iceberg's Java library up to 1.8 takes only one snapshot in each update.
+                Ok(Some(
+                    (ids.iter()).fold(next, |next, &id| next.remove_snapshots(&[id])),
+                ))
             };
-            session.amend(remove).await?;
             session.abandon_ended().await?;
-            session.clear_away().await?;
+            session.clear_away(LateOffers::Outrun).await?;
+            session.amend(remove).await?;
         }
 
         let listings = list_folders(&session).await?;

@@ -9,8 +9,10 @@ mod append;
 mod avro;
 mod backfill;
 mod batch;
+mod cancel;
 mod catalog;
 mod checksums;
+mod commits;
 mod compact;
 mod data_file;
 mod delete;
@@ -40,6 +42,7 @@ mod status;
 mod taken;
 
 pub use append::Appending;
+pub use cancel::Withdrawal;
 pub use catalog::{Address, Authorization, RestAddress, without_user};
 pub use compact::Compaction;
 pub use expire::{Expired, Expiry, Kept};

@@ -16,13 +16,14 @@ use skysort_engine::{Error, ErrorKind, Result, SortOptions};
 
 use crate::addition::Room;
 use crate::batch::Batch;
+use crate::commits::REWRITE;
 use crate::layout::{self, job_for};
 use crate::manifest::Entry;
 use crate::objects::METADATA;
 use crate::runs::{self, DeleteIndex, Scan};
 use crate::session::Session;
 use crate::snapshot::{self, Draft, Listed};
-use crate::taken::{REWRITE, urls};
+use crate::taken::urls;
 use crate::{source, splicing};
 
 /// How the files are written that take the place of a table's own.
@@ -174,11 +175,6 @@ impl Session<'_> {
             draft.add(room.spec_id, files, Some(age)).await?;
         }
         let kept = draft.keep_all_but(&contents, &outgoing).await?;
-        if batch.retypes()
-            && let Some(late) = kept.first()
-        {
-            return Err(changed(format!("has added {} in the old type", late.path)));
-        }
         let folders = HashSet::<_>::from_iter(kept.iter().flat_map(|it| it.path.split('/')));
         let order = (batch, room.unclaimed_order);
         let next = runs::note_order(room.next, table, order, |id| folders.contains(id))?;
@@ -211,7 +207,19 @@ impl Session<'_> {
             outgoing.push(entry);
         }
         for url in batch.unread.iter().flat_map(|it| &it.files) {
-            outgoing.push(find(url)?);
+            let entry = find(url)?;
+            // An update is a delete from this file, and a row in a new one.
+            if (index.for_file(entry)).any(|it| it.sequence_number > batch.sequence_number) {
+                return Err(changed(format!("has changed the delete files of {url}")));
+            }
+            outgoing.push(entry);
+        }
+        if batch.retypes() {
+            let paths = HashSet::<_>::from_iter(outgoing.iter().map(|it| &it.path));
+            let mut files = snapshot::entries(contents).filter(|it| it.is_data);
+            if let Some(late) = files.find(|it| !paths.contains(&it.path)) {
+                return Err(changed(format!("has added {} in the old type", late.path)));
+            }
         }
         if (batch.neighbours.as_ref())
             .is_some_and(|it| *it != splicing::neighbours(contents, &outgoing))

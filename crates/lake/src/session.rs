@@ -2,6 +2,8 @@
 
 mod budget;
 mod clearing;
+mod commit;
+mod verdict;
 
 use std::collections::HashSet;
 
@@ -10,19 +12,18 @@ use skysort_core::input::Roster;
 use skysort_engine::cost::Bill;
 use skysort_engine::result::Overview;
 use skysort_engine::spec::JobSpec;
-use skysort_engine::{Client, ErrorKind, Location, Preview, Remedy, Result, SortOptions};
+use skysort_engine::{Client, Error, ErrorKind, Location, Preview, Remedy, Result, SortOptions};
 use uuid::Uuid;
 
+pub use self::clearing::LateOffers;
+use self::verdict::Loss;
+pub use self::verdict::Verdict;
 use crate::addition::{Addition, LeftOut, Room};
 use crate::batch::{Batch, Batches};
-use crate::catalog::{Catalog, Version, judge_offer};
+use crate::catalog::{Catalog, Version};
 use crate::objects::Objects;
-use crate::patience::Patience;
 use crate::taken::{Taken, urls};
-use crate::{Lake, layout, readable, schema, snapshot, unfit};
-
-/// How often a catalog is offered a new sort order by itself, before that goes with the commit.
-const ORDER_OFFERS: usize = 3;
+use crate::{Lake, layout, readable, unfit};
 
 /// What a command has done to a table.
 #[derive(Clone, Debug, Default)]
@@ -80,15 +81,13 @@ pub struct Session<'a> {
     pub restart: Option<Uuid>,
     /// Whether a row passes the condition in the files that only a folder of INPUT's own path rules out, once that is known.
     pub probe_found_rows: Option<bool>,
-    /// Whether any commit has taken a file of a batch that it has worked on.
-    pub has_seen_taken: bool,
     /// The condition of `append --replace`.
     pub replaced: Option<String>,
     changed: Changed,
     /// The ids of the batches that it has worked on, and whether as inherited ones.
     tried: HashSet<(String, bool)>,
-    /// The ids of the deletes whose jobs have found no row to remove.
-    futile: HashSet<String>,
+    /// The ids of those that it has seen committed, or found to remove no row.
+    ended: HashSet<String>,
     /// Whether it has given one up for its age. It does so only once, since a sort may simply take that long.
     has_seen_age: bool,
 }
@@ -121,11 +120,10 @@ impl<'a> Session<'a> {
             taken,
             restart: None,
             probe_found_rows: None,
-            has_seen_taken: false,
             replaced: None,
             changed: Changed::default(),
             tried: HashSet::new(),
-            futile: HashSet::new(),
+            ended: HashSet::new(),
             has_seen_age: false,
         })
     }
@@ -146,7 +144,7 @@ impl<'a> Session<'a> {
 
     /// Whether the table has `batch`, by any command's commit, or needs nothing of it.
     pub fn has_ended(&self, batch: &Batch) -> bool {
-        self.taken.has_batch(&batch.id) || self.futile.contains(&batch.id)
+        self.ended.contains(&batch.id)
     }
 
     pub async fn refresh(&mut self) -> Result<()> {
@@ -157,6 +155,29 @@ impl<'a> Session<'a> {
             Ok(())
         };
         self.client.interruptible(refresh).await
+    }
+
+    /// Does `step`, and again on a later version if the snapshot that it reads has expired meanwhile.
+    pub async fn on_current<T>(&mut self, step: impl AsyncFn(&Self) -> Result<T>) -> Result<T> {
+        loop {
+            match self.client.interruptible(step(self)).await {
+                Err(error) => self.outlive_expiry(error).await?,
+                done => return done,
+            }
+        }
+    }
+
+    /// Loads a later version if `error` may be of a file that has gone with an expired snapshot. Otherwise fails with it.
+    async fn outlive_expiry(&mut self, error: Error) -> Result<()> {
+        if !matches!(error.kind(), ErrorKind::Damaged | ErrorKind::Input) {
+            return Err(error);
+        }
+        let seen = Vec::from_iter(self.version.metadata.snapshots().map(|it| it.snapshot_id()));
+        self.refresh().await?;
+        match (seen.iter()).any(|&it| self.version.metadata.snapshot_by_id(it).is_none()) {
+            true => Ok(()),
+            false => Err(error),
+        }
     }
 
     /// The table's open batches. Only one with no catalog has any from before its creation.
@@ -195,10 +216,12 @@ impl<'a> Session<'a> {
                 && earlier.id != fresh.id
                 && earlier.is_part_of(&fresh)
                 && !self.tried.contains(&(earlier.id.clone(), true))
-                && !self.batches.is_spent(&earlier).await?
+                && !self.batches.is_old(&earlier).await?
             {
-                earlier.is_inherited = true;
-                return Ok(earlier);
+                (earlier.is_inherited, earlier.is_sieved) = (true, true);
+                if matches!(self.judge(&earlier).await?, Verdict::Possible) {
+                    return Ok(earlier);
+                }
             }
         }
         Ok(fresh)
@@ -244,32 +267,19 @@ impl<'a> Session<'a> {
         {
             return Err(error.clone());
         }
-        // Whoever has taken its files may have ended its job, too.
         self.refresh().await?;
-        if self.taken.overlaps(batch) {
-            self.has_seen_taken = true;
-            return Ok(());
-        }
-        // So may a rival that has found it futile, or has replaced the files that it reads.
-        if sorted.is_err() && batch.is_rewrite() && self.batches.is_lost(batch).await? {
-            return Ok(());
-        }
         let commit = async {
-            let sorted = sorted.map_err(|error| {
-                match error.kind() == ErrorKind::Damaged && error.remedies().is_empty() {
-                    true => error.with_remedy(Remedy::Restart),
-                    false => error,
-                }
-            })?;
+            let sorted = match sorted {
+                Ok(sorted) => sorted,
+                Err(error) => return self.fail(batch, error).await,
+            };
             let is_futile = batch.is_rewrite()
                 && LeftOut::of(&sorted.manifest).all() == 0
                 && batch.unread.as_ref().is_some_and(|it| it.files.is_empty());
             if is_futile {
                 // Every command that sorts it finds the same, so none offers it.
-                self.futile.insert(batch.id.clone());
-                self.batches
-                    .mark_lost(batch, self.version.metadata.uuid())
-                    .await?;
+                self.ended.insert(batch.id.clone());
+                self.batches.mark_lost(batch, self.lost_mark()).await?;
                 return self.batches.close(batch).await;
             }
             if self.commit(batch, Some(&sorted), write).await? {
@@ -288,13 +298,29 @@ impl<'a> Session<'a> {
             }
             Ok(())
         };
-        let done = match client.interruptible(commit).await {
+        match client.interruptible(commit).await {
+            Err(error) if error.kind() == ErrorKind::Cancelled => Err(error),
             // Its files may fit together with those that have come since.
             Err(error) if batch.is_inherited && !error.is_resumable() => self.refresh().await,
             done => done,
-        };
-        self.has_seen_taken |= self.taken.overlaps(batch);
-        done
+        }
+    }
+
+    /// Fails with the `error` of the sort of `batch`, unless that batch is over. Whoever has committed it or won over it may
+    /// have ended its job, or deleted the files that it reads.
+    async fn fail(&mut self, batch: &Batch, error: Error) -> Result<()> {
+        match self.on_current(async |it| it.judge(batch).await).await? {
+            Verdict::Committed => _ = self.ended.insert(batch.id.clone()),
+            Verdict::Lost(loss @ Loss::Cancelled) => self.give_up(batch, loss)?,
+            Verdict::Lost(_) => {}
+            Verdict::Possible
+                if error.kind() == ErrorKind::Damaged && error.remedies().is_empty() =>
+            {
+                return Err(error.with_remedy(Remedy::Restart));
+            }
+            Verdict::Possible => return Err(error),
+        }
+        Ok(())
     }
 
     /// Sorts a `probe` to see if it keeps any row, and leaves what that wrote to be cleared away.
@@ -306,7 +332,7 @@ impl<'a> Session<'a> {
     ) -> Result<()> {
         let sorted = self.run_job(probe, asked, options).await;
         // Nobody resumes it. One that cannot be marked is cleared away after a day.
-        let mark = self.batches.mark_lost(probe, self.version.metadata.uuid());
+        let mark = self.batches.mark_lost(probe, self.lost_mark());
         let marked = match &sorted {
             Err(error) if error.kind() == ErrorKind::Outage => Ok(()),
             _ => self.client.interruptible(mark).await,
@@ -359,92 +385,10 @@ impl<'a> Session<'a> {
         Ok(Sorted { manifest, addition })
     }
 
-    /// Says whether the commit of `batch` is this command's.
-    pub async fn commit(
-        &mut self,
-        batch: &Batch,
-        sorted: Option<&Sorted>,
-        write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
-    ) -> Result<bool> {
-        let addition = sorted.and_then(|it| it.addition.as_ref());
-        let left_out = sorted
-            .map(|it| LeftOut::of(&it.manifest))
-            .unwrap_or_default();
-        // A catalog numbers a new order itself, and no requirement can hold it to the number that the files claim.
-        for _ in 0..ORDER_OFFERS {
-            let is_numbered = matches!(self.catalog, Catalog::Rest(_));
-            let Some(next) = (addition.filter(|_| is_numbered))
-                .and_then(|it| it.order_alone(&self.version, batch))
-            else {
-                break;
-            };
-            // The commit meets any lasting fault again.
-            let _ = self.catalog.offer(&self.version, next).await;
-            self.refresh().await?;
-            if self.taken.overlaps(batch) {
-                return Ok(false);
-            }
-        }
-        // Each offer has its own snapshot, and any of them may yet win.
-        let mut offered_ids = Vec::new();
-        let mut patience = Patience::new(self.client.settings().patience);
-        loop {
-            let (base, id) = (self.version.clone(), snapshot::new_id());
-            let room = match addition {
-                Some(addition) => addition.room_in(&base, batch)?,
-                None => Some(Room::unchanged(&base)),
-            };
-            let Some(room) = room else {
-                return Ok(false);
-            };
-            let files = Vec::from_iter(room.files.iter().map(|it| it.file_path().to_owned()));
-            let new_columns = schema::columns_after(&room.table, base.metadata.last_column_id());
-            let next = write(self, Room { left_out, ..room }, id).await?;
-            // A rollback can make room for it again, but any command may be deleting its files.
-            if self.batches.is_lost(batch).await? {
-                return Ok(false);
-            }
-            // This machine may have slept for days.
-            if offered_ids.is_empty()
-                && !self.has_seen_age
-                && self.batches.has_aged(batch, &files).await?
-            {
-                self.has_seen_age = true;
-                self.client.notice("the sorted files are over a day old, and may be removed as orphans; sorting again".to_owned());
-                return Ok(false);
-            }
-            offered_ids.push(id);
-            let offered = self
-                .catalog
-                .offer(&base, next.build().map_err(unfit)?)
-                .await;
-            self.refresh().await?;
-            if self.taken.overlaps(batch) {
-                let is_own = (offered_ids.iter())
-                    .any(|&id| self.version.metadata.snapshot_by_id(id).is_some());
-                self.changed.new_columns.extend(
-                    new_columns
-                        .into_iter()
-                        .filter(|_| is_own && !batch.is_rewrite()),
-                );
-                if is_own {
-                    let (files, rows) = batch
-                        .unread
-                        .as_ref()
-                        .map_or((0, 0), |it| (it.files.len() as u64, it.rows));
-                    self.changed.removed_files += files;
-                    self.changed.removed += rows
-                        + u64::from(batch.is_rewrite()) * (left_out.filtered + left_out.duplicates);
-                }
-                return Ok(is_own);
-            }
-            judge_offer((offered, self.version.url != base.url), &mut patience).await?;
-        }
-    }
-
     /// Clears away what can no longer be committed, as far as the store allows.
     pub async fn tidy(&mut self) {
-        if let Err(error) = self.client.interruptible(self.clear_away()).await {
+        let (client, clear) = (self.client, self.clear_away(LateOffers::Await));
+        if let Err(error) = client.interruptible(clear).await {
             self.client.notice(format!(
                 "temporary files are left for the next run: {error}"
             ));

@@ -100,7 +100,13 @@ impl Folder {
             };
             hadoop::fence(&self.store, latest).await?;
             let version = self.read(Some(latest)).await?;
-            if hint == Some(latest) {
+            if hint != Some(latest) {
+                let condition = head.map_or(Condition::Absent, |it| Condition::Matches(it.etag));
+                let payload = latest.to_string().into_bytes().into();
+                write(&self.store, HINT, &payload, &condition).await?;
+            }
+            // A writer that stores no hint may have moved on by now, and may always do so.
+            if hint == Some(latest) || self.hint().await? == Some(latest) {
                 self.delete_expired(&version.metadata, numbers).await?;
                 return Ok(version);
             }
@@ -110,14 +116,6 @@ impl Folder {
                 }
                 patience.after(not_kept(&self.store.url(HINT))).await?;
             }
-            let condition = head.map_or(Condition::Absent, |it| Condition::Matches(it.etag));
-            write(
-                &self.store,
-                HINT,
-                &latest.to_string().into_bytes().into(),
-                &condition,
-            )
-            .await?;
         }
     }
 

@@ -1,44 +1,51 @@
-//! Deleting what the batches that have lost wrote.
+//! Closing the batches that are over, and deleting what those that have lost wrote.
 //!
-//! A command looks for its batch's mark between loading the table and offering a commit. So once a version
-//! that was loaded *after* the mark was stored has no room for the batch, no offer of it can win. Only then
-//! is its record deleted, and only a marked folder with no record is, unless a snapshot lists it.
+//! A lost batch is marked, so that no command offers it again. Its record is deleted once none of its offers can win, and
+//! only a marked folder with no record is deleted, unless a snapshot lists it.
 
+use iceberg::spec::Operation;
 use skysort_engine::Result;
 use skysort_engine::job::Outcome;
 
-use super::Session;
-use crate::batch::{Batch, RECORDS};
+use super::{Session, Verdict};
+use crate::batch::{Batch, LostMark, RECORDS};
+use crate::catalog::Version;
 use crate::objects::{METADATA, delete_temporaries};
-use crate::snapshot::{self, Reach};
+use crate::snapshot::{self, Draft, Reach};
+
+/// What is done about an offer of a lost batch that may still be on its way.
+#[derive(Clone, Copy, PartialEq)]
+pub enum LateOffers {
+    /// The batch stays open until another commit has passed the offer.
+    Await,
+    /// A snapshot that changes nothing is committed, which the offer cannot follow.
+    Outrun,
+}
 
 impl Session<'_> {
     /// Closes the batches that have been committed or never can be, and deletes what the latter wrote.
-    pub async fn clear_away(&mut self) -> Result<()> {
+    pub async fn clear_away(&mut self, late: LateOffers) -> Result<()> {
         for folder in [RECORDS, METADATA] {
             delete_temporaries(&self.batches.table, folder).await?;
         }
-        let table = self.version.metadata.uuid();
         for batch in self.open_batches().await? {
-            if self.has_lost(&batch).await? {
-                self.batches.mark_lost(&batch, table).await?;
-                self.refresh().await?;
-            }
-            if self.taken.has_batch(&batch.id) || self.has_lost(&batch).await? {
-                self.batches.close(&batch).await?;
+            // Only the list of taken files tells what has become of an append.
+            if batch.is_rewrite() || self.taken.reads_list || late == LateOffers::Outrun {
+                self.settle(&batch, late).await?;
             }
         }
+        self.batches.forget_offers().await?;
+        let table = self.version.metadata.uuid();
         let lost = self.batches.lost_with_files(table).await?;
         if lost.is_empty() {
             return Ok(());
         }
         self.refresh().await?;
-        let kept = Reach::of_table(&self.objects, &self.version.metadata)
-            .await?
-            .files;
+        let reach = async |it: &Self| Reach::of_table(&it.objects, &it.version.metadata).await;
+        let kept = self.on_current(reach).await?.files;
         for id in lost {
             // An offer may have been on its way, and someone may have had the table forget what it took.
-            if self.taken.has_batch(&id) || kept.iter().any(|it| it.contains(&id)) {
+            if self.has_won(&id) || kept.iter().any(|it| it.contains(&id)) {
                 self.batches.unmark(&id).await?;
             } else {
                 Box::pin(self.client.job(&self.batches.output(&id)?).discard()).await?;
@@ -48,8 +55,53 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Gives up the open batches whose jobs have failed or been cancelled. Such a job never has a result, so no offer of
-    /// it is on its way.
+    /// Closes `batch` if it has been committed, or is lost and no offer of it can win.
+    pub async fn settle(&mut self, batch: &Batch, late: LateOffers) -> Result<()> {
+        let judge = async |it: &Self| it.judge(batch).await;
+        let mut verdict = self.on_current(judge).await?;
+        // The batch may have been made for a later version.
+        if matches!(verdict, Verdict::Lost(_)) {
+            self.refresh().await?;
+            verdict = self.on_current(judge).await?;
+        }
+        match verdict {
+            Verdict::Possible => return Ok(()),
+            Verdict::Committed => return self.batches.close(batch).await,
+            Verdict::Lost(_) => self.batches.mark_lost(batch, self.lost_mark()).await?,
+        }
+        let offers = self.batches.offers(&batch.id).await?;
+        self.refresh().await?;
+        let now = self.version.metadata.last_sequence_number();
+        let may_win = match batch.marks_offers() {
+            true => offers.iter().any(|it| it.sequence_number >= now),
+            false => matches!(self.judge_unmarked(batch).await?, Verdict::Possible),
+        };
+        if may_win {
+            match late {
+                LateOffers::Await => return Ok(()),
+                LateOffers::Outrun => self.pass(now).await?,
+            }
+        }
+        self.batches.close(batch).await
+    }
+
+    /// Raises the table's sequence number above `number`, with the files that it has.
+    async fn pass(&mut self, number: i64) -> Result<()> {
+        let objects = self.objects.clone();
+        self.amend(async |version: &Version| {
+            let table = &version.metadata;
+            if table.last_sequence_number() > number {
+                return Ok(None);
+            }
+            let mut draft = Draft::new(&objects, table, snapshot::new_id());
+            draft.manifests = snapshot::manifests(&objects, table).await?;
+            let next = draft.finish(Operation::Append, version.change(), None);
+            next.await.map(Some)
+        })
+        .await
+    }
+
+    /// Marks as lost the open batches whose jobs have failed or been cancelled.
     pub async fn abandon_ended(&self) -> Result<()> {
         for batch in self.open_batches().await? {
             let status = Box::pin(self.client.job(&self.batches.output(&batch.id)?).status()).await;
@@ -59,33 +111,17 @@ impl Session<'_> {
                         .outcome
                         .is_some_and(|it| !matches!(it, Outcome::Committed { .. }))
             }) {
-                self.batches
-                    .mark_lost(&batch, self.version.metadata.uuid())
-                    .await?;
-                self.batches.close(&batch).await?;
+                self.batches.mark_lost(&batch, self.lost_mark()).await?;
             }
         }
         Ok(())
     }
 
-    /// Whether another commit has taken, removed or deleted from a file of `batch`, or it is a probe that is over.
-    async fn has_lost(&self, batch: &Batch) -> Result<bool> {
-        if batch.is_probe {
-            return self.batches.is_spent(batch).await;
+    /// The mark of a lost batch of this table.
+    pub fn lost_mark(&self) -> LostMark {
+        LostMark {
+            table: self.version.uuid(),
+            is_cancelled: false,
         }
-        let table = &self.version.metadata;
-        // A rollback raises no sequence number, and takes no file of the input.
-        let is_newer =
-            batch.sequence_number + i64::from(!batch.is_rewrite()) > table.last_sequence_number();
-        if is_newer || self.taken.has_batch(&batch.id) {
-            return Ok(false);
-        }
-        if !batch.is_rewrite() {
-            return self.taken.overlaps_any(&self.objects, batch).await;
-        }
-        let contents = snapshot::contents(&self.objects, table).await?;
-        let data_files = snapshot::entries(&contents).filter(|it| it.is_data).count();
-        Ok(self.outgoing(batch, table, &contents).is_err()
-            || batch.retypes() && data_files > batch.roster.files.len())
     }
 }

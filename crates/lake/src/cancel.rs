@@ -1,0 +1,97 @@
+//! `cancel` of one of a table's sorts. A sort that has ended can still be kept out of the table.
+
+use skysort_engine::store::Store;
+use skysort_engine::{Client, ErrorKind, Location, Result};
+
+use crate::batch::{Batch, Batches, LostMark};
+use crate::objects::Objects;
+use crate::session::{LateOffers, Session, Verdict};
+use crate::taken::Taken;
+use crate::{Address, Lake};
+
+/// What has become of a table's sort that was to be cancelled.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Withdrawal {
+    /// The table will never take it.
+    Cancelled,
+    /// The table has taken it.
+    Committed,
+    /// It is not offered again, but only its table's catalog knows what became of an earlier offer.
+    Offered,
+}
+
+impl<'a> Lake<'a> {
+    /// Cancels the sort in `output`, if that is an open one of a table. The table's next commands delete its files.
+    pub async fn cancel_sort(client: &'a Client, output: &Location) -> Result<Option<Withdrawal>> {
+        let cancel = async {
+            let objects = Objects::around(client, output).await?;
+            let Some((batches, batch)) = Batches::with_job_in(&objects, output).await? else {
+                return Ok(None);
+            };
+            let withdrawal = match Self::in_folder(client, &batches.table, &batch).await? {
+                Some(lake) => lake.withdraw(&batch).await?,
+                None => withdraw_unseen(&batches, &batch).await?,
+            };
+            if withdrawal == Withdrawal::Cancelled {
+                Box::pin(client.job(output).discard()).await?;
+            }
+            Ok(Some(withdrawal))
+        };
+        client.interruptible(Box::pin(cancel)).await
+    }
+
+    /// The table of `batch`, if it is the one in `folder` that needs no catalog.
+    async fn in_folder(client: &'a Client, folder: &Store, batch: &Batch) -> Result<Option<Self>> {
+        let address = Address::Folder(crate::objects::locate(&folder.url(""))?);
+        let lake = Self::open(client, &address).await?;
+        let uuid = match lake.catalog.load().await {
+            Err(error) if error.kind() == ErrorKind::Output => return Ok(None),
+            version => version?.and_then(|it| it.uuid()),
+        };
+        Ok((batch.table.is_none() || batch.table == uuid).then_some(lake))
+    }
+
+    async fn withdraw(&self, batch: &Batch) -> Result<Withdrawal> {
+        let mut session = Session::open(self, self.catalog.load_to_write().await?).await?;
+        let (objects, version) = (&session.objects, &session.version);
+        if Taken::in_place_of_lost(objects, version).await?.is_none() {
+            session.taken = Taken::of(objects, version).await?;
+        }
+        let is_committed =
+            async |it: &Session<'_>| Ok(matches!(it.judge(batch).await?, Verdict::Committed));
+        if !session.on_current(is_committed).await? {
+            let mark = cancellation(session.lost_mark());
+            session.batches.mark_lost(batch, mark).await?;
+            session.settle(batch, LateOffers::Outrun).await?;
+        }
+        Ok(match session.on_current(is_committed).await? {
+            true => Withdrawal::Committed,
+            false => Withdrawal::Cancelled,
+        })
+    }
+}
+
+/// Withdraws `batch` from a table that only a catalog can show.
+async fn withdraw_unseen(batches: &Batches, batch: &Batch) -> Result<Withdrawal> {
+    let mark = LostMark {
+        table: batch.table,
+        ..LostMark::default()
+    };
+    batches.mark_lost(batch, cancellation(mark)).await?;
+    // The marks of a batch's offers go once it has been closed.
+    let is_unoffered = batch.marks_offers()
+        && batches.offers(&batch.id).await?.is_empty()
+        && batches.open_ids().await?.contains(&batch.id);
+    if !is_unoffered {
+        return Ok(Withdrawal::Offered);
+    }
+    batches.close(batch).await?;
+    Ok(Withdrawal::Cancelled)
+}
+
+fn cancellation(mark: LostMark) -> LostMark {
+    LostMark {
+        is_cancelled: true,
+        ..mark
+    }
+}

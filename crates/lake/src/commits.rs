@@ -1,0 +1,48 @@
+//! The table's record of this program's latest commits.
+//!
+//! It is a property, so it outlives both the expiry of their snapshots and a rollback. A command that has missed the answer
+//! to its offer learns from it that its batch has won, and whether by its own offer.
+
+use iceberg::spec::{Snapshot, TableMetadata, TableMetadataBuilder};
+use skysort_engine::Result;
+
+use crate::unfit;
+
+/// Has `BATCH:SNAPSHOT` for each commit, the oldest first, with commas between.
+const PROPERTY: &str = "skysort.commits";
+/// So many fit the 4,000 characters that Hive's metastore allows a property.
+const MOST_COMMITS: usize = 80;
+/// The summary of a rewrite's snapshot has the id of its batch under this key.
+pub const REWRITE: &str = "skysort.compaction";
+
+fn latest(table: &TableMetadata) -> impl Iterator<Item = (&str, &str)> {
+    let property = table.properties().get(PROPERTY).map_or("", String::as_str);
+    property.split(',').filter_map(|it| it.split_once(':'))
+}
+
+/// The id of the batch that `snapshot` has committed, if that is a rewrite.
+pub fn rewrite_in(snapshot: &Snapshot) -> Option<&String> {
+    snapshot.summary().additional_properties.get(REWRITE)
+}
+
+/// Whether `table` is known to have committed the batch with this `id`.
+pub fn has_batch(table: &TableMetadata, id: &String) -> bool {
+    latest(table).any(|it| it.0 == id) || table.snapshots().any(|it| rewrite_in(it) == Some(id))
+}
+
+/// Whether `table` is known to have had the snapshot with this `id`.
+pub fn has_snapshot(table: &TableMetadata, id: i64) -> bool {
+    table.snapshot_by_id(id).is_some() || latest(table).any(|it| it.1.parse() == Ok(id))
+}
+
+/// Has the `next` version of `table` record that this `snapshot` commits this `batch`.
+pub fn add(
+    next: TableMetadataBuilder,
+    table: &TableMetadata,
+    (batch, snapshot): (&str, i64),
+) -> Result<TableMetadataBuilder> {
+    let mut all = Vec::from_iter(latest(table).map(|it| format!("{}:{}", it.0, it.1)));
+    all.push(format!("{batch}:{snapshot}"));
+    let kept = all[all.len().saturating_sub(MOST_COMMITS)..].join(",");
+    (next.set_properties([(PROPERTY.to_owned(), kept)].into())).map_err(unfit)
+}

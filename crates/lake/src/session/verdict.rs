@@ -1,0 +1,139 @@
+//! Whether a batch has been committed, can still be, or is lost. Nothing else decides that.
+
+use std::iter::successors;
+
+use iceberg::spec::TableMetadata;
+use skysort_engine::{Error, ErrorKind, Result};
+
+use super::Session;
+use crate::batch::Batch;
+use crate::rewrite::changed;
+use crate::{commits, snapshot};
+
+/// What has become of a batch, in one version of its table.
+pub enum Verdict {
+    /// The table has it, by any command's commit.
+    Committed,
+    /// It may be offered on this version.
+    Possible,
+    /// It must not be offered, on this version or any later one.
+    Lost(Loss),
+}
+
+pub enum Loss {
+    /// A user has ended it.
+    Cancelled,
+    /// Another writer has changed what it was to replace, as this error tells.
+    Overtaken(Error),
+    /// Another batch has some of its files, or a command has given it up. Its work may be done by a new one.
+    Spent,
+}
+
+impl Session<'_> {
+    /// Judges `batch` against the latest version that this session has seen.
+    pub async fn judge(&self, batch: &Batch) -> Result<Verdict> {
+        let verdict = self.judge_unmarked(batch).await?;
+        if matches!(verdict, Verdict::Committed) {
+            return Ok(verdict);
+        }
+        // A rollback can make room for a batch again, but any command may be deleting the files of a marked one.
+        Ok(match (self.batches.lost_mark(&batch.id).await?, verdict) {
+            (Some(mark), _) if mark.is_cancelled => Verdict::Lost(Loss::Cancelled),
+            (Some(_), Verdict::Possible) => Verdict::Lost(Loss::Spent),
+            (_, verdict) => verdict,
+        })
+    }
+
+    /// Whether an offer of the batch with this `id` has ever won. A rollback may have undone that since.
+    pub(super) fn has_won(&self, id: &String) -> bool {
+        self.taken.list.batches.contains(id) || commits::has_batch(&self.version.metadata, id)
+    }
+
+    /// The verdict on `batch` by the table alone, whatever marks it has.
+    pub(super) async fn judge_unmarked(&self, batch: &Batch) -> Result<Verdict> {
+        let table = &self.version.metadata;
+        if self.has_won(&batch.id) {
+            // Files stay taken after a rollback, so only a rewrite can be undone.
+            return Ok(match batch.is_rewrite() && self.is_undone(batch).await? {
+                true => overtaken(changed("has rolled back the commit".to_owned())),
+                false => Verdict::Committed,
+            });
+        }
+        if batch.is_probe {
+            return Ok(match self.batches.is_old(batch).await? {
+                true => Verdict::Lost(Loss::Spent),
+                false => Verdict::Possible,
+            });
+        }
+        if !batch.is_rewrite() && self.taken.overlaps(&self.objects, batch, table).await? {
+            return Ok(Verdict::Lost(Loss::Spent));
+        }
+        if !batch.is_rewrite() && batch.unread.is_none() {
+            return Ok(Verdict::Possible);
+        }
+        if let Some(name) = renamed_column(batch, table) {
+            let done = format!("has given the name `{name}` to another column");
+            return Ok(overtaken(changed(done)));
+        }
+        if let Some(url) = self.unforeseen_file(batch).await? {
+            return Ok(overtaken(changed(format!("has added {url}"))));
+        }
+        let contents = snapshot::contents(&self.objects, table).await?;
+        Ok((self.outgoing(batch, table, &contents)).map_or_else(overtaken, |_| Verdict::Possible))
+    }
+
+    /// Whether main has been set back to before the commit of the rewrite `batch`.
+    async fn is_undone(&self, batch: &Batch) -> Result<bool> {
+        let table = &self.version.metadata;
+        let ancestors = successors(table.current_snapshot(), |it| {
+            table.snapshot_by_id(it.parent_snapshot_id()?)
+        });
+        for snapshot in ancestors.take(table.snapshots().len()) {
+            if commits::rewrite_in(snapshot) == Some(&batch.id) {
+                return Ok(false);
+            }
+            if snapshot.sequence_number() <= batch.sequence_number {
+                return Ok(true);
+            }
+        }
+        // The snapshots that would tell have expired.
+        self.lists_any(batch.outgoing_urls()).await
+    }
+
+    /// Whether the current snapshot has any of the files at these `urls`.
+    pub async fn lists_any(&self, urls: impl Iterator<Item = String>) -> Result<bool> {
+        let contents = snapshot::contents(&self.objects, &self.version.metadata).await?;
+        let urls = std::collections::HashSet::<_>::from_iter(urls);
+        for file in snapshot::entries(&contents) {
+            if urls.contains(&self.objects.locate(&file.path)?.to_string()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// How a command ends whose `batch` has met this `loss`. It goes on with a new batch unless this fails.
+    pub(super) fn give_up(&self, batch: &Batch, loss: Loss) -> Result<()> {
+        match loss {
+            Loss::Cancelled => Err(ErrorKind::Cancelled.error(format!(
+                "the job at {} was cancelled",
+                self.batches.output(&batch.id)?
+            ))),
+            Loss::Overtaken(error) => Err(error),
+            Loss::Spent => Ok(()),
+        }
+    }
+}
+
+fn overtaken(error: Error) -> Verdict {
+    Verdict::Lost(Loss::Overtaken(error))
+}
+
+/// A name that leads to another column of `table` than when `batch` was made, if that chooses rows by names.
+fn renamed_column<'a>(batch: &Batch, table: &'a TableMetadata) -> Option<&'a String> {
+    let schema_id = batch.schema_id.filter(|_| batch.changes_rows())?;
+    let (then, now) = (table.schema_by_id(schema_id)?, table.current_schema());
+    let mut names = then.field_id_to_name_map().iter();
+    let moved = names.find(|(id, name)| now.field_id_by_name(name).is_some_and(|it| it != **id));
+    moved.map(|it| it.1)
+}
