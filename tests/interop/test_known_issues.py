@@ -4,11 +4,10 @@ import json
 import os
 import re
 import subprocess
-import threading
 
 import pytest
 from killing import deliver, kill_at
-from lakes import NAME, Lake
+from lakes import Lake
 from support import assert_result, client, expect, known_issue, serving, upload_records
 from test_streamed_files import FIRST_COMPLETION, of_records
 
@@ -184,30 +183,6 @@ def test_a_resume_has_the_store_check_a_large_file_that_has_no_receipt(skysort, 
     assert_result(job.s3, job.bucket, "out/", expected)
     copied = {it.headers.get("x-amz-copy-source", "").rpartition("part-")[2] for it in requests}
     expect(first.removeprefix("out/part-") in copied)
-
-
-@known_issue
-def test_a_delete_counts_its_rows_though_its_reply_is_lost_and_its_snapshot_expires(stand_in, tmp_path):
-    lake = Lake(stand_in | {"SKYSORT_DRIVER": "laptop"}, tmp_path, has_catalog=True)
-    lake.put("1.csv", "id\n1\n2\n3\n4\n5\n")
-    lake.append()
-    assert lake.delete("id = 1")["removed"] == 1
-    turn, is_lost = threading.Lock(), threading.Event()
-
-    def answer(exchange):
-        with turn:
-            if exchange.command != "POST" or is_lost.is_set():
-                return exchange.forward(lake.catalog_url)
-            is_lost.set()
-            assert deliver(exchange, stand_in) == 200
-            lake.delete("id = 3")
-            lake.expire()
-            return exchange.reply(500)
-
-    with serving(answer) as url:
-        said, _ = lake.start("delete", NAME, f"--catalog={url}/_catalog", "--where=id = 2").communicate(timeout=600)
-    assert lake.ids() == [4, 5]
-    expect(json.loads(said).get("removed") == 1)
 
 
 @known_issue

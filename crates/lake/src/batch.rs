@@ -167,9 +167,9 @@ impl Batch {
             let path = url.strip_prefix(&fresh.roster.folder).unwrap_or_default();
             self.deletes.of(&file.path).eq(fresh.deletes.of(path))
         };
-        // A rewrite's condition and keys are names, which another schema may give to other columns.
+        // A table's own files are read by id, but which of their rows go depends on the columns' names and types.
         let has_same_columns = match self.is_rewrite() {
-            true => self.schema_id == fresh.schema_id,
+            true => !fresh.changes_rows() || self.schema_id == fresh.schema_id,
             false => self.spec.sink.target == sink.target,
         };
         has_same_columns

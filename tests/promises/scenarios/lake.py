@@ -253,11 +253,13 @@ def append_meets_cancel_or_clean(trial: Trial) -> None:
     begins = Trap("after", lambda exchange: invoking(exchange) or sees_a_driver(exchange))
     held = _held(trial, feed, "append", (begins, Trap("before", committing), Trap("after", committing))[turn])
     wait_until(lambda: len(feed.history().stored(r"\.job\.json$")) > 1, every=0.1)
-    for verb in ("cancel", "clean")[trial.seed // 3 % 2 :]:
-        feed.launch([verb, feed.store.address(_newest_job(feed))]).wait()
+    verbs = ("cancel", "clean")[trial.seed // 3 % 2 :]
+    exits = {verb: feed.launch([verb, feed.store.address(_newest_job(feed))]).wait().exit for verb in verbs}
+    is_cancelled = exits.get("cancel") == 0
+    feed.expect(bool(held.wait().exit) == is_cancelled, "the append should fail just if its cancel has succeeded")
     if held.wait().exit:
         feed.fails(held.wait(), "cancelled")
-        feed.expect(not turn, "a finished sort should be committed")
+        feed.expect(turn < 2, "a sort that the table has taken should stay")
         feed.run("append", "--restart")
     feed.finish()
 

@@ -22,8 +22,6 @@ from .store import MILD_MIX
 
 #: The only failure that a rival may cause.
 OVERTAKEN = r"another writer .* run the command again"
-#: A known issue: a command cannot tell that a commit was its own, once the reply is lost and the snapshot has expired.
-UNTOLD_REMOVAL = "removals-are-reported-once: --json gives too few"
 
 
 def _erasure(table: Upkeep) -> str:
@@ -115,7 +113,7 @@ def change_finds_its_input_expired(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(7, {"": (1,), "catalog": (5,)}, known_issues=(UNTOLD_REMOVAL,))
+@in_places(7, {"": (1,), "catalog": (5,)})
 def change_loses_its_reply_and_then_its_snapshot(trial: Trial) -> None:
     """That has expired before the command can ask what became of its commit."""
     table = _table(trial)
@@ -236,7 +234,7 @@ def hint_lands_after_an_expiry(trial: Trial) -> None:
     table.settle()
 
 
-@in_places(4, {"": (0,), "local": (0,)}, (*PLACES, "local"), "driver-killed", (UNTOLD_REMOVAL,))
+@in_places(4, {"": (0,), "local": (0,)}, (*PLACES, "local"), "driver-killed")
 def upkeep_free_for_all(trial: Trial) -> None:
     """Commands overlap, sleep and are killed, while workers and the catalog fail, and the store fails or is cut off."""
     if trial.form != "local":

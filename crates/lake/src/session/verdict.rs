@@ -129,9 +129,9 @@ fn overtaken(error: Error) -> Verdict {
     Verdict::Lost(Loss::Overtaken(error))
 }
 
-/// A name that leads to another column of `table` than when `batch` was made, if that chooses rows by names.
+/// A name that leads to another column of `table` than when `batch` was made. Conditions and keys are names.
 fn renamed_column<'a>(batch: &Batch, table: &'a TableMetadata) -> Option<&'a String> {
-    let schema_id = batch.schema_id.filter(|_| batch.changes_rows())?;
+    let schema_id = batch.schema_id?;
     let (then, now) = (table.schema_by_id(schema_id)?, table.current_schema());
     let mut names = then.field_id_to_name_map().iter();
     let moved = names.find(|(id, name)| now.field_id_by_name(name).is_some_and(|it| it != **id));
