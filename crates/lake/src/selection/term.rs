@@ -178,17 +178,12 @@ impl<'a> Term<'a> {
 
     /// The extent of a file whose partition has this `value` of it.
     fn only(&self, value: &Literal) -> Option<Extent> {
-        // The shortest digits of a whole float can be those of another whole number.
-        let float = |exact: f64, shortest: String| match exact.fract() == 0.0 {
-            true => Extent::Float(format!("{exact:.0}")),
-            false => Extent::Float(shortest),
-        };
         let (kind, written) = (self.kind()?, written(self.transform, self.source, value)?);
         let number = |value: i128| bound(&kind, &value.to_be_bytes(), false);
         let value = match value.as_primitive_literal()? {
             PrimitiveLiteral::Boolean(it) => return Some(Extent::Boolean(it)),
-            PrimitiveLiteral::Float(it) => return Some(float(it.0.into(), it.to_string())),
-            PrimitiveLiteral::Double(it) => return Some(float(it.0, it.to_string())),
+            PrimitiveLiteral::Float(it) => return Some(Extent::Float(it.0)),
+            PrimitiveLiteral::Double(it) => return Some(Extent::Double(it.0)),
             PrimitiveLiteral::String(it) => Bound::Text(it.into_bytes()),
             PrimitiveLiteral::Binary(it) => Bound::Text(it),
             PrimitiveLiteral::UInt128(it) => {

@@ -4,14 +4,14 @@ use std::collections::HashMap;
 
 use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
-use skysort_core::table::Target;
+use skysort_core::table::{Table, Target};
 
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
 use super::meaning::logical;
 use super::old_lists::with_modern_lists;
-use super::schema::{Schema, repetition};
-use super::target::columns_of;
+use super::schema::{Found, Schema, repetition};
+use super::target::{columns_of, json_ids};
 use super::union::{Pairing, rebuild_as};
 
 /// What the name of a field starts with once the table has dropped it. No option can name such a one.
@@ -33,6 +33,27 @@ pub(super) fn renamed(schema: Schema, target: Option<&Target>) -> Result<Schema>
         rename(schema.descriptor.root_schema(), (None, 0), target, &names)?,
         Vec::new(),
     )
+}
+
+/// Whether the input of `table` is an Iceberg table's own files.
+pub(super) fn is_read_by_id(table: &Table) -> bool {
+    table.target.iter().any(|it| it.is_source)
+}
+
+/// The field that `schema` has at `path`. A table's own files have the table's names, so a name in another case is
+/// another column there.
+pub(super) fn find<'a>(table: &Table, schema: &'a Schema, path: &[String]) -> Option<Found<'a>> {
+    (schema.find(path)).filter(|it| it.is_exact || !is_read_by_id(table))
+}
+
+/// Whether the strings at `path` hold JSON, in the Iceberg table whose own files are the input of `table`.
+pub(super) fn holds_json(table: &Table, path: &[String]) -> bool {
+    let target = table.target.as_ref().filter(|it| it.is_source);
+    let schema = target.and_then(|it| Schema::from_text(it.columns.as_deref()?).ok());
+    schema.is_some_and(|schema| {
+        let id = schema.find(path).and_then(|it| field_id(it.field));
+        id.is_some_and(|id| json_ids(&schema).contains(&id))
+    })
 }
 
 pub(super) fn is_dropped(field: &Type) -> bool {

@@ -6,13 +6,14 @@ use parquet::schema::types::Type;
 use skysort_core::table::{Column, ColumnType, Key, KeyType, Pin, Table, key};
 use skysort_core::word;
 
-use super::datum::{Entry, Leaf, leading_number};
+use super::by_id;
+use super::datum::{Entry, Leaf, leading_number, number};
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
 use super::schema::{Schema, physical, repetition};
 use super::target::json_ids;
-use crate::transform::Condition;
+use crate::transform::{Condition, Kind};
 use crate::types::value::{boolean_as_text, is_null_word};
 
 /// Far more than the 76 digits that any engine has.
@@ -169,7 +170,7 @@ impl KeyColumn {
             is_double: false,
             misfit: None,
         };
-        let Some(found) = schema.find(table.path(&key.name)) else {
+        let Some(found) = by_id::find(table, schema, table.path(&key.name)) else {
             return absent;
         };
         let (name, field, meaning) = (&key.name, found.field, Meaning::of(found.field));
@@ -209,6 +210,24 @@ impl KeyColumn {
     #[inline]
     pub fn has_doubles(&self) -> bool {
         self.meaning == Meaning::Float { bytes: 8 } || self.is_double && self.is_single()
+    }
+
+    /// The kind that its values are compared as, if they are floats.
+    #[inline]
+    pub fn float_kind(&self) -> Kind {
+        match self.has_doubles() {
+            true => Kind::Double,
+            false => Kind::Single,
+        }
+    }
+
+    /// The float that a `stored` value is, if the column has floats.
+    #[inline]
+    pub fn float(&self, stored: &[u8]) -> Option<f64> {
+        match self.meaning {
+            Meaning::Float { bytes } => Some(float(number(stored), bytes)),
+            _ => None,
+        }
     }
 
     /// Fails unless the column's values can be this key.
@@ -267,17 +286,10 @@ impl KeyColumn {
                 );
             }
             Meaning::Decimal { scale } => put_decimal(value, scale, descending, out)?,
-            Meaning::Float { bytes: 8 } => key::float(f64::from_bits(bits()), descending, out),
-            Meaning::Float { bytes } => {
-                let single = match bytes {
-                    4 => f32::from_bits(bits() as u32),
-                    _ => half::f16::from_bits(bits() as u16).into(),
-                };
-                match self.is_double {
-                    true => key::float(single.into(), descending, out),
-                    false => put_single(single, descending, out),
-                }
-            }
+            Meaning::Float { bytes } => match self.float_kind() {
+                Kind::Single => put_single(float(bits(), bytes) as f32, descending, out),
+                _ => key::float(float(bits(), bytes), descending, out),
+            },
             Meaning::Date => key::instant(i128::from(bits() as i32) * DAY_NANOS, descending, out),
             Meaning::Timestamp { nanos } => {
                 // The same bytes as `key::instant` gives, with no division of 128 bits.
@@ -318,6 +330,16 @@ pub(super) fn has_own_order(field: &Type, key_type: KeyType) -> bool {
 /// Whether `field` holds strings, which may be written numbers or timestamps.
 fn can_be_parsed(field: &Type) -> bool {
     Meaning::of(field) == Meaning::Bytes && logical(field) != Some(LogicalType::Uuid)
+}
+
+/// The float of so many `bytes` that has these `bits`.
+#[inline]
+fn float(bits: u64, bytes: usize) -> f64 {
+    match bytes {
+        8 => f64::from_bits(bits),
+        4 => f32::from_bits(bits as u32).into(),
+        _ => half::f16::from_bits(bits as u16).into(),
+    }
 }
 
 /// Appends the shortest decimal that reads back as `value`, as [`key::float`] does for a double.

@@ -204,7 +204,7 @@ impl<C: Columns> Walk<'_, C> {
 
 impl Condition {
     /// The places, from `least` on, at which the values of `column` come to compare otherwise with a literal, unless those
-    /// are too many. `fill` gives a cell the value at a place, and no later place has a lesser one.
+    /// are too many, or a pattern tells apart the values between them. `fill` gives a cell the value at a place, and no later place has a lesser one.
     pub fn steps(
         &mut self,
         column: usize,
@@ -212,6 +212,7 @@ impl Condition {
         fill: impl Fn(u64, &mut Cell) -> Option<()>,
     ) -> Option<Vec<u64>> {
         let cell = self.column_cells().nth(column)?;
+        (!self.has_pattern_for(self.values.names[cell].as_ref()?)).then_some(())?;
         let folders = self.folders.iter().filter(|it| it.cell == cell);
         let others = self.comparisons(cell).into_iter().map(|it| it.other);
         let mut literals = Vec::from_iter(others.chain(folders.flat_map(|it| it.readings.clone())));

@@ -1,5 +1,6 @@
 //! One value that a condition compares.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use skysort_core::table::{ColumnType, key};
@@ -19,6 +20,8 @@ pub enum Kind {
     Boolean,
     /// A number that a double stores. A literal fraction is rounded to one beside it.
     Double,
+    /// A float of under 64 bits that a file stores. A literal fraction is rounded to 32 bits beside it.
+    Single,
     Number,
     Instant,
     /// Text that is only its bytes.
@@ -47,6 +50,8 @@ pub struct Cell {
     pub(super) key: Vec<u8>,
     /// Whether the key was given, so that it cannot be read as another kind.
     has_own_key: bool,
+    /// The value, if it is a stored float.
+    float: Option<f64>,
     /// The least and the greatest that an open value can be, if those are known.
     pub(super) bounds: Option<Box<[Cell; 2]>>,
 }
@@ -72,10 +77,9 @@ impl Kind {
     /// The same, but with one kind for all numbers.
     #[inline]
     pub fn family(self) -> Self {
-        if self == Self::Double {
-            Self::Number
-        } else {
-            self
+        match self {
+            Self::Double | Self::Single => Self::Number,
+            other => other,
         }
     }
 
@@ -93,7 +97,7 @@ impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Boolean => "true or false",
-            Self::Double | Self::Number => "a number",
+            Self::Double | Self::Single | Self::Number => "a number",
             Self::Instant => "a timestamp",
             Self::Unordered => "a single value",
             _ => "text",
@@ -107,7 +111,7 @@ impl Cell {
     pub fn set(&mut self, kind: Kind, text: &[u8]) {
         (self.kind, self.read) = (kind, None);
         (self.is_field, self.is_word, self.has_own_key) = (false, false, false);
-        self.may_be_version = false;
+        (self.may_be_version, self.float) = (false, None);
         text.clone_into(&mut self.text);
     }
 
@@ -123,6 +127,13 @@ impl Cell {
     pub fn set_key(&mut self, kind: Kind) -> &mut Vec<u8> {
         self.set(kind, &[]);
         self.own_key()
+    }
+
+    /// Becomes a stored float of this `kind`, which is [`Kind::Single`] or [`Kind::Double`].
+    #[inline]
+    pub fn set_float(&mut self, kind: Kind, value: f64) {
+        self.set(kind, &[]);
+        self.float = Some(value);
     }
 
     /// Becomes the value that a column of the `given` type stores for its text.
@@ -162,12 +173,16 @@ impl Cell {
             _ if self.has_own_key => return false,
             _ => self.key.clear(),
         }
+        let float = match (self.float, kind) {
+            (Some(stored), _) if kind == Kind::Double || kind == self.kind => Some(stored),
+            (None, Kind::Double | Kind::Single) => nearest_float(&self.text, kind),
+            _ => None,
+        };
         let fits = match kind {
-            Kind::Double if let Some(double) = nearest_double(&self.text) => {
-                key::float(double, false, &mut self.key);
-                true
+            _ if let Some(float) = float => put_float(float, kind, &mut self.key),
+            Kind::Double | Kind::Single | Kind::Number => {
+                key::number(&self.text, false, &mut self.key)
             }
-            Kind::Double | Kind::Number => key::number(&self.text, false, &mut self.key),
             Kind::Instant => key::timestamp(&self.text, false, &mut self.key),
             _ => (given::number(ColumnType::Boolean, &self.text)
                 .map(|bit| self.key.push(bit as u8)))
@@ -177,10 +192,11 @@ impl Cell {
         fits
     }
 
-    /// How it, as a bound of a column's values, compares with `other`. A bound tells only of the order in
-    /// which it was taken.
-    pub(super) fn bound_beside(&self, other: &mut Self) -> Option<std::cmp::Ordering> {
+    /// How this bound of a column's values compares with `other`, which is a value unless it `is_bound` too. A bound
+    /// tells only of the order in which it was taken, so it is never read as another kind.
+    pub(super) fn bound_beside(&self, other: &mut Self, is_bound: bool) -> Option<Ordering> {
         match self.kind {
+            kind if is_bound && other.kind != kind => None,
             Kind::Text => (other.kind >= Kind::Text).then(|| self.text.cmp(&other.text)),
             kind @ (Kind::Number | Kind::Instant) => {
                 (other.kind >= kind && other.read_as(kind)).then(|| self.key.cmp(&other.key))
@@ -190,9 +206,34 @@ impl Cell {
     }
 }
 
-/// The double that is nearest to the `written` fraction, if that may have too many digits for one.
+/// The float of this `kind` that is nearest to the `written` fraction, if that may have too many digits for one. Digits
+/// alone may be an id, so they are never rounded.
 #[inline]
-fn nearest_double(written: &[u8]) -> Option<f64> {
-    let is_long = !value::is_short(written) && written.iter().any(|byte| b".eE".contains(byte));
-    (is_long.then(|| value::double(written.trim_ascii()))?).filter(|it| it.is_normal())
+fn nearest_float(written: &[u8], kind: Kind) -> Option<f64> {
+    let is_long = kind == Kind::Single || !value::is_short(written);
+    (is_long && written.iter().any(|byte| b".eE".contains(byte))).then_some(())?;
+    let written = str::from_utf8(written.trim_ascii()).ok()?;
+    match kind {
+        Kind::Single => {
+            (written.parse().ok()).and_then(|it: f32| it.is_normal().then_some(it.into()))
+        }
+        _ => written.parse().ok().filter(|it: &f64| it.is_normal()),
+    }
+}
+
+/// Appends the key of a float of this `kind`. A whole one has all its digits. A fraction has its shortest, so that it
+/// equals the decimal that it stands for. Those digits lie between the same whole numbers as the fraction itself.
+#[inline]
+fn put_float(value: f64, kind: Kind, out: &mut Vec<u8>) -> bool {
+    match kind {
+        _ if value.fract() == 0.0 && value.abs() < i128::MAX as f64 => {
+            key::integer(value as i128, false, out)
+        }
+        _ if value.fract() == 0.0 => {
+            return key::number(format!("{value:.0}").as_bytes(), false, out);
+        }
+        Kind::Single => return key::number(format!("{:e}", value as f32).as_bytes(), false, out),
+        _ => key::float(value, false, out),
+    }
+    true
 }

@@ -46,8 +46,10 @@ pub enum Extent {
     Null,
     /// It has this boolean in all of them.
     Boolean(bool),
-    /// It has the float that is written so in all of them.
-    Float(String),
+    /// It has this float in all of them.
+    Float(f32),
+    /// It has this double in all of them.
+    Double(f64),
     /// It has one value of another type in all of them.
     Only {
         /// That value.
@@ -168,7 +170,8 @@ impl Predicate {
             match extent {
                 Extent::Null => cell.set(Kind::Null, &[]),
                 Extent::Boolean(value) => cell.set(Kind::Boolean, value.to_string().as_bytes()),
-                Extent::Float(written) => cell.set(Kind::Double, written.as_bytes()),
+                Extent::Float(value) => cell.set_float(Kind::Single, (*value).into()),
+                Extent::Double(value) => cell.set_float(Kind::Double, *value),
                 Extent::Only { value, written } => {
                     value.fill(cell);
                     if cell.kind != Kind::Text {

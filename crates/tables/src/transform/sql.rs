@@ -240,6 +240,18 @@ fn text_of(literal: &Expr) -> Option<&str> {
     }
 }
 
+/// Whether `text` matches the `pattern` of a `LIKE`. Each byte that is not UTF-8 is one character, as it is in Latin-1.
+#[inline]
+pub(super) fn is_like(text: &[u8], pattern: &Regex) -> bool {
+    pattern.is_match(text)
+        || str::from_utf8(text).is_err() && {
+            let characters = text.utf8_chunks().flat_map(|chunk| {
+                (chunk.valid().chars()).chain(chunk.invalid().iter().map(|_| char::MAX))
+            });
+            pattern.is_match(String::from_iter(characters).as_bytes())
+        }
+}
+
 /// What matches as a `pattern` of `LIKE` does.
 fn like(pattern: &str, escape: Option<char>, ignores_case: bool) -> Option<Regex> {
     // Rows need not be UTF-8.

@@ -87,7 +87,18 @@ pub fn fitting_in(
 
 /// Whether the `written` value is an instant with digits beyond microseconds, which the `given` type does not drop.
 fn is_finer(given: ColumnType, written: &[u8]) -> bool {
-    given.is_instant() && timestamp(given, written).is_some_and(|it| value::micros(it).is_none())
+    let cut = match given {
+        ColumnType::Timestamp => ColumnType::TimestampMicros,
+        ColumnType::Epoch { places, .. } => ColumnType::Epoch {
+            places,
+            is_cut: true,
+        },
+        _ => return false,
+    };
+    match timestamp(given, written) {
+        Some(time) => value::micros(time).is_none(),
+        None => timestamp(cut, written).is_some(),
+    }
 }
 
 fn fitting_time(given: ColumnType, written: &[u8]) -> Option<Types> {
@@ -113,11 +124,21 @@ pub fn of_json(given: ColumnType, written: &[u8]) -> Option<Cow<'_, [u8]>> {
 /// The timestamp that is `written`, without the digits that a column of `given` type drops.
 #[inline]
 pub fn timestamp(given: ColumnType, written: &[u8]) -> Option<Timestamp> {
-    let mut time = Timestamp::parse(written).or_else(|| counted(given, written))?;
+    let mut time = (Timestamp::parse(written).or_else(|| counted(given, written)))
+        .or_else(|| given.is_cut().then(|| to_nanoseconds(written))?)?;
     if given.is_cut() {
         time.nanoseconds -= time.nanoseconds.rem_euclid(NANOS_PER_MICRO);
     }
     Some(time)
+}
+
+/// The timestamp that is `written` with digits beyond nanoseconds, without those.
+#[cold]
+fn to_nanoseconds(written: &[u8]) -> Option<Timestamp> {
+    const PLACES: usize = NANOS_PER_SECOND.ilog10() as usize;
+    let fraction_at = written.iter().position(|byte| b".,".contains(byte))? + 1;
+    let (fraction, zone) = value::split_digits(&written[fraction_at..]);
+    Timestamp::parse(&[&written[..fraction_at], fraction.get(..PLACES)?, zone].concat())
 }
 
 /// The instant that is `written` as a count, if the `given` type takes those.
@@ -125,7 +146,7 @@ fn counted(given: ColumnType, written: &[u8]) -> Option<Timestamp> {
     let ColumnType::Epoch { places, .. } = given else {
         return None;
     };
-    let nanoseconds = value::unscaled(written, 9 - places)?;
+    let (nanoseconds, _) = value::floor(written, 9 - places).filter(|it| it.1 || given.is_cut())?;
     (EPOCH_SECONDS.contains(&nanoseconds.div_euclid(NANOS_PER_SECOND))).then_some(Timestamp {
         nanoseconds,
         has_time: true,

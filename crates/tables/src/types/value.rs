@@ -272,6 +272,11 @@ pub fn tie(written: &[u8]) -> Option<Tie> {
 
 /// The number that is `written` in any form, times 10^`scale`, if that is a whole one.
 pub fn unscaled(written: &[u8], scale: u8) -> Option<i128> {
+    floor(written, scale).and_then(|(whole, is_exact)| is_exact.then_some(whole))
+}
+
+/// The number that is `written` in any form, times 10^`scale` and rounded down, and whether that has kept all its digits.
+pub fn floor(written: &[u8], scale: u8) -> Option<(i128, bool)> {
     let (sign, unsigned) = match written.trim_ascii() {
         [b'-', rest @ ..] => (-1, rest),
         [b'+', rest @ ..] | rest => (1, rest),
@@ -286,14 +291,16 @@ pub fn unscaled(written: &[u8], scale: u8) -> Option<i128> {
     };
     let digits = || whole.iter().chain(fraction);
     let Some(zeros) = digits().rev().position(|&digit| digit != b'0') else {
-        return Some(0);
+        return Some((0, true));
     };
     let count = whole.len() + fraction.len() - zeros;
-    let magnitude = digits().take(count).try_fold(0i128, |sum, digit| {
+    let power = whole.len() as i64 - count as i64 + i64::from(exponent) + i64::from(scale);
+    let kept = (count as i64 + power.min(0)).max(0) as usize;
+    let magnitude = digits().take(kept).try_fold(0i128, |sum, digit| {
         sum.checked_mul(10)?.checked_add((digit - b'0').into())
     })?;
-    let power = whole.len() as i64 - count as i64 + i64::from(exponent) + i64::from(scale);
-    (sign * magnitude).checked_mul(10i128.checked_pow(power.try_into().ok()?)?)
+    let cut = (sign * magnitude).checked_mul(10i128.checked_pow(power.max(0).try_into().ok()?)?)?;
+    Some((cut - i128::from(power < 0 && sign < 0), power >= 0))
 }
 
 #[cfg(test)]

@@ -5,12 +5,14 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use parquet::basic::{LogicalType, Repetition};
+use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::{ColumnType, GivenType, Key, KeyType, Table, is_same_name, key};
+use uuid::Uuid;
 
 use super::entries::Batch;
 use super::values::Pieces;
+use crate::parquet::by_id::{self, is_read_by_id};
 use crate::parquet::cast::{Cast, is_utc};
 use crate::parquet::datum::{Entry, Leaf, NULL_DATUM};
 use crate::parquet::fault::{Fault, Result};
@@ -19,7 +21,8 @@ use crate::parquet::folders::Typed;
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::meaning::{Meaning, column_type, logical};
 use crate::parquet::notes::{has_noted_unit, is_rebased};
-use crate::parquet::schema::Schema;
+use crate::parquet::schema::{Schema, physical};
+use crate::parquet::target::type_in_target;
 use crate::parquet::union::rebuild_as;
 use crate::text::json;
 use crate::types::{Types, given, value};
@@ -35,6 +38,9 @@ pub(super) struct Retyped {
     typed: Typed,
     /// The words of `--null`.
     nulls: Vec<String>,
+    /// Whether a narrow float is printed as the double that it equals. A table may have made doubles of its floats
+    /// since it stored them.
+    prints_doubles: bool,
 }
 
 /// Whether `--type` turns the values of `field` into the `given` type, by reading each as its text.
@@ -50,21 +56,99 @@ pub(super) fn is_retyped(table: &Table, schema: &Schema, field: &Type, given: Co
                 && Meaning::of(field) != Meaning::Int96
                 && is_utc(field) == is_local(table, field.name())
         }
-        (Some(own), _) if own == given => false,
-        _ if is_stored_as(table, field, given) => false,
-
-        (Some(ColumnType::Json), _) => true,
+        _ if has_type(table, field, given) => false,
+        (Some(ColumnType::Json), _) | (Some(ColumnType::Text), ColumnType::Text) => true,
         (Some(ColumnType::Text), _) => logical(field) == Some(LogicalType::String),
-        // An Iceberg table widens them to its own type.
-        (Some(own), _) => has_text && !(table.target.is_some() && own.widen(given) == Some(given)),
+        _ => has_text && !is_widened_by_target(table, &[field.name().to_owned()], field, given),
     }
 }
 
-/// Whether `field` holds instants just as the `given` type stores them, like a result that was sorted with that type.
-pub(super) fn is_stored_as(table: &Table, field: &Type, given: ColumnType) -> bool {
-    given.is_instant() && {
-        let made = Typed::given(given, field.name(), !is_local(table, field.name())).field;
-        column_type(field).is_some() && logical(field) == logical(&made)
+/// Whether `field` is just as the `given` type stores its values, like a result that was sorted with that type.
+pub(super) fn has_type(table: &Table, field: &Type, given: ColumnType) -> bool {
+    let made = || Typed::given(given, field.name(), !is_local(table, field.name())).field;
+    match (column_type(field), given) {
+        (_, ColumnType::Map(_)) => logical(field) == Some(LogicalType::Map),
+        (None, _) => false,
+        (Some(own), ColumnType::Int64) => {
+            (own, physical(field), logical(field)) == (given, Some(Physical::INT64), None)
+        }
+        (Some(ColumnType::Timestamp), ColumnType::Timestamp) => true,
+        (_, ColumnType::Text | ColumnType::Uuid) => logical(field) == logical(&made()),
+        _ if given.is_instant() => logical(field) == logical(&made()),
+        (Some(own), _) => own == given,
+    }
+}
+
+/// Whether the Iceberg table has the `given` type at `path`, and so widens the values of `field` to that.
+pub(super) fn is_widened_by_target(
+    table: &Table,
+    path: &[String],
+    field: &Type,
+    given: ColumnType,
+) -> bool {
+    column_type(field).is_some_and(|own| own.widen(given) == Some(given))
+        && type_in_target(table, path).is_ok_and(|it| it == Some(given))
+}
+
+/// Gives the result of `table` its given types, if it has the columns of the Iceberg table that is its input.
+pub(super) fn retype_source(table: &mut Table) -> Result<()> {
+    let Some(target) = table.target.as_deref().filter(|it| it.is_source) else {
+        return Ok(());
+    };
+    let Some(own) = target
+        .columns
+        .as_deref()
+        .map(Schema::from_text)
+        .transpose()?
+    else {
+        return Ok(());
+    };
+    let retyped = own.columns().iter().map(|column| {
+        let given = (table.given_type(column.name())).filter(|&given| {
+            column.is_primitive()
+                && !matches!(given, ColumnType::Json | ColumnType::Map(_))
+                && !has_type(table, column, given)
+        });
+        given.map_or(Ok(column.clone()), |given| {
+            let field = Typed::given(given, column.name(), !is_local(table, column.name())).field;
+            rebuild_as(
+                column.name(),
+                &field,
+                Repetition::OPTIONAL,
+                None,
+                field_id(column),
+            )
+        })
+    });
+    let columns = retyped.collect::<Result<Vec<_>>>()?;
+    if columns != own.columns() {
+        let text = Schema::new(columns, own.notes)?.to_text()?;
+        (table.target.iter_mut()).for_each(|it| it.columns = Some(text.clone()));
+    }
+    Ok(())
+}
+
+/// The digits of a float that is to have the `given` type. They are exact if that type has the places for them.
+/// Otherwise they are the shortest that read back as the float, of 32 bits if it `is_single`.
+fn float_text(value: f64, is_single: bool, given: ColumnType) -> String {
+    /// No type but text has room for a larger number, and text is better off with an exponent.
+    const MAX_PLAIN: f64 = 1e40;
+    const MIN_PLAIN: f64 = 1e-10;
+    let places = match given {
+        ColumnType::Decimal { scale, .. } => scale,
+        ColumnType::Epoch { places, .. } => 6u8.saturating_sub(places),
+        _ => 0,
+    };
+    // Each binary place takes one decimal place.
+    let is_exact = (value * 2f64.powi(places.into())).fract() == 0.0;
+    let is_plain = value == 0.0 || (MIN_PLAIN..MAX_PLAIN).contains(&value.abs());
+    match (is_plain, is_single) {
+        _ if value.is_infinite() => value.to_string().replace("inf", "Infinity"),
+        (true, _) if is_exact => format!("{value:.*}", places.into()),
+        (true, true) => (value as f32).to_string(),
+        (true, false) => value.to_string(),
+        (false, true) => format!("{:e}", value as f32),
+        (false, false) => format!("{value:e}"),
     }
 }
 
@@ -81,7 +165,7 @@ impl Retyped {
     pub fn all(table: &Table, stored: &Schema) -> Result<(Vec<Self>, Schema)> {
         let (mut all, mut columns) = (Vec::new(), stored.columns().to_vec());
         for given in table.types.iter().filter(|_| !table.is_result) {
-            let found = stored.find(std::slice::from_ref(&given.name));
+            let found = by_id::find(table, stored, std::slice::from_ref(&given.name));
             let Some(found) =
                 found.filter(|it| is_retyped(table, stored, it.field, given.column_type))
             else {
@@ -106,6 +190,7 @@ impl Retyped {
                 given: given.clone(),
                 stored: column.clone(),
                 nulls: table.edits.nulls.clone(),
+                prints_doubles: is_read_by_id(table) && given.column_type == ColumnType::Text,
                 typed: Typed::given(
                     given.column_type,
                     &given.name,
@@ -138,6 +223,15 @@ impl Retyped {
     /// The text of the `stored` value in this `datum`, unless it is a null in the new type.
     fn text<'a>(&self, stored: &'a [u8], datum: &[u8]) -> Result<Option<Cow<'a, [u8]>>> {
         let text = match (column_type(&self.stored), stored.trim_ascii()) {
+            _ if let Some(float) = self.as_key.float(stored) => {
+                let is_single = self.as_key.is_single() && !self.prints_doubles;
+                let text = float_text(float, is_single, self.given.column_type);
+                return Ok(Some(text.into_bytes().into()));
+            }
+            _ if logical(&self.stored) == Some(LogicalType::Uuid) => {
+                let uuid = Uuid::from_slice(stored).unwrap_or_default();
+                uuid.to_string().into_bytes().into()
+            }
             (Some(ColumnType::Json), b"null") => return Ok(None),
             (Some(ColumnType::Json), string @ [b'"', .., b'"']) => json::unescape(string),
             (Some(ColumnType::Json | ColumnType::Text), _) => stored.into(),

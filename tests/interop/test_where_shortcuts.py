@@ -1,0 +1,101 @@
+"""Bounds, folders and cached verdicts give a row the verdict that it has by itself."""
+
+import uuid
+from datetime import UTC, datetime
+
+import pyarrow as pa
+import pytest
+from lakes import Lake
+from other_writer import other
+from pyiceberg.types import StringType
+
+NOON = datetime(2026, 1, 1, 12, tzinfo=UTC)
+UUID = uuid.UUID("a0000000-0000-0000-0000-000000000001")
+
+
+@pytest.fixture
+def lake(isolated, tmp_path):
+    return Lake(isolated, tmp_path)
+
+
+def kept(place, condition, *more, **places):
+    """The ids that a sort keeps, each time into a new folder."""
+    place.sorts = getattr(place, "sorts", 0) + 1
+    return place.ids("--by id", "--where", condition, *more, output=f"out{place.sorts}", **places)
+
+
+@pytest.mark.parametrize("first", [False, True])
+def test_a_pattern_tells_true_from_false(place, lake, first):
+    rows = {"id": [0, 1, 2], "paid": [first, True, False]}
+    place.put("a.parquet", rows)
+    assert kept(place, "paid ILIKE 'true'") == [0] * first + [1]
+    lake.put("a.parquet", pa.table(rows))
+    lake.append()
+    lake.delete("paid ILIKE 'true'")
+    assert lake.ids() == [0] * (not first) + [2]
+
+
+@pytest.mark.parametrize(
+    ("figures", "texts"),
+    [
+        ([10] * 3, ["100", "7", "900"]),
+        ([NOON] * 3, ["2026-01-01T13:00:00Z", "2026-01-01T14:00:00+09:00", "2026-01-01T15:00:00Z"]),
+    ],
+    ids=["numbers", "times"],
+)
+def test_the_bounds_of_strings_decide_no_comparison_by_value(place, lake, figures, texts):
+    rows = {"id": [1, 2, 3], "a": figures, "b": texts}
+    place.put("a.parquet", rows)
+    assert kept(place, "a > b") == kept(place, "b < a") == [2]
+    lake.put("a.parquet", pa.table(rows))
+    lake.append()
+    lake.delete("a <= b")
+    assert lake.ids() == [2]
+
+
+def test_a_folder_of_uuids_is_chosen_by_its_value(place):
+    for id, spelt in enumerate([str(UUID), str(UUID).upper(), UUID.hex, str(uuid.UUID(int=1))]):
+        place.put(f"tenant={spelt}/a.csv", f"id\n{id}\n")
+    options = ["--to=parquet", "--type=tenant=uuid"]
+    assert kept(place, f"tenant = '{UUID}'", *options) == [0, 1, 2]
+    assert kept(place, f"tenant <> '{UUID}'", *options) == [3]
+
+
+def test_a_folder_of_counts_since_1970_is_chosen_by_its_instant(place):
+    for id in range(3):
+        place.put(f"t={1767225600 + 86400 * id}/a.parquet", {"id": [id]})
+    assert kept(place, "t >= '2026-01-02'", "--to=parquet", "--type=t=epoch_s") == [1, 2]
+
+
+def test_a_partition_of_floats_is_chosen_as_its_rows_are(place):
+    place.put("old.parquet", {"id": [1, 2, 3], "dose": pa.array([0.1, 0.5, 123456792.0], pa.float32())})
+    place.put("new.parquet", {"id": [4], "dose": [0.25]})
+    place.sort("--by id --partition-by dose", inputs=["in/old.parquet"], output="old")
+    assert kept(place, "dose = 123456792", inputs=["old"]) == [3]
+    assert kept(place, "dose > 0.1", inputs=["old"]) == [2, 3]
+    assert kept(place, "dose > 0.1", inputs=["old", "in/new.parquet"]) == [1, 2, 3, 4]
+    assert kept(place, "dose < 1", inputs=["old", "in/new.parquet"]) == [1, 2, 4]
+
+
+def test_a_float_equals_the_whole_number_that_it_holds(place):
+    singles = pa.array([0.1, 123456792.0, 2.0**31], pa.float32())
+    place.put("a.parquet", {"id": [0, 1, 2], "single": singles, "wide": [0.1, 123456792.0, 2.0**62]})
+    assert kept(place, "single = 123456792") == kept(place, "single = 1.2345679e8") == [1]
+    assert kept(place, "single IN (0.1, 2147483648, 123456790)") == [0, 2]
+    assert kept(place, "wide >= 4611686018427387904 AND wide < 4611686018427387905") == [2]
+    assert kept(place, "single = wide") == [1]
+
+
+def test_a_pattern_takes_a_byte_of_latin_1_for_one_letter(place):
+    place.put("a.csv", "id,name\n1,José\n2,Jose\n3,Joséé\n".encode("latin-1") + "4,José\n".encode())
+    for name, condition, ids in [("one", "name LIKE 'Jos_'", [1, 2, 4]), ("two", "name NOT LIKE 'Jos__'", [1, 2, 4])]:
+        assert place.ids("--by id --select id", "--where", condition, output=name) == ids
+
+
+def test_a_tables_column_is_not_taken_for_its_twin_in_another_case(lake):
+    lake.put("1.csv", "id,email\n1,x\n2,y\n")
+    lake.append()
+    with other(lake).update_schema() as schema:
+        schema.add_column("Email", StringType())
+    lake.delete("\"Email\" = 'x' OR id = 2")
+    assert lake.cat() == [{"id": 1, "email": "x", "Email": None}]
