@@ -269,7 +269,7 @@ impl Blobs {
         }
     }
 
-    fn inventory(&self) -> io::Result<Vec<Held>> {
+    pub fn inventory(&self) -> io::Result<Vec<Held>> {
         let stalls = &self.disk.stalls;
         let mut held = Vec::new();
         let mut files = stalls.time(|| fs::read_dir(&self.folder))?;

@@ -53,6 +53,11 @@ pub struct Journal {
 }
 
 impl Journal {
+    /// Whether `dir` has one. Each has a line from its start.
+    pub fn is_in(dir: &Path) -> bool {
+        fs::metadata(dir.join(FILE_NAME)).is_ok_and(|it| it.len() > 0)
+    }
+
     /// Reads the stamp and the entries that `dir` holds.
     pub fn replay(dir: &Path, place: Place) -> anyhow::Result<(Stamp, HashMap<String, Entry>)> {
         let path = dir.join(FILE_NAME);

@@ -81,6 +81,13 @@ impl Shard {
         };
         let (mut stamp, entries) = Journal::replay(&dir, place)?;
         let watermark = Watermark::check(&dir, stamp.version)?;
+        // A journal is made before any blob, and the sweep below would take all of them for a crash's.
+        anyhow::ensure!(
+            Journal::is_in(&dir) || blobs.inventory()?.is_empty(),
+            "{} has the bytes of objects, but its journal is missing or empty. Finish moving or restoring the \
+             folder, or empty it to give up those objects",
+            dir.display()
+        );
         if stamp.version == 0 {
             stamp.term.lineage = rand::random_range(1..=u64::MAX);
         } else if stamp.term.lineage == 0 {

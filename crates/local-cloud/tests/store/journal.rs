@@ -66,3 +66,25 @@ async fn without_its_watermark_a_store_starts_on_what_is_left_of_its_journal() {
     let cloud = start(dir.path(), "").await.unwrap();
     assert_eq!(Bucket::new(&cloud.env(), "data").keys().await, keys);
 }
+
+#[tokio::test]
+async fn a_folder_whose_journal_has_yet_to_arrive_is_refused_and_keeps_its_objects() {
+    let Machine { cloud, bucket, dir } = Machine::start("").await;
+    let keys = bucket.fill(3).await;
+    cloud.stop().await;
+    let (aside, late) = (tempfile::tempdir().unwrap(), ["journal.jsonl", "watermark"]);
+    for name in late {
+        fs::rename(dir.path().join(name), aside.path().join(name)).unwrap();
+    }
+    let refusal = format!("{:#}", start(dir.path(), "").await.err().unwrap());
+    assert!(refusal.contains("journal is missing"), "{refusal}");
+
+    for name in late {
+        fs::rename(aside.path().join(name), dir.path().join(name)).unwrap();
+    }
+    let cloud = start(dir.path(), "").await.unwrap();
+    let bucket = Bucket::new(&cloud.env(), "data");
+    for key in &keys {
+        assert_eq!(bucket.read(key).await.unwrap(), key.as_bytes());
+    }
+}
