@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import threading
 import uuid
+from pathlib import Path
 
 import pytest
 from lakes import NAME, Lake, clicks, outcome
@@ -23,7 +25,7 @@ class Catalog:
         return FromInputFile.table_metadata(self.io.new_input(self.tables[name]))
 
     def answer(self, exchange):
-        name = exchange.path.rsplit("/", 1)[1]
+        name = exchange.path.partition("?")[0].rsplit("/", 1)[1]
         if name == "config":
             return exchange.reply(200, {"defaults": {}, "overrides": {}})
         if name == "register":
@@ -74,7 +76,7 @@ def test_a_table_goes_on_in_the_catalog_and_its_folder_cannot_fork(isolated, tmp
 
 def test_a_refusal_leaves_the_folder_in_use_and_a_kill_is_mended_by_the_same_command(isolated, tmp_path):
     with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
-        catalog.fault = lambda exchange: exchange.reply(403, {"error": {"message": "not yours"}}) or True
+        catalog.fault = forbid
         assert "not yours" in register(lake, catalog.url, fails=True)
         lake.put("2.jsonl", clicks(3, 2))
         assert lake.append()["records"] == 2
@@ -86,6 +88,57 @@ def test_a_refusal_leaves_the_folder_in_use_and_a_kill_is_mended_by_the_same_com
         catalog.fault = None
         register(lake, catalog.url)
         assert catalog.read("clicks").current_snapshot().summary["total-records"] == "5"
+
+
+def forbid(exchange):
+    exchange.reply(403, {"error": {"message": "not yours"}})
+    return True
+
+
+@pytest.mark.parametrize("is_allowed", [True, False])
+def test_another_warehouse_neither_gets_the_table_nor_opens_its_folder(isolated, tmp_path, is_allowed):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        register(lake, catalog.url, "--warehouse=test")
+        catalog.tables, catalog.fault = {}, None if is_allowed else forbid
+        assert "has moved" in register(lake, catalog.url, "--warehouse=prod", fails=True)
+        assert not catalog.tables
+        assert "has moved" in lake.refusal()
+
+
+@pytest.mark.parametrize("unanswered", [(504, {}), (400, {"__type": "OperationTimeoutException"})])
+def test_a_refusal_after_a_request_that_may_yet_be_served_leaves_the_folder_closed(isolated, tmp_path, unanswered):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        replies = [unanswered]
+        catalog.fault = lambda exchange: (exchange.reply(*replies.pop()) or True) if replies else forbid(exchange)
+        assert "stays closed" in register(lake, catalog.url, fails=True)
+        assert "has moved" in lake.refusal()
+        # The way on that the error names.
+        metadata = Path(lake.location, "metadata")
+        (metadata / "v2.metadata.json").unlink()
+        (metadata / "version-hint.text").write_text("1")
+        lake.put("2.jsonl", clicks(3, 2))
+        lake.append()
+        assert lake.ids() == list(range(5))
+
+
+def test_a_refusal_leaves_the_folder_closed_while_another_command_is_asking(isolated, tmp_path):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        rivals, has_asked, may_land = [], threading.Event(), threading.Event()
+
+        def fault(exchange):
+            if rivals:
+                has_asked.set()
+                return not may_land.wait(600)
+            rivals.append(None)
+            rivals.append(lake.start("register", lake.location, NAME, "--catalog", catalog.url))
+            assert has_asked.wait(600)
+            return forbid(exchange)
+
+        catalog.fault = fault
+        register(lake, catalog.url, fails=True)
+        may_land.set()
+        outcome(rivals[1])
+        assert "has moved" in lake.refusal()
 
 
 def test_a_name_that_is_taken_is_refused(isolated, tmp_path):
@@ -115,6 +168,8 @@ def test_glue_is_given_the_table_by_its_own_api(stand_in, moto, tmp_path):
         with serving(answer) as url:
             registered = register(lake, f"{url}/iceberg", "--sigv4=glue")
     assert registered["metadata"] == f"{lake.location}/metadata/v2.metadata.json"
+    columns = glue.get_table(DatabaseName="web", Name="clicks")["Table"]["StorageDescriptor"]["Columns"]
+    assert [(it["Name"], it["Type"]) for it in columns] == [("id", "bigint"), ("user", "string")]
 
 
 @pytest.mark.parametrize("options", [[], ["--dry-run"]])

@@ -2,13 +2,21 @@
 //!
 //! A table with two homes would fork. So the folder first gets a last version, which says where the table has gone and
 //! which no command builds on, and the catalog is then given that very version.
+//!
+//! The folder is opened again only if no request to register it can be served any more. So a command that finds it closed
+//! stores another version before it asks, and the command that closed it then knows that it is not alone.
 
 use iceberg::spec::TableMetadata;
 use serde::Serialize;
-use skysort_engine::{ErrorKind, Result};
+use skysort_engine::{Error, ErrorKind, Result};
+use uuid::Uuid;
 
-use crate::catalog::{Catalog, MOVED, Rest, RestAddress, Version, without_user};
+use crate::catalog::{Catalog, MOVED, Rest, RestAddress, Version};
+use crate::patience::Patience;
 use crate::{Lake, unfit};
+
+/// The property with the id of the command that has closed the folder, while no other has asked the catalog.
+const MOVER: &str = "skysort.moved-by";
 
 /// A table that a catalog has.
 #[derive(Clone, Debug, Serialize)]
@@ -36,87 +44,112 @@ impl Lake<'_> {
 
     async fn move_to(&self, address: &RestAddress, location: &str) -> Result<Registered> {
         let rest = Rest::connect(self.client.settings(), address).await?;
-        let home = format!(
-            "{} in {}",
-            address.name,
-            without_user(&address.url).trim_end_matches('/')
-        );
-        let home_of = |table: &TableMetadata| table.properties().get(MOVED).cloned();
-        let found = async |already| {
-            let Some(Version { metadata, url }) = rest.load().await? else {
-                return Ok(None);
-            };
-            let is_it = metadata.location().trim_end_matches('/') == location.trim_end_matches('/');
-            match is_it && home_of(&metadata).as_ref() == Some(&home) {
-                true => Ok(Some(Registered {
+        let (home, own_id) = (rest.home(), Uuid::new_v4().to_string());
+        let judge = async |Version { metadata, url }, already| {
+            let is_here =
+                metadata.location().trim_end_matches('/') == location.trim_end_matches('/');
+            if is_here && property(&metadata, MOVED).is_some() {
+                return Ok(Registered {
                     location: metadata.location().to_owned(),
                     metadata: url,
                     already,
-                })),
-                false => Err(ErrorKind::Output.error(format!(
-                    "the catalog has a table {} already, at {}; choose another name",
-                    address.name,
-                    metadata.location()
-                ))),
+                });
             }
-        };
-        let patience = self.client.settings().patience;
-        let reopen = async |version: &Version| {
-            let is_own = home_of(&version.metadata).as_ref() == Some(&home);
-            is_own
-                .then(|| {
-                    version
-                        .change()
-                        .remove_properties(&[MOVED.to_owned()])
-                        .map_err(unfit)
-                })
-                .transpose()
-        };
-        let close =
-            async |version: &Version| match home_of(&version.metadata) {
-                Some(own) if own == home => Ok(None),
-                Some(other) => Err(ErrorKind::Output
-                    .error(format!("the table at {location} has moved to {other}"))),
-                None => (version
-                    .change()
-                    .set_properties([(MOVED.to_owned(), home.clone())].into())
-                    .map(Some))
-                .map_err(unfit),
-            };
-        match found(true).await {
-            Ok(Some(registered)) => return Ok(registered),
-            Ok(None) => {}
-            // A command that was killed may have closed the folder before another table took the name.
-            Err(error)
-                if error.kind() == ErrorKind::Output
-                    && let Ok(version) = self.current(false).await =>
-            {
-                return self
-                    .catalog
-                    .amend(version, patience, reopen)
-                    .await
-                    .and(Err(error));
+            // While another table has the name, the catalog refuses every request for it.
+            if !is_here && let Ok(version) = self.current(false).await {
+                self.reopen(version, |it| property(it, MOVED) == Some(&home))
+                    .await?;
             }
-            Err(error) => return Err(error),
+            Err(ErrorKind::Output.error(format!(
+                "the catalog has a table {} already, at {}; choose another name",
+                address.name,
+                metadata.location()
+            )))
+        };
+        if let Some(found) = rest.load().await? {
+            return judge(found, true).await;
         }
-        let last = self
-            .catalog
-            .amend(self.current(false).await?, patience, close)
-            .await?;
-        // A request that has been sent again can meet its own work, so only a load tells.
-        let refusal = match (rest.register(&last).await, found(false).await) {
-            (_, Ok(Some(registered))) => return Ok(registered),
-            (Err(error), Ok(None)) if error.kind() == ErrorKind::Setup => error,
-            (_, Err(error)) if error.kind() == ErrorKind::Output => error,
-            (Err(error), _) | (_, Err(error)) => return Err(error),
-            (Ok(()), Ok(None)) => {
+        let last = self.close(&home, &own_id).await?;
+        let mut patience = Patience::new(self.client.settings().patience);
+        let mut are_all_answered = true;
+        loop {
+            // A request that has been sent again can meet its own work, so only a load tells.
+            let answer = rest.register(&last).await;
+            if let Some(found) = rest.load().await? {
+                return judge(found, false).await;
+            }
+            let Err(error) = answer else {
                 return Err(ErrorKind::Outage
                     .error("the catalog has taken the table, and does not show it yet"));
+            };
+            if error.kind() != ErrorKind::Outage {
+                let is_alone = |it: &_| are_all_answered && property(it, MOVER) == Some(&own_id);
+                let version = self.reopen(last, is_alone).await?;
+                return Err(match property(&version.metadata, MOVED) {
+                    Some(_) => error.kind().error(format!("{error}. {STAYS_CLOSED}")),
+                    None => error,
+                });
             }
-        };
-        self.catalog
-            .amend(last, patience, reopen)
-            .await
-            .and(Err(refusal))
+            are_all_answered = false;
+            patience.after(error).await?;
+        }
     }
+
+    /// Closes the folder for `home`, as the command with `own_id`, or else notes that a second command is at work.
+    async fn close(&self, home: &str, own_id: &str) -> Result<Version> {
+        let close = async |version: &Version| {
+            let (table, next) = (&version.metadata, version.change());
+            let next = match (property(table, MOVED), property(table, MOVER)) {
+                (None, _) => {
+                    let marks = [(MOVED, home), (MOVER, own_id)];
+                    next.set_properties(marks.map(|it| (it.0.into(), it.1.into())).into())
+                }
+                (Some(other), _) if other != home => return Err(moved(table, other)),
+                (_, Some(mover)) if mover != own_id => next.remove_properties(&[MOVER.into()]),
+                _ => return Ok(None),
+            };
+            next.map(Some).map_err(unfit)
+        };
+        let patience = self.client.settings().patience;
+        (self
+            .catalog
+            .amend(self.current(false).await?, patience, close))
+        .await
+    }
+
+    /// Opens the folder again, from this `version` on, for as long as that `is_safe`.
+    async fn reopen(
+        &self,
+        version: Version,
+        is_safe: impl Fn(&TableMetadata) -> bool,
+    ) -> Result<Version> {
+        let reopen = async |version: &Version| {
+            let open = || {
+                version
+                    .change()
+                    .remove_properties(&[MOVED, MOVER].map(String::from))
+            };
+            (is_safe(&version.metadata).then(open).transpose()).map_err(unfit)
+        };
+        let patience = self.client.settings().patience;
+        (self
+            .catalog
+            .amend(self.catalog.reload(&version).await?, patience, reopen))
+        .await
+    }
+}
+
+const STAYS_CLOSED: &str = "The folder stays closed, since an earlier request may yet be served. Run `skysort register` \
+    again once the catalog can take the table. If no catalog has it or ever will, delete the versions in metadata/ that \
+    have the property skysort.moved-to, and put the number of the last one that is left in version-hint.text";
+
+fn property<'a>(table: &'a TableMetadata, name: &str) -> Option<&'a String> {
+    table.properties().get(name)
+}
+
+fn moved(table: &TableMetadata, home: &str) -> Error {
+    ErrorKind::Output.error(format!(
+        "the table at {} has moved to {home}",
+        table.location()
+    ))
 }

@@ -1,5 +1,7 @@
 //! A table in a catalog that speaks Iceberg's REST protocol.
 
+mod glue;
+
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -51,6 +53,8 @@ pub struct Rest {
     address: RestAddress,
     caller: Caller,
     patience: Duration,
+    /// What the catalog calls the warehouse in its URLs, if it has several.
+    prefix: Option<String>,
     /// The URL of the namespace's tables.
     tables: String,
     /// The table's name among those.
@@ -103,6 +107,7 @@ impl Rest {
             address: address.clone(),
             caller,
             patience: settings.patience,
+            prefix: None,
             tables: format!("{}/v1", url.trim_end_matches('/')),
             table: table.to_owned(),
         };
@@ -117,6 +122,7 @@ impl Rest {
             .or(config.defaults.get("prefix"))
         {
             rest.tables += &format!("/{}", prefix.trim_matches('/'));
+            rest.prefix = Some(prefix.clone());
         }
         let namespace = escape(&namespace.replace('.', LEVEL_SEPARATOR));
         rest.tables += &format!("/namespaces/{namespace}/tables");
@@ -200,7 +206,19 @@ impl Rest {
         }
     }
 
-    /// Asks the catalog to take the table that has this `version`.
+    /// The table's name, and all that tells its catalog from any other.
+    pub fn home(&self) -> String {
+        let RestAddress { url, name, .. } = &self.address;
+        let warehouse = self.prefix.as_ref().or(self.address.warehouse.as_ref());
+        let warehouse = warehouse.map(|it| format!(" (warehouse {it})"));
+        format!(
+            "{name} in {}{}",
+            url.trim_end_matches('/'),
+            warehouse.unwrap_or_default()
+        )
+    }
+
+    /// Asks the catalog once to take the table that has this `version`. After an outage, the request may yet be served.
     pub async fn register(&self, version: &Version) -> Result<()> {
         let RestAddress {
             url,
@@ -224,7 +242,10 @@ impl Rest {
                         "Name": self.table,
                         "TableType": "EXTERNAL_TABLE",
                         "Parameters": {"table_type": "ICEBERG", "metadata_location": version.url},
-                        "StorageDescriptor": {"Location": version.metadata.location().trim_end_matches('/')},
+                        "StorageDescriptor": {
+                            "Location": version.metadata.location().trim_end_matches('/'),
+                            "Columns": glue::columns(version.metadata.current_schema()),
+                        },
                     },
                 });
                 if let Some(catalog) = warehouse {
@@ -234,7 +255,7 @@ impl Rest {
                     (CONTENT_TYPE, "application/x-amz-json-1.1"),
                     ("x-amz-target", "AWSGlue.CreateTable"),
                 ];
-                self.insist_with(Method::POST, &format!("{endpoint}/"), &headers, Some(&body))
+                self.send(Method::POST, &format!("{endpoint}/"), &headers, Some(&body))
                     .await?
             }
             None => {
@@ -243,7 +264,7 @@ impl Rest {
                     "{}register",
                     self.tables.strip_suffix("tables").unwrap_or_default()
                 );
-                self.insist(Method::POST, &url, Some(&body)).await?
+                self.send(Method::POST, &url, JSON, Some(&body)).await?
             }
         };
         self.accept(reply).map(drop)
@@ -272,19 +293,9 @@ impl Rest {
 
     /// Sends a request that may be repeated, until the catalog serves it or the patience ends.
     async fn insist(&self, method: Method, url: &str, body: Option<&Value>) -> Result<Reply> {
-        self.insist_with(method, url, JSON, body).await
-    }
-
-    async fn insist_with(
-        &self,
-        method: Method,
-        url: &str,
-        headers: &[(&str, &str)],
-        body: Option<&Value>,
-    ) -> Result<Reply> {
         let mut patience = Patience::new(self.patience);
         loop {
-            match self.send(method.clone(), url, headers, body).await {
+            match self.send(method.clone(), url, JSON, body).await {
                 Err(error) if error.kind() == ErrorKind::Outage => patience.after(error).await?,
                 reply => return reply,
             }
@@ -317,6 +328,9 @@ impl Rest {
         };
         match reply.status.as_u16() {
             408 | 429 | 500.. => Err(self.error(ErrorKind::Outage, reply.complaint())),
+            400 if glue::is_passing(&reply.json) => {
+                Err(self.error(ErrorKind::Outage, reply.complaint()))
+            }
             _ => Ok(reply),
         }
     }
