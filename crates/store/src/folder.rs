@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use skysort_core::formats::Damage;
 use skysort_core::names::{JobId, Scratch};
 use skysort_core::safeguard::{self, Safeguard};
+use tokio::time::{Instant, sleep};
 
 use super::homes::Reach;
 use super::policy::{Op, Policy, Proof, Upload};
@@ -14,6 +16,9 @@ use super::{
     Backend, Condition, Download, END, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader,
     Rereads, Result, StoreError, Stores, Written, optional,
 };
+
+/// The pause after a series of readings that disagree.
+const MISREAD_PAUSE: Duration = Duration::from_secs(1);
 
 /// One folder. Names are relative to it.
 #[derive(Clone)]
@@ -163,6 +168,28 @@ impl Store {
         match self.reread(name, 0..END, parse, &mut rereads).await {
             Err(damage @ StoreError::Damaged(..)) => Err(rereads.blame(&self.url(name), damage)),
             fetched => fetched,
+        }
+    }
+
+    /// The same for a record that tells a process what to do. Readings that disagree are an outage like any other, and
+    /// are waited out.
+    pub async fn fetch_patiently<T>(
+        &self,
+        name: &str,
+        parse: impl Fn(&[u8]) -> Result<T, Damage>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + self.policy().patience();
+        loop {
+            let mut rereads = Rereads::none();
+            let fetched = self.reread(name, 0..END, &parse, &mut rereads).await;
+            let agreement = match fetched {
+                Err(StoreError::Damaged(..)) => rereads.check_agreement(&self.url(name)),
+                _ => Ok(()),
+            };
+            if agreement.is_ok() || Instant::now() >= deadline {
+                return agreement.and(fetched);
+            }
+            sleep(MISREAD_PAUSE).await;
         }
     }
 

@@ -23,6 +23,7 @@ mod log;
 mod meter;
 mod preparing;
 mod publishing;
+mod reading;
 mod records;
 mod shift;
 mod standby;

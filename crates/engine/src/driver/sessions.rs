@@ -514,6 +514,11 @@ impl Sessions {
                 entries.extend(page.page.into_iter().map(|entry| (id, entry)));
             }
         }
+        // A session that has been deleted would keep its last age, and pass for a live driver's.
+        self.stored
+            .retain(|id, _| sessions.iter().any(|it| it.0 == *id));
+        let names = BTreeSet::from_iter(listed.iter().map(|it| &it.path));
+        (self.etags).retain(|name, _| !name.starts_with(&prefix) || names.contains(name));
         for (id, object) in sessions {
             if let Some((_, age)) = self.stored.get_mut(&id) {
                 *age = object.age.unwrap_or_default();

@@ -159,6 +159,11 @@ impl Policy {
         }
     }
 
+    /// How long an outage is waited out.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
     /// For requests that no work waits for, and that the user hears nothing of.
     pub fn aside(&self, seed: u64) -> Self {
         Self {

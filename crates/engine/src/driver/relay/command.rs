@@ -30,6 +30,9 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(5);
 /// And for one that does, however slow their link.
 const TIME_TO_FIND: Duration = Duration::from_secs(30);
 
+/// How many control records in a row a command stores only to find them damaged. Each has cost a driver.
+const MOST_DAMAGES: usize = 6;
+
 /// A command that a relay can carry out.
 pub(super) struct Command<'a> {
     pub client: &'a Client,
@@ -61,6 +64,8 @@ impl<'a> Command<'a> {
     pub async fn run(&mut self, seen: (Found, Option<StoredJob>)) -> Result<Course> {
         let (client, mut seen) = (self.client, Some(seen));
         let mut watcher: Option<Watcher<'a>> = None;
+        // When each of the last relays was stopped by damage to its control record, before any driver was heard from.
+        let mut damages = Vec::new();
         loop {
             let enlisted = client
                 .interruptible(Box::pin(self.enlist(seen.take())))
@@ -127,7 +132,18 @@ impl<'a> Command<'a> {
                 return Box::pin(self.conclude(watcher, end, has_opened)).await;
             }
             // If another command has stopped the relay, the next look finds out what is left to do.
+            if watcher.bulletin.is_some() {
+                damages.clear();
+            }
             match client.interruptible(watcher.relay.check_runs()).await {
+                Err(error) if error.kind() == ErrorKind::Damaged => {
+                    damages.push(Instant::now());
+                    if damages.len() >= MOST_DAMAGES
+                        || damages[0].elapsed() >= client.settings.patience
+                    {
+                        return Err(error);
+                    }
+                }
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ if is_crowded_out => return Ok(Course::CrowdedOut),
                 _ => {}

@@ -8,8 +8,9 @@ use skysort_core::names::{CONTROL, JobId, RELAYS};
 use skysort_core::relay::{Bounds, Incumbent, LOST, Order};
 use tokio::time::timeout;
 
+use super::reading::Record;
 use super::records::{Brief, Bulletin, Relay};
-use crate::commit::{RECORD_PATIENCE, read_if_sound};
+use crate::commit::RECORD_PATIENCE;
 use crate::driver::output::StoredJob;
 use crate::error::Result;
 use crate::store::{Condition, Location, Store};
@@ -65,9 +66,12 @@ impl Standing {
     }
 }
 
-/// The control record in `store`. One that is missing or damaged tells nobody to run.
+/// The control record in `store`. One that is missing or damaged tells nobody to run, and the next command replaces it.
 pub(in crate::driver) async fn read_control(store: &Store) -> Result<Control> {
-    Ok(read_if_sound(store, CONTROL).await?.unwrap_or_default())
+    Ok(Record::read(store, CONTROL)
+        .await?
+        .sound()
+        .unwrap_or_default())
 }
 
 impl Found {

@@ -18,7 +18,8 @@ use skysort_core::relay::{
 };
 use skysort_core::spec::JobSpec;
 
-use super::control::{Standing, read_control};
+use super::control::{Control, Standing, read_control};
+use super::reading::Record;
 use crate::commit::read_if_sound;
 use crate::driver::ledger::cost_limit;
 use crate::driver::output::StoredJob;
@@ -243,7 +244,11 @@ impl Relay {
 
     /// Fails if this relay has been stopped, with what that means for its commands.
     pub(super) async fn check_runs(&self) -> Result<()> {
-        let (control, url) = (read_control(&self.store).await?, self.store.url(""));
+        let url = self.store.url("");
+        let control: Control = match Record::read(&self.store, CONTROL).await? {
+            Record::Damaged(damage) => return Err(damage.resumable()),
+            record => record.sound().unwrap_or_default(),
+        };
         if control.cancelled.contains(&self.id) {
             let facts = format!("the sort into {url} was cancelled before its job began");
             return Err(ErrorKind::Cancelled.error(facts));
@@ -261,8 +266,11 @@ impl Relay {
         }
     }
 
+    /// A bulletin that is damaged says nothing, as that of a dead driver does.
     pub(super) async fn bulletin(&self) -> Result<Option<Bulletin>> {
-        self.read(Self::BULLETIN).await
+        Ok(Record::read(&self.store, &self.name(Self::BULLETIN))
+            .await?
+            .sound())
     }
 
     pub(super) async fn bulletins_etag(&self) -> Result<Option<String>> {

@@ -132,14 +132,29 @@ impl Member<'_> {
         };
         let mut terms = control.terms.clone();
         self.meter.note_payer(order.brief.payer);
+        // The ETag of a bulletin that is damaged, and that no driver rewrites.
+        let mut damaged = None;
         loop {
-            let Some(vacancy) = self.await_vacancy(&mut terms, bulletin, silent).await? else {
+            let Some(mut vacancy) = self.await_vacancy(&mut terms, bulletin, silent).await? else {
                 return Ok(None);
             };
+            vacancy.etag = vacancy
+                .etag
+                .or(damaged.take().filter(|_| vacancy.last.is_none()));
             if let Some(duty) = Duty::take(self, &order.brief, &terms, vacancy).await? {
                 return Box::pin(duty.serve(order.brief.clone())).await;
             }
             bulletin = relay.bulletin().await?;
+            if bulletin.is_none() {
+                damaged = relay.bulletins_etag().await?;
+                sleep(SILENT).await;
+                bulletin = relay.bulletin().await?;
+                let is_rewritten = bulletin.is_none() && relay.bulletins_etag().await? != damaged;
+                match relay.terms().await?.filter(|_| !is_rewritten) {
+                    Some(now) => terms = now,
+                    None => return Ok(None),
+                }
+            }
         }
     }
 
