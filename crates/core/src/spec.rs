@@ -54,9 +54,9 @@ pub struct Source {
     /// Their names, if no line does.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<String>,
-    /// How many lines are left out at the start of each file of text.
+    /// How many lines are left out at the start of each file of text. A 0 says so where a table has stored more.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub skip_lines: Option<NonZeroU32>,
+    pub skip_lines: Option<u32>,
     /// Whether one of several inputs may have a hidden name.
     pub allow_hidden: bool,
     /// Whether files that are named like a lake table's are read although no log of it may be looked for.
@@ -253,7 +253,7 @@ impl JobSpec {
             separator: self.source.separator,
             quote: self.source.quote,
             header: self.source.header,
-            skip_lines: self.source.skip_lines,
+            skip_lines: _,
             no_folder_columns: self.transform.no_folder_columns,
             types: self.transform.types,
             names: self.source.names,
@@ -264,6 +264,7 @@ impl JobSpec {
             target: self.sink.target,
             keeps_partition_columns: self.sink.keeps_partition_columns,
         } = request;
+        self.source.skip_lines = request.skip_lines.map(u32::from);
         let levels = request.partitions.len();
         let keyed = request
             .partitions
@@ -319,7 +320,7 @@ impl JobSpec {
             separator: self.source.separator,
             quote: self.source.quote,
             header: self.source.header,
-            skip_lines: self.source.skip_lines,
+            skip_lines: self.source.skip_lines.and_then(NonZeroU32::new),
             no_folder_columns: self.transform.no_folder_columns,
             types: self.transform.types.clone(),
             names: self.source.names.clone(),
@@ -378,7 +379,7 @@ impl JobSpec {
             ("--separator", self.source.separator.is_some()),
             ("--quote", self.source.quote.is_some()),
             ("--header", self.source.header.is_some()),
-            ("--skip-lines", self.source.skip_lines.is_some()),
+            ("--skip-lines", self.source.skip_lines > Some(0)),
             ("--names", !self.source.names.is_empty()),
             ("--select", !self.transform.select.is_empty()),
             ("--drop", !self.transform.drop.is_empty()),

@@ -1,22 +1,25 @@
 //! How a table is fed: the options that each `append` inherits (`journal/a-table-remembers-its-feed.md`).
 //!
-//! The first `append` stores the options that shape its rows. Later ones change those only if they are told to.
+//! The first `append` stores the options that shape its rows. Later ones change those only if they are told to, and
+//! only from the version of the table that they commit to.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
+pub mod former;
+mod inherit;
+mod stored;
+
+use std::collections::BTreeSet;
 
 use iceberg::spec::{TableMetadata, TableMetadataBuilder};
-use serde::{Deserialize, Serialize};
 use skysort_core::input::taken::List;
 use skysort_core::table::{Target, is_same_name};
-use skysort_engine::spec::{ColumnType, GivenType, JobSpec, Order, Transform};
+use skysort_core::{shell, word};
+use skysort_engine::spec::{JobSpec, Transform};
 use skysort_engine::{ErrorKind, Result};
 
+use self::inherit::inherit;
+use self::stored::Stored;
 use crate::layout::{column, keys_of, order_id_of};
 use crate::unfit;
-
-const PROPERTY: &str = "skysort.feed";
-const VERSION: u32 = 1;
 
 /// What a command does about the options that its table has stored.
 #[derive(Clone, Debug, Default)]
@@ -29,64 +32,34 @@ pub struct Inheriting {
     pub remembers: bool,
 }
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-struct Stored {
-    version: u32,
-    options: JobSpec,
-    /// The field id of each column with a `--type`. The type lapses once the name has another.
-    ids: BTreeMap<String, i32>,
-    /// The id of the table's sort order, or 0. The keys lapse once it has another, unless they tell duplicates.
-    order_id: i64,
-}
-
 /// The options of one command.
 pub struct Feed {
-    /// Its own, with those that it inherits.
+    /// Those that it was given, with those that it inherits.
     pub spec: JobSpec,
     /// Only the latter.
     pub inherited: JobSpec,
+    /// Only the former.
+    own: JobSpec,
     how: Inheriting,
+    /// What the table had stored, as it applies to the table's present columns.
+    stored: Stored,
 }
 
 impl Feed {
     /// That of a command which gives `table` its `own` options.
     pub fn new(table: &TableMetadata, own: &JobSpec, how: Inheriting) -> Result<Self> {
-        let Stored {
-            options: mut inherited,
-            ids,
-            order_id,
-            ..
-        } = match how.is_off {
+        let mut stored = match how.is_off {
             true => Stored::default(),
-            false => Stored::of(table)?.unwrap_or_default(),
+            false => Stored::of(table)?.unwrap_or_default().following(table),
         };
-        let is_current = |name: &String| {
-            ids.get(name)
-                .is_none_or(|&id| id_of(table, name) == Some(id))
-        };
-        // The table itself knows which of its strings are JSON, and such a type would bar them as keys.
-        let is_needless =
-            |it: &GivenType| it.column_type == ColumnType::Json && id_of(table, &it.name).is_some();
-        inherited
-            .transform
-            .types
-            .retain(|it| is_current(&it.name) && !is_needless(it));
-        inherited.transform.drop.retain(|it| !has(&how.kept, it));
-        let Order {
-            by,
-            ties,
-            unique_by,
-            ..
-        } = &mut inherited.order;
-        if ![0, table.default_sort_order_id()].contains(&order_id)
-            && !ties.unique
-            && unique_by.is_empty()
-            && keys_of(table).is_ok()
-        {
-            by.clear();
-        }
-        let mut spec = own.clone();
+        keep(&mut stored.options.transform, &how.kept)?;
+        let (mut spec, mut inherited) = (own.clone(), stored.options.clone());
         inherit(&mut spec, &mut inherited);
+        let others = stored.conditions.iter();
+        inherited.transform.condition =
+            all_of(others.filter(|it| Some(*it) != own.transform.condition.as_ref()));
+        let conditions = [&inherited, own].map(|it| &it.transform.condition);
+        spec.transform.condition = all_of(conditions.into_iter().flatten());
         if spec.order.by.is_empty() {
             let no_keys =
                 |_| ErrorKind::Usage.error("a table needs the columns to sort by: pass --by");
@@ -96,7 +69,9 @@ impl Feed {
         Ok(Self {
             spec,
             inherited,
+            own: own.clone(),
             how,
+            stored,
         })
     }
 
@@ -106,98 +81,134 @@ impl Feed {
         let (inherited, drop) = (&self.inherited.transform, &self.spec.transform.drop);
         let was_dropped =
             |name: &&String| list.dropped.contains(*name) || inherited.drop.contains(name);
-        target.dropped = drop.iter().filter(was_dropped).cloned().collect();
+        let selected = inherited.select.iter();
+        target.dropped = (drop.iter().filter(was_dropped))
+            .chain(selected.filter(|it| id_of(table, it).is_none()))
+            .cloned()
+            .collect();
         target.typed = inherited.types.iter().map(|it| it.name.clone()).collect();
-        let current = table.current_schema();
-        let former = table
-            .schemas_iter()
-            .flat_map(|it| it.field_id_to_name_map());
-        let gone = former
-            .filter(|it| current.field_by_id(*it.0).is_none())
-            .map(|it| it.1);
-        let is_withheld = |name: &&String| {
-            !has(&self.how.kept, name) && !has(drop, name) && id_of(table, name).is_none()
+        let is_withheld = |name: &String| {
+            let mut wanted = [&self.how.kept, &self.stored.kept, drop].into_iter();
+            !wanted.any(|it| has(it, name)) && id_of(table, name).is_none()
         };
-        let withheld = BTreeSet::from_iter(gone.chain(&list.dropped).filter(is_withheld));
-        target.withheld = withheld.into_iter().cloned().collect();
+        let withheld = former::dropped(table, list).filter(is_withheld);
+        target.withheld = Vec::from_iter(BTreeSet::from_iter(withheld));
+        let news = news(&self.own, &self.stored).options();
+        target.unremembered = Vec::from_iter(news.into_iter().map(shell::quoted)).join(" ");
     }
 
-    /// Whether the command is to store options that `table` lacks, even if no file is new.
+    /// Whether the command has options to store in `table`, even if no file is new. A table of an earlier release has
+    /// rows and no options.
     pub fn is_due(&self, table: &TableMetadata) -> bool {
-        self.how.remembers
-            && Stored::of(table)
-                .ok()
-                .flatten()
-                .is_none_or(|it| it.options != self.lasting())
+        let is_stored = |next| Stored::of(table).is_ok_and(|it| it == Some(next));
+        match Stored::is_in(table) {
+            true => self.how.remembers && !self.next(table).is_ok_and(is_stored),
+            false => self.how.remembers || table.current_snapshot().is_some(),
+        }
     }
 
-    /// Stores its options in the `next` version of `table`, if that has none or is to remember them.
+    /// Stores the options that the `next` version of `table` is to have.
     pub fn add_to(
         &self,
         mut next: TableMetadataBuilder,
         table: &TableMetadata,
     ) -> Result<TableMetadataBuilder> {
-        if !self.how.remembers && table.properties().contains_key(PROPERTY) {
+        // A run that inherits nothing does not depend on what is stored, which may be a later release's.
+        if self.how.is_off && !self.how.remembers && Stored::of(table).is_err() {
             return Ok(next);
         }
-        let (options, mut order_id) = (self.lasting(), table.default_sort_order_id());
-        // The table's order follows the keys that it is told to remember, once it has files in that order.
-        if let Ok(Some(own)) = order_id_of(table, &options.order.by)
-            && self.how.remembers
-            && i64::from(own) != order_id
-        {
-            order_id = own.into();
-            next = next.set_default_sort_order(order_id).map_err(unfit)?;
+        let stored = self.next(table)?;
+        if self.how.remembers && stored.order_id != table.default_sort_order_id() {
+            next = next
+                .set_default_sort_order(stored.order_id)
+                .map_err(unfit)?;
         }
-        let typed = options.transform.types.iter();
-        let ids = typed
-            .filter_map(|it| Some((it.name.clone(), id_of(table, &it.name)?)))
-            .collect();
-        let stored = serde_json::to_string(&Stored {
-            version: VERSION,
-            options,
-            ids,
-            order_id,
-        })
-        .map_err(unfit)?;
-        next.set_properties([(PROPERTY.to_owned(), stored)].into())
-            .map_err(unfit)
+        stored.add_to(next, table)
     }
 
-    /// The options to store. Unasked, they choose no rows or files and say nothing of how files are written, since next
-    /// week's may differ.
-    fn lasting(&self) -> JobSpec {
-        let (mut all, mut lasting) = (self.spec.clone(), JobSpec::default());
-        if self.how.remembers {
-            inherit(&mut lasting, &mut all);
-            return lasting;
-        }
-        lasting.order = all.order;
-        lasting.transform = Transform {
-            condition: None,
-            max_bad_rows: None,
-            allow_cut_files: false,
-            ..all.transform
+    /// What `table` is to have stored after this command. It starts from what `table` has now, so that the command
+    /// undoes nothing that another has stored since it began.
+    fn next(&self, table: &TableMetadata) -> Result<Stored> {
+        let mut next = match self.how.remembers {
+            true => Self::new(table, &self.own, self.how.clone())?.remembered(table),
+            false => Stored::of(table)?.unwrap_or_else(|| self.first()),
         };
-        lasting
+        let (kept, drop) = (&self.how.kept, &self.own.transform.drop);
+        next.kept.retain(|it| !has(drop, it) && !has(kept, it));
+        let lasts = |it: &&String| self.how.remembers || has(drop, it);
+        next.kept.extend(kept.iter().filter(lasts).cloned());
+        next.kept.retain(|it| id_of(table, it).is_none());
+        Ok(next.with_ids(table))
+    }
+
+    /// What is stored unasked. It chooses no rows or files and says nothing of how files are written, since next week's
+    /// may differ.
+    fn first(&self) -> Stored {
+        let mut options = JobSpec {
+            order: self.spec.order.clone(),
+            transform: Transform {
+                condition: None,
+                max_bad_rows: None,
+                allow_cut_files: false,
+                ..self.spec.transform.clone()
+            },
+            ..JobSpec::default()
+        };
+        options.transform.drop.retain(|it| !has(&self.how.kept, it));
+        Stored::new(options)
+    }
+
+    /// What `--remember` stores in `table`.
+    fn remembered(mut self, table: &TableMetadata) -> Stored {
+        let mut next = Stored::new(JobSpec::default());
+        inherit(&mut next.options, &mut self.spec);
+        (next.options.transform.drop).retain(|it| !has(&self.how.kept, it));
+        (next.conditions, next.kept) = (self.stored.conditions, self.stored.kept);
+        let own = self.own.transform.condition;
+        next.conditions
+            .extend(own.filter(|it| !next.conditions.contains(it)));
+        // The table's order follows the keys that it is told to remember, once it has files in that order.
+        if let Ok(Some(own)) = order_id_of(table, &next.options.order.by) {
+            next.order_id = own.into();
+        }
+        next
     }
 }
 
-impl Stored {
-    fn of(table: &TableMetadata) -> Result<Option<Self>> {
-        let read = |text: &String| {
-            let stored = serde_json::from_str(text)
-                .ok()
-                .filter(|it: &Self| it.version == VERSION);
-            stored.ok_or_else(|| {
-                unfit(format!(
-                    "its property {PROPERTY} is damaged, or from a later release. To replace it, give every option, \
-                     with --no-inherit --remember"
-                ))
-            })
-        };
-        table.properties().get(PROPERTY).map(read).transpose()
+/// Those of a run's `own` options that `--remember` would add to the `stored` ones.
+fn news(own: &JobSpec, stored: &Stored) -> JobSpec {
+    let mut news = JobSpec::default();
+    inherit(&mut news, &mut own.clone());
+    inherit::leave_out(&mut news, &stored.options);
+    let condition = own.transform.condition.clone();
+    news.transform.condition = condition.filter(|it| !stored.conditions.contains(it));
+    news
+}
+
+/// Has the `stored` options let the `kept` columns in.
+fn keep(stored: &mut Transform, kept: &[String]) -> Result<()> {
+    stored.drop.retain(|it| !has(kept, it));
+    for name in kept {
+        if let Some(outer) = stored.drop.iter().find(|it| is_within(name, it)) {
+            return Err(ErrorKind::Usage.error(format!(
+                "the table leaves out all of `{outer}`, so --keep cannot add only `{name}`. Pass --keep {}, and name its \
+                 other fields in --drop",
+                word!("{outer}")
+            )));
+        }
+        if !stored.select.is_empty() && !stored.select.iter().any(|it| is_within(name, it)) {
+            stored.select.retain(|it| !is_within(it, name));
+            stored.select.push(name.clone());
+        }
     }
+    Ok(())
+}
+
+/// The condition that holds where all these `conditions` do.
+fn all_of<'a>(conditions: impl Iterator<Item = &'a String>) -> Option<String> {
+    conditions
+        .cloned()
+        .reduce(|a, b| format!("({a}) AND ({b})"))
 }
 
 fn id_of(table: &TableMetadata, name: &str) -> Option<i32> {
@@ -208,69 +219,16 @@ fn has(names: &[String], name: &str) -> bool {
     names.iter().any(|it| is_same_name(it, name))
 }
 
-/// Gives `own` the `stored` options that it lacks, and leaves only those in `stored`.
-fn inherit(own: &mut JobSpec, stored: &mut JobSpec) {
-    // Which rows are duplicates depends on the keys.
-    if own.order.by.is_empty() || own.order.by == stored.order.by {
-        if own.order.ties.unique || !own.order.unique_by.is_empty() {
-            (stored.order.ties.unique, stored.order.unique_by) = Default::default();
-        }
-    } else {
-        stored.order = Order::default();
-    }
-    macro_rules! unless_given {
-        ($($($field:ident).+),+) => {$(
-            match is_default(&own.$($field).+) {
-                true => own.$($field).+.clone_from(&stored.$($field).+),
-                false => stored.$($field).+ = Default::default(),
-            }
-        )+};
-    }
-    unless_given!(
-        order.by,
-        order.unique_by,
-        order.ties.unique,
-        order.ties.keep_together,
-        source.filter.include,
-        source.format,
-        source.separator,
-        source.quote,
-        source.header,
-        source.names,
-        source.skip_lines,
-        transform.select,
-        transform.no_folder_columns,
-        transform.join_spellings,
-        transform.max_bad_rows,
-        transform.allow_cut_files,
-        sink.compression
-    );
-    add(
-        &mut own.source.filter.exclude,
-        &mut stored.source.filter.exclude,
-        PartialEq::eq,
-    );
-    let (own, stored) = (&mut own.transform, &mut stored.transform);
-    add(&mut own.types, &mut stored.types, |a, b| {
-        is_same_name(&a.name, &b.name)
-    });
-    add(&mut own.drop, &mut stored.drop, PartialEq::eq);
-    add(&mut own.nulls, &mut stored.nulls, PartialEq::eq);
-    stored
-        .condition
-        .take_if(|it| Some(&*it) == own.condition.as_ref());
-    own.condition = match (take(&mut own.condition), stored.condition.clone()) {
-        (Some(own), Some(stored)) => Some(format!("({stored}) AND ({own})")),
-        (own, stored) => own.or(stored),
-    };
+/// The column `name` and then the names of those that it may lie in, from the nearest, each with the rest of `name`.
+fn outwards(name: &str) -> impl Iterator<Item = (&str, &str)> {
+    let dots = name.rmatch_indices('.').map(|it| it.0);
+    [name.len()]
+        .into_iter()
+        .chain(dots)
+        .map(|at| name.split_at(at))
 }
 
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
-}
-
-/// Puts before the `own` values those `stored` ones that none of them `replaces`, and leaves only those in `stored`.
-fn add<T: Clone>(own: &mut Vec<T>, stored: &mut Vec<T>, replaces: impl Fn(&T, &T) -> bool) {
-    stored.retain(|it| !own.iter().any(|own| replaces(own, it)));
-    own.splice(..0, stored.iter().cloned());
+/// Whether the column `name` is the `outer` one, or lies in it.
+fn is_within(name: &str, outer: &str) -> bool {
+    outwards(name).any(|it| is_same_name(it.0, outer))
 }

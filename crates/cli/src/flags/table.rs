@@ -1,7 +1,5 @@
 //! The flags that say what the records are: of a fixed width, or the rows of a table.
 
-use std::num::NonZeroU32;
-
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use skysort_engine::spec::{
@@ -112,8 +110,8 @@ pub struct TableFlags {
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = name, requires = "by")]
     names: Vec<String>,
     /// Leave out the first N lines of every file of text, such as notes above the header
-    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
-    skip_lines: u32,
+    #[arg(long, value_name = "N")]
+    skip_lines: Option<u32>,
     /// Convert the result to this format [default: the input's]
     #[arg(long, value_name = "FORMAT", value_parser = ["parquet"])]
     to: Option<String>,
@@ -143,7 +141,7 @@ impl TableFlags {
         spec.source.separator = self.separator;
         spec.source.quote = self.quote;
         spec.source.header = (self.header || self.no_header).then_some(self.header);
-        spec.source.skip_lines = NonZeroU32::new(self.skip_lines);
+        spec.source.skip_lines = self.skip_lines;
         spec.transform.no_folder_columns = self.no_folder_columns;
         spec.transform.types = self.types;
         spec.transform.select = self.select;

@@ -45,6 +45,9 @@ pub struct List {
     /// The columns that the batches have left out by name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub dropped: BTreeSet<String>,
+    /// The full name of every column and field that the table has had, by its id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns: BTreeMap<i32, String>,
     /// The `--partition-by` of the last batch, if the table had no columns before. It may still have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub first_partitions: Vec<String>,

@@ -273,6 +273,9 @@ pub struct Target {
     /// The columns that it has dropped or been fed without, and that the command has not asked for. None may be added.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<String>,
+    /// The command's options that `--remember` would add to the stored ones. Only advice uses them.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub unremembered: String,
     /// The columns whose `--type` the command has inherited, so that the input may lack them or have them in that type.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub typed: Vec<String>,

@@ -235,7 +235,7 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
     };
     let mut fitter = Fitter {
         last_id: target.last_id,
-        withheld: &target.withheld,
+        target,
         json_ids: Vec::new(),
     };
     let columns = fitter.fit_fields(&root.build()?, &input, Pairing::ByName)?;
@@ -273,12 +273,17 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
     Ok(schema)
 }
 
-/// Why a table does not get the column `name`, which is [withheld](Target::withheld).
-fn withheld(name: &str) -> String {
+/// Why `target` does not get the column `name`, which is [withheld](Target::withheld).
+fn withheld(target: &Target, name: &str) -> String {
+    let drop = word!("{}", name.replace(".element.", "."));
+    let way = match &*target.unremembered {
+        "" => format!("To leave it out from now on, pass --drop {drop} --remember"),
+        others => format!(
+            "To leave it out, pass --drop {drop}. With --remember, later runs would inherit that, but also {others}"
+        ),
+    };
     format!(
-        "`{name}` was dropped from this table, and the input has it. To leave it out from now on, pass --drop {} \
-         --remember. To add it, pass --keep {}",
-        word!("{}", name.replace(".element.", ".")),
+        "`{name}` was dropped from this table, and the input has it. {way}. To add it, pass --keep {}",
         word!("{name}")
     )
 }
@@ -420,9 +425,10 @@ impl Input<'_> {
         };
         Fault::Refused(format!(
             "the new column `{path}` has only {what} with no value inside, so its type is unknown. For text, {typed}pass \
-         --type {} to keep it as JSON. To have these rows read as null, pass --drop {} until it has a value",
+         --type {} to keep it as JSON. To have these rows read as null, pass --drop {name} --keep {name}, \
+         which leaves it out of this run alone",
             word!("{path}=json"),
-            word!("{}", path.replace(".list.element", ""))
+            name = word!("{}", path.replace(".list.element", ""))
         ))
     }
 
@@ -437,8 +443,7 @@ impl Input<'_> {
 }
 
 struct Fitter<'a> {
-    /// See [`Target::withheld`].
-    withheld: &'a [String],
+    target: &'a Target,
     /// The last id that has been given out.
     last_id: i32,
     json_ids: Vec<i32>,
@@ -550,19 +555,21 @@ impl Fitter<'_> {
         if is_dropped(input.field) || Meaning::of(input.field) == Meaning::Null {
             return Ok(());
         }
-        // An option names no elements on its way, and Iceberg names them without their `list`.
+        // An option names no elements on its way, and Iceberg names them without their `list` or `key_value`.
         let plain = |path: &str| {
             path.to_lowercase()
                 .replace(".list.element", "")
                 .replace(".list.item", "")
                 .replace(".element", "")
+                .replace(".key_value.", ".")
         };
         if let Some(name) = self
+            .target
             .withheld
             .iter()
             .find(|it| plain(it) == plain(&input.path))
         {
-            return Err(Fault::Refused(withheld(name)));
+            return Err(Fault::Refused(withheld(self.target, name)));
         }
         if is_untyped(input.field) {
             return Err(input.untyped());
