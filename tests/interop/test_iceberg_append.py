@@ -775,7 +775,9 @@ def test_a_weeks_first_row_is_not_taken_for_its_header(lake, options):
     assert lake.append("--names=id,name,city")["new_columns"] == []
     lake.put("3.csv", "name,x,y\ndi,1,2\n")
     assert "--header" in lake.refusal()
-    assert lake.append("--header")["new_columns"] == ["x", "y"]
+    if options == ["--unique"]:
+        assert "no new file has `id`" in lake.refusal("--header")
+    assert lake.append("--header", "--no-inherit", "--restart")["new_columns"] == ["x", "y"]
 
 
 @pytest.mark.parametrize("option", ["--select=id,u.n", "--where=u.n=1", "--drop=u.n"])

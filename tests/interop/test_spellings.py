@@ -4,7 +4,7 @@ import itertools
 from pathlib import Path
 
 import pytest
-from support import expect, known_issue
+from lakes import Lake
 
 CONVERT = "--by id --to parquet"
 UNIQUE = "--unique --to parquet --by k"
@@ -52,15 +52,13 @@ def test_so_does_a_word_beside_the_null_of_another_format(place):
 @pytest.mark.parametrize(
     ("weeks", "kept"),
     [
-        ((["2.50", "3.14"], ["2.50", "7.00"]), 3),
-        ((["2.5", "3.14"], ["2.5", "7"]), 3),
+        (([2, 3], [2, 7]), 3),
         (([1, "NA"], [2, "NA"], [2]), 3),
         (([1, "NA"], [1]), 2),
         ((["3.1"], ["4.10"]), 2),
-        ((["2.50", "3.1", "3.1"],), 2),
     ],
 )
-def test_one_spelling_or_no_duplicate_needs_none(place, weeks, kept):
+def test_integers_or_no_duplicate_need_none(place, weeks, kept):
     convert_apart(place, weeks)
     assert len(place.ids(UNIQUE, inputs=[f"week{it}" for it in range(len(weeks))])) == kept
 
@@ -109,9 +107,8 @@ def test_folders_of_two_spellings_need_a_type_whenever_they_were_converted(place
 
 
 @pytest.mark.parametrize("text_sorts", range(2))
-@pytest.mark.parametrize("value", ["4.1", "4.10", "4"])
-def test_folders_of_one_spelling_need_none(place, value, text_sorts):
-    convert_folders(place, [value, value], text_sorts)
+def test_folders_of_one_integer_need_none(place, text_sorts):
+    convert_folders(place, ["4", "4"], text_sorts)
     assert place.ids(UNIQUE, inputs=["week0", "week1"]) == [0]
 
 
@@ -131,7 +128,6 @@ def test_a_padded_folder_is_remembered_from_merge_to_merge(place):
     assert "k:number" in place.refusal("--by k --unique", inputs=[*earlier, "in/3"])
 
 
-@known_issue
 @pytest.mark.parametrize("name", ["k=7/a.csv", "a.csv"], ids=["once a folder", "its own"])
 def test_a_padded_folder_is_not_dropped_for_a_digit_that_was_converted_from_a_column(place, name):
     place.put(f"0/{name}", "id\n1\n" if "=" in name else "id,k\n1,7\n")
@@ -139,13 +135,48 @@ def test_a_padded_folder_is_not_dropped_for_a_digit_that_was_converted_from_a_co
     place.sort("--by id", inputs=["in/0"], output="text")
     place.sort(CONVERT, inputs=["text"], output="week")
     assert "k:number" in place.refusal(UNIQUE, inputs=["text", "in/1"], output="as_text")
-    try:
-        expect(len(place.ids(UNIQUE, inputs=["week", "in/1"])) == 2)
-    except AssertionError as refusal:
-        assert "k:number" in str(refusal)
+    assert "k:number" in place.refusal(UNIQUE, inputs=["week", "in/1"])
+    assert place.ids(f"{UNIQUE}:number --restart", inputs=["week", "in/1"]) == [1]
 
 
-@pytest.mark.parametrize("values", [("4", "4.0"), ("4.0", "4.00"), ("0.0", "-0.0")], ids=str)
-def test_a_converted_whole_number_has_no_spelling(place, values):
+@pytest.mark.parametrize("later", ["week1", "in/1"])
+@pytest.mark.parametrize(
+    "values", [("4", "4.0"), ("4.0", "4.00"), ("0.0", "-0.0"), ("2.5", "2.5000"), ("2.50", "2.50")], ids=str
+)
+def test_a_converted_fraction_needs_a_type(place, values, later):
     convert_apart(place, [[it] for it in values])
-    assert place.ids(UNIQUE, inputs=["week0", "week1"]) == [0]
+    assert "k:number" in place.refusal(UNIQUE, inputs=["week0", later])
+    assert place.ids(f"{UNIQUE}:number --restart", inputs=["week0", later]) == [0]
+
+
+def test_doubles_that_never_were_text_need_none(place):
+    place.put("a.parquet", {"id": [0, 1], "k": [4.1, 4.1]})
+    place.sort("--by id", output="old")
+    assert place.ids(UNIQUE, inputs=["old"]) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="known issue")
+@pytest.mark.parametrize("is_folder", [False, True], ids=["field", "folder"])
+def test_a_tables_doubles_need_a_type_before_one_is_dropped(place, isolated, tmp_path, is_folder):
+    lake = Lake(isolated, tmp_path)
+    for n, value in enumerate(["4.1", "4.10"]):
+        lake.put(*((f"k={value}/a.csv", f"id\n{n}\n") if is_folder else (f"{n}.csv", f"id,k\n{n},{value}\n")))
+        lake.append()
+    assert "k=double" in place.refusal(UNIQUE, inputs=[lake.location])
+    place.run("sort", lake.location, "told", *UNIQUE.split(), "--type=k=double")
+    assert place.run("cat", "told") == '{"id":0,"k":4.1}\n'
+    assert "k=double" in lake.compact("--unique-by=k", fails=True)
+    assert lake.ids() == [0, 1]
+    lake.compact("--unique-by=k", "--type=k=double", "--restart")
+    assert lake.ids() == [0]
+
+
+def test_a_tables_integers_do_not_hide_two_spellings_of_a_folder(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("k=12/a.csv", "id\n0\n")
+    lake.append("--unique", by="k")
+    lake.put("k=07/a.csv", "id\n1\n")
+    lake.put("k=7/a.csv", "id\n2\n")
+    assert "k=int64" in lake.refusal("--unique", by="k")
+    lake.append("--unique", "--type=k=int64", "--restart", by="k")
+    assert lake.ids() == [0, 1]

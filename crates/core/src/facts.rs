@@ -1,11 +1,13 @@
 //! What the first pass finds out about the input. Later stages are planned from it.
 
 mod census;
+mod presence;
 mod sifted;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::census::{Census, Doubt, Example, Spread};
+pub use self::presence::{Presence, Stretch};
 pub use self::sifted::{REJECTED, Rejected, Sifted};
 use crate::band::KeyBounds;
 use crate::formats::Damage;
@@ -42,7 +44,8 @@ pub struct SplitFacts {
     /// stored before the split's.
     #[serde(skip)]
     pub is_census_apart: bool,
-    /// The rows that it left out. If there are any, that is stored after the census.
+    /// The rows that it left out. If there are any, that is stored after the census, and its presence follows
+    /// all else, after a dot.
     #[serde(skip)]
     pub sifted: Sifted,
     /// How small some of its rows became in a file of the result, if it tried. It is stored with `sifted`.
@@ -176,17 +179,29 @@ impl SplitFacts {
             bytes.push(1);
         }
         if has_more {
-            bytes.extend(
-                postcard::to_stdvec(&(self.sifted, self.specimen)).expect("numbers serialize"),
+            let it = self.sifted;
+            let rest = (
+                it.filtered,
+                it.deleted,
+                it.rejected,
+                it.found,
+                self.specimen,
             );
+            bytes.extend(postcard::to_stdvec(&rest).expect("numbers serialize"));
         }
         if let Some(keys) = &self.keys {
             bytes.extend(postcard::to_stdvec(keys).expect("keys serialize"));
         }
-        hex::encode(bytes)
+        let mut text = hex::encode(bytes);
+        if self.sifted.presence != Presence::default() {
+            let presence = postcard::to_stdvec(&self.sifted.presence).expect("numbers serialize");
+            text = format!("{text}.{}", hex::encode(presence));
+        }
+        text
     }
 
     fn decode(text: &str) -> Result<Self, Damage> {
+        let (text, presence) = text.split_once('.').unwrap_or((text, ""));
         let bytes = hex::decode(text).map_err(Damage::new)?;
         let mut deserializer = postcard::Deserializer::from_bytes(&bytes);
         let mut facts = Self::deserialize(&mut deserializer).map_err(Damage::new)?;
@@ -201,12 +216,25 @@ impl SplitFacts {
                 ) = postcard::take_from_bytes(rest).map_err(Damage::new)?;
                 if !last.is_empty() {
                     let keys;
-                    ((facts.sifted, facts.specimen), keys) =
-                        postcard::take_from_bytes(last).map_err(Damage::new)?;
+                    let it = &mut facts.sifted;
+                    (
+                        (
+                            it.filtered,
+                            it.deleted,
+                            it.rejected,
+                            it.found,
+                            facts.specimen,
+                        ),
+                        keys,
+                    ) = postcard::take_from_bytes(last).map_err(Damage::new)?;
                     let keys = (!keys.is_empty()).then(|| postcard::from_bytes(keys));
                     facts.keys = keys.transpose().map_err(Damage::new)?;
                 }
             }
+        }
+        if !presence.is_empty() {
+            let bytes = hex::decode(presence).map_err(Damage::new)?;
+            facts.sifted.presence = postcard::from_bytes(&bytes).map_err(Damage::new)?;
         }
         Ok(facts)
     }

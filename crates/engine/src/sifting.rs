@@ -47,13 +47,16 @@ pub(crate) async fn settle_files(
 }
 
 /// Stops the job if its input, of which so many rows were `kept` and the others `sifted`, has more bad rows
-/// than the `limit`.
+/// than the `limit`. A share is of the rows in its new files, if it has any.
 pub(crate) fn judge(
     output: &Store,
     (kept, sifted): (u64, Sifted),
     limit: Option<BadRowLimit>,
 ) -> Result<(), Stop> {
-    let (bad, all) = (sifted.rejected.records, kept + sifted.records());
+    let (bad, all) = match sifted.presence.new_records {
+        0 => (sifted.rejected.records, kept + sifted.records()),
+        new => (sifted.rejected.records, new.max(sifted.rejected.records)),
+    };
     let limit = limit.unwrap_or(BadRowLimit::Count(0));
     if !limit.allows(bad, all) {
         return Err(Stop::BadRows(format!(

@@ -93,15 +93,21 @@ impl Decoder {
             return Ok(io::copy(body, &mut io::sink()).map(drop)?);
         }
         self.was_parquet = reads_as_parquet(&self.table, file.as_ref())?;
+        self.account.begin_stretch(&self.table, file.as_ref());
+        let (stretch, count, before) = (range.clone(), rows.count, self.account.sifted);
         let notes = (&mut self.counter, &mut self.account);
         let decode = |rows: &mut Rows<'_>| match self.text.as_mut().filter(|_| !self.was_parquet) {
             Some(text) => text.decode(file, range, body, notes, rows),
             None => self.parquet.decode(file, range, body, notes, rows),
         };
         match &mut self.partitioner {
-            Some(partitioner) => partitioner.pass(file.name(), rows, decode),
+            Some(partitioner) => partitioner.pass(file.as_ref(), rows, decode),
             None => decode(rows),
-        }
+        }?;
+        let is_json = self.table.format == Format::Jsonl && !self.was_parquet;
+        let stretch = (file.as_ref(), stretch, is_json);
+        (self.account).end_stretch(&self.table, stretch, (rows.count - count, before));
+        Ok(())
     }
 
     /// The rows that were left out since the last call, and the file of those that were set aside.

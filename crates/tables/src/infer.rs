@@ -171,6 +171,7 @@ pub fn infer_in(
     }
     inferred.table.skip_lines = request.skip_lines;
     inferred.table.no_folder_columns = request.no_folder_columns;
+    listing.note_history(&mut inferred.table);
     spellings::note(&mut inferred.table, listing)?;
     partitions::complete_sample(&mut inferred);
     Ok(inferred)
@@ -296,11 +297,12 @@ fn infer_text(request: &Request, listing: &Listing, samples: &[Sample]) -> Resul
         .iter()
         .map(|sample| Head::new(sample, listing.folders.path(sample), request))
         .collect::<Result<Vec<_>, _>>()?;
-    let seems = |format| {
-        heads
-            .iter()
-            .find(|head| head.apparent_format() == Some(format))
+    let format_of = |head: &Head<'_>| match listing.result_of(head.path).map(|it| it.table.output) {
+        Some(Format::Jsonl) => Some(Format::Jsonl),
+        Some(Format::Csv | Format::Tsv) => Some(Format::Csv),
+        _ => head.apparent_format(),
     };
+    let seems = |format| heads.iter().find(|head| format_of(head) == Some(format));
     let is_delimited = request.separator.is_some()
         || request.quote.is_some()
         || request.header.is_some()

@@ -53,6 +53,8 @@ pub struct Rows<'a> {
     /// The rows that are waiting, and then a little room.
     chunk: Vec<u8>,
     filled: usize,
+    /// How many have been added.
+    pub(crate) count: u64,
     chunk_bytes: usize,
     deliver: &'a mut Deliver<'a>,
 }
@@ -63,6 +65,7 @@ impl<'a> Rows<'a> {
         Self {
             chunk: Vec::new(),
             filled: 0,
+            count: 0,
             chunk_bytes,
             deliver,
         }
@@ -92,6 +95,7 @@ impl<'a> Rows<'a> {
         }
         let start = self.filled;
         self.filled += bytes;
+        self.count += 1;
         if self.chunk.len() < self.filled + Pen::SLACK_BYTES {
             let most_bytes = self.chunk_bytes.max(self.filled) + AHEAD_BYTES;
             if 2 * self.chunk.capacity() > most_bytes {

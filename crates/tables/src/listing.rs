@@ -1,14 +1,21 @@
 //! What the names of an input's files tell, and the manifests of the results among them.
 
+mod history;
+
 use std::collections::BTreeSet;
 
-use skysort_core::input::{InputFile, Results, job_of_part};
+pub(crate) use skysort_core::input::job_of;
+use skysort_core::input::{InputFile, Results};
 
 use skysort_core::table::{
-    Column, ColumnType, Description, FolderColumn, KeyType, Profile, Request, Table, is_same_name,
+    Column, ColumnType, Description, FolderColumn, Format, KeyType, Profile, Request, Table,
+    is_same_name,
 };
 
-use crate::parquet::folders::has_values;
+use skysort_core::word;
+
+use crate::folders::{Values, parent};
+use crate::parquet::folders::{has_stored_values, has_values};
 
 use crate::transform::names;
 
@@ -28,6 +35,9 @@ pub struct Listing {
     pub(crate) jobs: BTreeSet<String>,
     /// The results that are tables.
     pub(crate) results: Vec<Earlier>,
+    /// The names of the folders that tell more than their rows do, in lower case. That is all but the partitions of a
+    /// result of text, by a column of its input's own.
+    pub(crate) telling_folders: BTreeSet<String>,
     /// What the user says of them.
     pub(crate) request: Request,
     /// Whether some are Parquet and some are text.
@@ -99,6 +109,7 @@ impl Listing {
                 }
             }
         }
+        let mut last_parent = None;
         for file in files {
             let path = file.table_path();
             if path != file.path {
@@ -106,6 +117,10 @@ impl Listing {
             }
             let manifest = results.of(file);
             let table = manifest.and_then(|it| it.form.table());
+            let parent = parent(&file.path);
+            if last_parent.replace((parent, table.is_some())) != Some((parent, table.is_some())) {
+                listing.note_folders(&file.path, table);
+            }
             listing.files += 1;
             listing.has_new_files |= table.is_none();
             listing.has_new_parquet |= table.is_none() && path.ends_with(".parquet");
@@ -113,19 +128,53 @@ impl Listing {
                 && listing.jobs.insert(job.to_owned())
                 && let Some(table) = table
             {
-                listing.keep_types(table, manifest.map_or(&[], |it| &it.schema))?;
+                let profile = manifest
+                    .and_then(|it| it.profile.clone())
+                    .unwrap_or_default();
+                listing.keep_types(table, manifest.map_or(&[], |it| &it.schema), &profile)?;
                 listing.results.push(Earlier {
                     job: job.to_owned(),
                     name: format!("{root}{}", file.path),
                     table: table.description.clone(),
-                    profile: manifest
-                        .and_then(|it| it.profile.clone())
-                        .unwrap_or_default(),
+                    profile,
                 });
             }
         }
+        listing.add_roots_of_results();
         (listing.folders).settle_null_words(&listing.results, request)?;
         Ok(listing)
+    }
+
+    /// Notes the folders in the `path` of a file, which may be a part of the result `table`.
+    fn note_folders(&mut self, path: &str, table: Option<&Table>) {
+        let values = Values::in_path(path).unwrap_or_default();
+        for name in self.folders.all.iter().map(|it| &it.name) {
+            let is_it = |own: &String| is_same_name(own, name);
+            let repeats_rows = table.is_some_and(|table| {
+                table.output != Format::Parquet
+                    && (table.partitions.iter()).any(|it| it.period.is_none() && is_it(&it.name))
+                    && !table.folders.iter().any(|it| is_it(&it.name))
+            });
+            if values.has(name) && !repeats_rows {
+                self.telling_folders.insert(name.to_lowercase());
+            }
+        }
+    }
+
+    /// Whether all the folders called `name` are partitions of results of text, whose rows are whole without them.
+    pub(crate) fn only_repeats_rows(&self, name: &str) -> bool {
+        let is_own = |it: &Earlier| it.partition_types(name).next().is_some();
+        !self.telling_folders.contains(&name.to_lowercase())
+            && (self.folders.get(name)).is_some_and(|it| it.constant().is_none())
+            && (self.results.iter()).any(|it| is_own(it) && it.table.output != Format::Parquet)
+            && !(self.results.iter().flat_map(|it| &it.table.folders))
+                .any(|it| is_same_name(&it.name, name))
+    }
+
+    /// The result that the file at `path` is a part of.
+    pub(crate) fn result_of(&self, path: &str) -> Option<&Earlier> {
+        let job = job_of(path)?;
+        self.results.iter().find(|it| it.job == job)
     }
 
     /// The columns that its folders give.
@@ -162,8 +211,13 @@ impl Listing {
         left
     }
 
-    /// Has the folders of the result `table` give the types that its `schema` has.
-    fn keep_types(&mut self, table: &Table, schema: &[Column]) -> Result<(), Error> {
+    /// Has the folders of the result `table` give the types that its `schema` has, if its `profile` shows any value.
+    fn keep_types(
+        &mut self,
+        table: &Table,
+        schema: &[Column],
+        profile: &Profile,
+    ) -> Result<(), Error> {
         for folder in &mut self.folders.all {
             let name = &folder.name;
             let own = schema.iter().find(|it| it.name == *name);
@@ -187,10 +241,25 @@ impl Listing {
                 ("Date", ColumnType::Date),
                 ("Int", ColumnType::Int64),
             ];
-            let stored = types
+            let found = types.iter().find(|it| own.column_type.contains(it.0));
+            let stored = found
+                .map(|it| it.1)
+                .filter(|_| has_stored_values(table, profile, name));
+            let is_told = self
+                .request
+                .types
                 .iter()
-                .find(|it| own.column_type.contains(it.0))
-                .map(|it| it.1);
+                .any(|it| is_same_name(&it.name, name));
+            if let Some((one, other)) = folder.stored.zip(stored)
+                && one != other
+                && !is_told
+            {
+                return Err(Error::Input(format!(
+                    "one result in the input has its partitions `{name}` as {one}, and another as {other}. To make \
+                     strings of them all, pass --type {}",
+                    word!("{name}=text")
+                )));
+            }
             folder.stored = stored
                 .filter(|&it| it == ColumnType::Text)
                 .or(folder.stored)
@@ -214,9 +283,4 @@ impl Earlier {
         let mut all = self.table.folders.iter();
         all.find(|it| is_same_name(&it.name, name) && has_values(it))
     }
-}
-
-/// The job in the name of the file at `path`, if it is named as a part.
-pub(crate) fn job_of(path: &str) -> Option<&str> {
-    job_of_part(path.rsplit('/').next()?)
 }

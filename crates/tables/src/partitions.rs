@@ -19,10 +19,12 @@ use skysort_core::word;
 
 pub use self::count::expected_partitions;
 use self::splices::Splices;
+use crate::folders::Values;
+use crate::listing::job_of;
 use crate::parquet::folders::are_typed;
 use crate::transform::Condition;
 use crate::types::value::is_null_word;
-use crate::{Error, Inferred, Rows};
+use crate::{Error, File, Inferred, Rows};
 
 /// Rows pass through a buffer of this size, which stays in the cache.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -48,11 +50,25 @@ struct Level {
     given: Option<Vec<u8>>,
     /// Whether a row has had an infinite time, which is in no period.
     is_endless: bool,
+    /// Its partition, if that takes the place of a column which the input's own folders of that name would give.
+    hiding: Option<Partition>,
+    /// The key that such a folder of the current file stands for. It is empty if the folder names no period.
+    hidden: Option<Vec<u8>>,
+    /// Whether a row has had another.
+    is_contradicted: bool,
 }
 
 impl Partitioner {
     /// Nothing if the rows of `table` are complete as they are decoded.
     pub fn new(table: &Table) -> Option<Self> {
+        // An Iceberg table that has such partitions already can have no such column.
+        let has_choice = table.target.iter().all(|it| it.columns.is_none());
+        let hides = |it: &&Partition| {
+            it.period.is_some()
+                && has_choice
+                && !table.no_folder_columns
+                && table.edits.keeps(&it.name)
+        };
         let levels = table.partitions.iter().zip(&table.keys);
         let levels = Vec::from_iter(levels.map(|(partition, key)| Level {
             key: key.clone(),
@@ -60,6 +76,9 @@ impl Partitioner {
             starts: BTreeMap::new(),
             given: None,
             is_endless: false,
+            hiding: Some(partition).filter(hides).cloned(),
+            hidden: None,
+            is_contradicted: false,
         }));
         let trimmed = (table.is_result && table.trims_files()).then(|| table.clone());
         let splices = Splices::of(table);
@@ -73,14 +92,16 @@ impl Partitioner {
             })
     }
 
-    /// Completes what `decode` gives of the file called `name`, and passes it on to `rows`.
+    /// Completes what `decode` gives of `file`, and passes it on to `rows`.
     pub fn pass(
         &mut self,
-        name: &str,
+        file: &dyn File,
         rows: &mut Rows<'_>,
         decode: impl FnOnce(&mut Rows<'_>) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        let name = file.name();
         self.splices.iter_mut().for_each(|it| it.begin_file(name));
+        (self.levels.iter_mut()).for_each(|it| it.begin_file(file.path()));
         if let Some(table) = &self.trimmed {
             let stray = || Error::Input(format!("{name} is in no partition's folder"));
             let mut rest = table.key_of_folder(name).ok_or_else(stray)?;
@@ -97,6 +118,16 @@ impl Partitioner {
         let mut decoded = Rows::new(CHUNK_BYTES, &mut deliver);
         decode(&mut decoded)?;
         decoded.flush()?;
+        if let Some(level) = self.levels.iter().find(|it| it.is_contradicted)
+            && let Some(Partition { name: own, .. }) = &level.hiding
+        {
+            return Err(Error::Input(format!(
+                "{name}: a row's `{}` is not in the period that the folder `{own}=` names, and the result's folders \
+                 would hide that value. Give --partition-by another name to keep both, or pass --drop {}",
+                level.key.name,
+                word!("{own}")
+            )));
+        }
         match self.levels.iter().find(|it| it.is_endless) {
             Some(level) => Err(Error::Input(format!(
                 "{name}: `{}` has an infinite time, which is in no period. To partition such rows with the nulls, pass \
@@ -117,6 +148,9 @@ impl Partitioner {
             (own, key) = key.split_at(key::first_column_bytes(&level.key, key));
             outer_bytes = self.key.len();
             level.push(own, &mut self.key);
+            if let Some(hidden) = &level.hidden {
+                level.is_contradicted |= self.key[outer_bytes..] != **hidden;
+            }
         }
         if let Some(splices) = &self.splices {
             self.key.truncate(outer_bytes);
@@ -137,6 +171,15 @@ impl Partitioner {
 }
 
 impl Level {
+    /// Prepares for the rows of the file at `path`. The folders of an earlier result only repeat its rows.
+    fn begin_file(&mut self, path: &str) {
+        let hiding = self.hiding.as_ref().filter(|_| job_of(path).is_none());
+        self.hidden = hiding.and_then(|partition| {
+            let value = partition.key_value(Values::in_path(path).ok()?.get(&partition.name)?);
+            Some(key::encode(std::slice::from_ref(&self.key), &[Some(&value)]).unwrap_or_default())
+        });
+    }
+
     /// Appends the partition of a row whose column has this `value`.
     #[inline]
     fn push(&mut self, value: &[u8], out: &mut Vec<u8>) {

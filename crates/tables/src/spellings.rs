@@ -54,6 +54,9 @@ impl Spellings {
                 _ => 0,
             };
         }
+        // Only a type that a table has fixed takes both.
+        let digits = Self::DIGITS[0] | Self::DIGITS[1];
+        bits |= u16::from(bits & digits == digits) * Self::CLASH;
         let words = values
             .iter()
             .filter(|it| value::is_null_word(it.as_bytes()));
@@ -95,14 +98,24 @@ impl<'a> Notes<'a> {
         Ok(Self { table, of_text })
     }
 
+    /// Whether the job's own folders have spelt one number of the column `name` in two ways.
+    pub fn of_folders(&self, name: &str) -> Spellings {
+        let noted = self.table.schema.spellings.get(&name.to_lowercase());
+        Spellings(noted.map_or(0, |it| it & Spellings::CLASH))
+    }
+
     pub fn of(&self, name: &str) -> Spellings {
         let (table, name) = (self.table, name.to_lowercase());
         let is_stored = table.format == Format::Parquet || table.has_parquet;
         let noted = table.schema.spellings.get(&name).copied().map(Spellings);
+        // Nothing lists the integers of text, so any may be a single digit.
+        let is_text = table.format != Format::Parquet && table.output != Format::Lines;
+        let digit = u16::from(is_text && has_own_values(table, &name)) * Spellings::DIGITS[0];
         let of_json = table.format == Format::Jsonl && has_own_values(table, &name);
         (noted.or(is_stored.then_some(Spellings::PLAIN)))
             .unwrap_or_default()
             .with(self.of_text.get(&name).copied().unwrap_or_default())
+            .with(Spellings(digit))
             .with(Spellings(u16::from(of_json) * Spellings::NULL))
     }
 }
@@ -112,14 +125,18 @@ fn has_own_values(table: &Description, name: &str) -> bool {
     (table.folders.iter()).all(|it| it.is_field || it.name.to_lowercase() != name)
 }
 
+/// Whether the result of `table` has the values of folders in a type, and not as they are written.
+fn changes_folders(table: &Description) -> bool {
+    matches!(table.output, Format::Jsonl | Format::Parquet)
+}
+
 /// Notes in `table` the spellings of the results and the folders in `listing`. Its profile will have those of its text.
 pub(crate) fn note(table: &mut Table, listing: &Listing) -> Result<(), Error> {
     let results = listing.results.iter();
     let earlier = results.map(|it| Notes::new(&it.table, &it.profile));
     let earlier = earlier.collect::<Result<Vec<_>, _>>()?;
     let mut all = BTreeMap::new();
-    let changes_folders = matches!(table.output, Format::Jsonl | Format::Parquet);
-    for column in table.folders.iter().filter(|_| changes_folders) {
+    for column in table.folders.iter().filter(|_| changes_folders(table)) {
         let is_number = column.is_literal || Typed::new(column)?.is_integer();
         let is_typed = table.output == Format::Parquet && !Typed::new(column)?.is_text();
 
@@ -140,6 +157,16 @@ pub(crate) fn note(table: &mut Table, listing: &Listing) -> Result<(), Error> {
                 .chain(notes.table.schema.spellings.keys())
                 .cloned(),
         );
+    }
+    // The rows of a result of text have the values that its folders gave them, as they were spelt.
+    for notes in earlier
+        .iter()
+        .filter(|it| changes_folders(table) && !changes_folders(it.table))
+    {
+        for name in notes.table.folders.iter().map(|it| it.name.to_lowercase()) {
+            let own = all.entry(name).or_insert_with(Spellings::default);
+            *own = own.with(Spellings(Spellings::DIGITS[0]));
+        }
     }
     for name in names {
         all.entry(name).or_default();

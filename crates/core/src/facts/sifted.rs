@@ -4,6 +4,7 @@ use std::iter::Sum;
 
 use serde::{Deserialize, Serialize};
 
+use super::Presence;
 use crate::names::JobId;
 
 /// The folder under OUTPUT that has the rows which were set aside.
@@ -20,6 +21,9 @@ pub struct Sifted {
     pub rejected: Rejected,
     /// A bit for each [unseen](crate::table::Schema::unseen) column that one of them has.
     pub found: u64,
+    /// Which of the keys and the condition's columns their files have.
+    #[serde(default)]
+    pub presence: Presence,
 }
 
 /// Rows that were set aside, and the files in [`REJECTED`] that have them. A split has at most one.
@@ -91,6 +95,7 @@ impl Sum for Sifted {
                     crc32_sum: a.crc32_sum.wrapping_add(b.crc32_sum),
                 },
                 found: all.found | more.found,
+                presence: all.presence + more.presence,
             }
         })
     }

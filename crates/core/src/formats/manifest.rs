@@ -78,6 +78,9 @@ pub struct Manifest {
     /// The rows that were set aside, if that was allowed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejected: Option<Rejected>,
+    /// How many rows were read from new files, if rows were set aside and others came from earlier results.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_records: Option<u64>,
     /// Files beside the input that hold bytes but were not sorted.
     pub skipped: Vec<String>,
     /// The job that made it, if there are no files to name that. Versions before 0.6.0 left it out.

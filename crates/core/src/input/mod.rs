@@ -65,7 +65,7 @@ pub use proof::{Proof, Prover};
 pub use reading::Findings;
 pub use ready::{FoundResult, FoundResults, Mark, Ready, ReadyRun, Unready};
 pub use refusal::Refusal;
-pub use results::{Results, is_part, job_of_part};
+pub use results::{Results, is_part, job_of, job_of_part};
 pub use roster::{Roster, Share, StoredRoster};
 pub use sequence::MAX_TASK_WEIGHT;
 use serde::{Deserialize, Serialize};

@@ -79,6 +79,11 @@ pub fn is_part(name: &str) -> bool {
     job_of_part(name).is_some()
 }
 
+/// The job in the name of the file at `path`, if it is named as a part.
+pub fn job_of(path: &str) -> Option<&str> {
+    job_of_part(path.rsplit('/').next()?)
+}
+
 /// The 12 digits of the job in `name`, if it is that of a part.
 pub fn job_of_part(name: &str) -> Option<&str> {
     let (job, cell) = without_extension(name.strip_prefix(PART)?)?.split_once('-')?;

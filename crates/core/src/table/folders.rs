@@ -1,8 +1,11 @@
 //! Columns whose values stand in the names of folders, as in `dt=2026-12-21/`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::Profile;
+use crate::input::job_of;
 
 /// A column that a file gets from a folder in its path, unless it has one of that name itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,4 +29,15 @@ pub struct FolderColumn {
     /// Its value in every file, if its folder is INPUT itself or lies above that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub constant: Option<String>,
+    /// Its value in the earlier results that had it as a [root folder](super::Schema::root_folders), by their jobs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub of_results: BTreeMap<String, String>,
+}
+
+impl FolderColumn {
+    /// The value that the file at `path` gets from a folder outside that path, if any.
+    pub fn outside(&self, path: &str) -> Option<&String> {
+        let of_result = job_of(path).and_then(|job| self.of_results.get(job));
+        of_result.or(self.constant.as_ref())
+    }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ColumnType, Description, Format, Key, KeyType, ValueKind};
 use crate::facts::Sifted;
+use crate::input::job_of;
 
 /// The pinned types of a job's columns, and what else its sample showed of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +57,16 @@ pub struct Schema {
     /// job in its parts' names.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub dropped_from_strings: BTreeMap<String, Vec<String>>,
+    /// The jobs of the results in the input that this very condition has made. All their rows are kept.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub filtered_results: Vec<String>,
+    /// The jobs of the other results, if there is a condition. Each must [have its columns](crate::facts::Presence).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unfiltered_results: Vec<String>,
+    /// The names and the values of the folders at or above INPUT that gave no column. They give it to the result's rows
+    /// once it is merged with files in other folders of such a name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub root_folders: BTreeMap<String, String>,
 }
 
 /// The one type as which a column is compared and stored.
@@ -216,6 +227,11 @@ impl Schema {
 }
 
 impl Description {
+    /// Whether the file at `path` is a part of a [filtered result](Schema::filtered_results).
+    pub fn has_filtered(&self, path: &str) -> bool {
+        job_of(path).is_some_and(|job| self.schema.filtered_results.iter().any(|it| it == job))
+    }
+
     /// The pin of the column that an option calls `name`.
     #[inline]
     pub fn pin(&self, name: &String) -> Option<&Pin> {

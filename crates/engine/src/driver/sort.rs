@@ -92,6 +92,7 @@ impl Sorted {
         let bad = manifest.rejected.map_or(0, |it| it.records);
         let left_out = manifest.dropped.map_or(0, |it| it.records) + manifest.filtered.unwrap_or(0);
         let all = manifest.records + left_out + manifest.deleted.unwrap_or(0) + bad;
+        let all = manifest.new_records.map_or(all, |new| new.max(bad));
         let limit = (spec.transform.max_bad_rows).unwrap_or(BadRowLimit::Count(0));
         if limit.allows(bad, all) {
             return Ok(self);

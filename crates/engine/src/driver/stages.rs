@@ -60,7 +60,7 @@ pub(super) struct Stages<'a> {
 
 enum Answer {
     /// What the label of a split's object says, if both are there.
-    Facts(u32, Option<SplitFacts>),
+    Facts(u32, Option<Box<SplitFacts>>),
     /// The stage that is stored, whoever offered it.
     Stage(Stage),
     /// A stage that is yet to be stored, and the notes of its splits.
@@ -370,6 +370,7 @@ impl<'a> Stages<'a> {
         let with_ready = (stage.id.pass == 1).then(|| planner.with_ready_profiles(stage.id.batch));
         let (asked, input) = (self.asked.clone(), self.job.input.clone());
         let (account, limit) = (has_all_rows.then(|| self.account()), self.bad_row_limit);
+        let is_unique = self.job.plan.ties.unique;
         let request = async move {
             if let Some(table) = table {
                 let settled = sifting::settle_files(
@@ -383,6 +384,7 @@ impl<'a> Stages<'a> {
                 if let Some(account) = account.filter(|_| counted.is_ok()) {
                     sifting::judge(&store, account, limit)?;
                     table.schema.check_unseen(&account.1).map_err(Stop::Abort)?;
+                    (account.1.presence.check(&table, is_unique)).map_err(Stop::Abort)?;
                     check_keys(&table, &asked, &stage.census, &input)?;
                 }
                 let mut profiles = std::mem::take(&mut stage.profiles);
@@ -487,7 +489,7 @@ impl<'a> Stages<'a> {
             {
                 return Ok(Answer::Stage(stage));
             }
-            Ok(Answer::Facts(split, facts))
+            Ok(Answer::Facts(split, facts.map(Box::new)))
         };
         self.requests.push(request.boxed());
     }
@@ -501,7 +503,7 @@ impl<'a> Stages<'a> {
                 return std::future::pending().await;
             };
             match answer? {
-                Answer::Facts(split, Some(facts)) => drop(self.facts.insert(split, facts)),
+                Answer::Facts(split, Some(facts)) => drop(self.facts.insert(split, *facts)),
                 Answer::Facts(split, None) => self.read_again(split, "a sorted run is lost"),
                 Answer::Stage(stage) => self.add(stage).map_err(store_stop)?,
                 Answer::Notes(stage, notes) => {

@@ -8,7 +8,7 @@ use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::key::Timestamp;
 use skysort_core::table::{
-    ColumnType, FolderColumn, KeyRequest, KeyType, Profile, Request, is_same_name,
+    ColumnType, Description, FolderColumn, KeyRequest, KeyType, Profile, Request, is_same_name,
 };
 use skysort_core::word;
 
@@ -97,6 +97,7 @@ pub(crate) fn column(
         is_early: values.iter().any(|value| is_early(value)),
         has_null_word: folder.has_null_word,
         constant: folder.constant(),
+        of_results: folder.of_results.clone(),
         ..FolderColumn::default()
     })
 }
@@ -237,6 +238,17 @@ pub(crate) fn has_values(column: &FolderColumn) -> bool {
     shape(column) != Some(Shape::Null)
 }
 
+/// Whether the result `table`, which has this `profile`, may have a value in its column `name`. If not, that column's
+/// type is only a stopgap.
+pub(crate) fn has_stored_values(table: &Description, profile: &Profile, name: &str) -> bool {
+    let is_hollow = || {
+        let schema = Seen::of(table, profile).ok()?.schema().ok()?;
+        let hints = Seen::parse(profile).ok()??.hints_of_result();
+        Some(hints.0.get(&schema.find(&[name.to_owned()])?.leaf) == Some(&Hint::NoValues))
+    };
+    is_hollow() != Some(true)
+}
+
 fn find<'a>(schema: &'a Schema, name: &str) -> Option<&'a TypePtr> {
     (schema.columns().iter()).find(|own| is_same_name(own.name(), name))
 }
@@ -367,7 +379,9 @@ impl Missing {
     /// The datum that each has in every row of the file at `path`.
     pub fn datums(&self, path: &str) -> Result<Vec<Vec<u8>>> {
         let datums = self.missing.iter().map(|typed| {
-            let values = Values::in_path(path)?.with_nulls(&self.columns);
+            let values = Values::in_path(path)?
+                .with_outside(&self.columns, path)
+                .with_nulls(&self.columns);
             let (name, value) = (typed.field.name(), values.get(typed.field.name()));
             let is_time = natural_type(Meaning::of(&typed.field)) == Some(KeyType::Timestamp);
             if let Some(early) = value.filter(|it| self.is_legacy && is_time && is_early(it)) {

@@ -144,6 +144,7 @@ impl Decoder {
                 .filter(|_| has_rows)
                 .flat_map(|it| &it.names);
             account.look_for_unseen(table, |path| names.clone().any(|name| *name == path[0]));
+            account.meet(|path| names.clone().any(|name| *name == path[0]));
             Rival::check(table, names.map(String::as_str)).map_err(|what| Stop::fault(0, what))?;
             Scanner::of_file(table, own, path)
         };
@@ -198,7 +199,7 @@ impl Decoder {
                 start = shortcut.run(
                     scanner.completer.as_ref(),
                     (window.text(), start),
-                    (maker, profiler, counter),
+                    (maker, profiler, counter, account),
                     place,
                     &mut take,
                 )?;

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use skysort_core::table::{ColumnType, Format, Key, KeyType, Profile, Source, Table, key};
+use skysort_core::table::{Column, ColumnType, Format, Key, KeyType, Profile, Source, Table, key};
 use skysort_core::word;
 
 use super::csv::quoting;
@@ -11,7 +11,7 @@ use super::keys::{Value, joins_json};
 use super::lines;
 use super::scanner::{Record, Scanner};
 use crate::Error;
-use crate::parquet::{AMONG_TEXT, Converter};
+use crate::parquet::{AMONG_TEXT, Converter, key_columns};
 use crate::spellings::{Notes, Spellings};
 use crate::typed::Typer;
 use crate::types::value::is_null_word;
@@ -32,6 +32,8 @@ pub struct Duplicates {
     watched: Vec<usize>,
     /// How earlier jobs and folders have spelt each key, if that may have made different values equal.
     spelt: Vec<Spellings>,
+    /// The places of the keys whose stored fractions [have lost their spelling](has_lost_spelling).
+    unspelt: Vec<usize>,
     /// The payload of the last row that was kept.
     kept: Vec<u8>,
     /// Its keys as they are written, once a duplicate has needed them.
@@ -60,9 +62,10 @@ impl Duplicates {
         let notes = Notes::new(table, profile.unwrap_or(&Profile::default()))?;
         let mut spelt = Vec::from_iter(table.identifying_keys().iter().map(|key| {
             let source = table.pin(&key.name).map(|it| it.source);
-            match source.is_some_and(|it| it.is_told() || it == Source::Table) {
-                true => Spellings::default(),
-                false => notes.of(&key.name),
+            match source {
+                Some(it) if it.is_told() => Spellings::default(),
+                Some(Source::Table) => notes.of_folders(&key.name),
+                _ => notes.of(&key.name),
             }
         }));
         if !spelt
@@ -71,21 +74,26 @@ impl Duplicates {
         {
             spelt.clear();
         }
-        Ok(
-            (!watched.is_empty() || !spelt.is_empty() || table.doubts.assume_quotes()).then(|| {
-                Self {
-                    table: table.clone(),
-                    scanner: Scanner::new(table),
-                    typer: (table.output == Format::Parquet && table.format != Format::Parquet)
-                        .then(|| Typer::new(table)),
-                    converter,
-                    watched,
-                    spelt,
-                    kept: Vec::new(),
-                    kept_keys: Vec::new(),
-                }
-            }),
-        )
+        let stored = key_columns(table, profile)?;
+        let keys = table.identifying_keys().iter().enumerate();
+        let unspelt = keys.filter(|it| has_lost_spelling(table, it.1, &stored));
+        let unspelt = Vec::from_iter(unspelt.map(|it| it.0));
+        Ok((!watched.is_empty()
+            || !spelt.is_empty()
+            || !unspelt.is_empty()
+            || table.doubts.assume_quotes())
+        .then(|| Self {
+            table: table.clone(),
+            scanner: Scanner::new(table),
+            typer: (table.output == Format::Parquet && table.format != Format::Parquet)
+                .then(|| Typer::new(table)),
+            converter,
+            watched,
+            spelt,
+            unspelt,
+            kept: Vec::new(),
+            kept_keys: Vec::new(),
+        }))
     }
 
     /// Notes that the row with this `payload` is kept.
@@ -125,12 +133,19 @@ impl Duplicates {
                 }
             }
         }
-        if self.table.format == Format::Parquet {
-            return Ok(());
+        let is_parquet = |payload: &[u8]| {
+            self.table.format == Format::Parquet
+                || self.table.has_parquet && payload.first() == Some(&AMONG_TEXT)
+        };
+        if !self.unspelt.is_empty() && (is_parquet(payload) || is_parquet(&self.kept)) {
+            let values = key::decode(&self.table.keys, key);
+            for &index in &self.unspelt {
+                if let Some(value) = &values[index] {
+                    return Err(unspelt(&self.table, index, value));
+                }
+            }
         }
-        let is_parquet =
-            |payload: &[u8]| self.table.has_parquet && payload.first() == Some(&AMONG_TEXT);
-        if payload == self.kept {
+        if self.table.format == Format::Parquet || payload == self.kept {
             return Ok(());
         }
         if is_parquet(payload) || is_parquet(&self.kept) {
@@ -183,6 +198,35 @@ fn joins_doubles(table: &Table, key: &Key) -> bool {
         .is_some_and(|it| (it.column_type, it.source) == (ColumnType::Double, Source::Table))
 }
 
+/// Whether `key` is among the `stored` columns as fractions that nobody asked for, and that may once have been text. Then
+/// nothing tells `4.1` from `4.10`, or `4` from `4.0`.
+fn has_lost_spelling(table: &Table, key: &Key, stored: &[Column]) -> bool {
+    let is_told = table.pin(&key.name).is_some_and(|it| it.source.is_told())
+        || table.schema.told_strings.contains(&key.name);
+    let mut own = stored.iter().filter(|it| it.name == key.name);
+    match table.target.as_ref().is_some_and(|it| it.is_source) {
+        _ if is_told || table.format != Format::Parquet && !table.has_parquet => false,
+        true => false,
+        false => {
+            let has_places = |it: &str| it.starts_with("Decimal") && !it.ends_with(" 0)");
+            !table.schema.is_declared
+                && own.any(|it| it.column_type == "Float64" || has_places(&it.column_type))
+        }
+    }
+}
+
+/// The refusal to drop a row whose key at `index` has this `value`, and [no spelling](has_lost_spelling).
+fn unspelt(table: &Table, index: usize, value: &str) -> Error {
+    let name = &table.keys[index].name;
+    Error::Input(format!(
+        "a row whose `{name}` is {value} would be dropped as a duplicate, but Parquet does not keep how a fraction was \
+         written, as `4.10` or `4.1`. If equal numbers are one key, add {}. To keep them apart, convert the raw text \
+         of every input again with --type {}",
+        telling_option(table, index),
+        word!("{name}=text")
+    ))
+}
+
 /// Whether the spellings of two `values` of the key at `index` may keep them apart. Those of an instant do not.
 fn is_spelt(table: &Table, index: usize, values: [&[u8]; 2]) -> bool {
     table.keys[index].key_type != KeyType::Timestamp || values.into_iter().any(is_null_word)
@@ -227,7 +271,7 @@ fn spelling<'a>(written: &'a [u8], table: &Table) -> Option<(bool, Cow<'a, [u8]>
 
 /// The refusal to drop a row whose key at `index` has this `value`, which may stand for two spellings.
 fn respelt(table: &Table, index: usize, value: Option<String>) -> Error {
-    let Key { name, key_type, .. } = &table.keys[index];
+    let name = &table.keys[index].name;
     let (value, ways) = match value {
         Some(value) => (
             value,
@@ -241,9 +285,18 @@ fn respelt(table: &Table, index: usize, value: Option<String>) -> Error {
     Error::Input(format!(
         "--unique would drop a row whose `{name}` is {value}, but the input's text or folders had {ways}, which are now \
          equal. If those are one value, pass {}. To keep them apart, convert the raw text of every input again with --type {}",
-        table.option_with(index, *key_type),
+        telling_option(table, index),
         word!("{name}=text")
     ))
+}
+
+/// The option which says that the key of `table` at `index` has the type that it is taken for.
+fn telling_option(table: &Table, index: usize) -> String {
+    let Key { name, key_type, .. } = &table.keys[index];
+    match table.pin(name).filter(|it| it.source == Source::Table) {
+        Some(pin) => format!("--type {}", word!("{name}={}", pin.column_type)),
+        None => table.option_with(index, *key_type),
+    }
 }
 
 fn refusal(table: &Table, index: usize, kept: &[u8], dropped: &[u8]) -> Error {

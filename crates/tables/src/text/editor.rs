@@ -162,6 +162,9 @@ impl Editor {
             .edits
             .nulls
             .extend(own_nulls.into_iter().flatten().cloned());
+        if table.has_filtered(path) {
+            table.edits.condition = None;
+        }
         let (filter, projection) = (Filter::of_file(&table, path)?, Projection::of(&table));
         let compared = filter
             .iter()

@@ -20,7 +20,7 @@ use super::fault::{Stop, list};
 use super::head::Head;
 use super::scanner::Record;
 use super::{json, lines, source};
-use crate::folders::{ADVICE, Folders, Values, is_typed, unpadded};
+use crate::folders::{ADVICE, Folder, Folders, Values, is_typed, unpadded};
 use crate::listing::job_of;
 use crate::parquet::folders::{Typed, column, field_of, has_values, is_text_key};
 use crate::transform::Projection;
@@ -38,7 +38,9 @@ pub fn with_columns(
     add_columns(&mut table, listing, heads)?;
     let bare = table.clone();
     let syntax = Syntax::of(&table);
-    for folder in &folders.all {
+    // A header names such a column anyway.
+    let is_column = |it: &&Folder| has_header(&bare) || !listing.only_repeats_rows(&it.name);
+    for folder in folders.all.iter().filter(is_column) {
         let (mut name, mut own_type) = (folder.name.clone(), None);
         if let Some((dialect, syntax)) = table.dialect.as_mut().zip(syntax) {
             match find_columns(&dialect.names, &name).first() {
@@ -379,7 +381,9 @@ impl Completer {
         }
         let in_folders = if table.no_folder_columns { "" } else { path };
         let values = Values::in_path(in_folders).map_err(|error| error.to_string())?;
-        let values = values.with_nulls(&table.folders);
+        let values = values
+            .with_outside(&table.folders, path)
+            .with_nulls(&table.folders);
         let (form, added): (_, Result<_, String>) = match (table.format, Syntax::of(table)) {
             (Format::Jsonl, _) => (Form::Json, members(table, &values)),
             (_, Some(syntax)) => {

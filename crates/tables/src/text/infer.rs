@@ -122,6 +122,7 @@ pub fn infer(
     }
     check_spellings(&table).map_err(in_file)?;
     table.pruning = Pruner::before_sampling(listing).into_folders();
+    listing.note_history(&mut table);
     name_edits(&mut table, request, &known, heads)?;
     table.target.clone_from(&request.target);
     evidence::pin_compared(&mut table, request, listing, heads, &Default::default())?;

@@ -315,6 +315,9 @@ impl Scanner {
                 }
                 _ => record,
             };
+            if self.format == Format::Jsonl {
+                account.meet(|path| json::find(record.bytes(), path).is_some());
+            }
             let record = match &mut self.completer {
                 Some(completer) => completer.complete(&record)?,
                 None => record,

@@ -16,6 +16,7 @@ use super::keys::RowMaker;
 use super::scanner::find_not_utf8;
 use crate::census::Counter;
 use crate::parquet::Profiler;
+use crate::transform::Account;
 use crate::typed::Leads;
 
 pub struct Shortcut {
@@ -55,7 +56,12 @@ impl Shortcut {
         &mut self,
         completer: Option<&Completer>,
         (text, mut start): (&[u8], usize),
-        (maker, profiler, counter): (&mut RowMaker, &mut Profiler, &mut Counter),
+        (maker, profiler, counter, account): (
+            &mut RowMaker,
+            &mut Profiler,
+            &mut Counter,
+            &mut Account,
+        ),
         place: impl Fn(usize) -> [String; 2],
         mut take: impl FnMut(Row<'_>) -> io::Result<()>,
     ) -> Result<usize, Stop> {
@@ -88,6 +94,7 @@ impl Shortcut {
             let Some(key) = maker.key_of_tokens(record, values, counter) else {
                 return Ok(start);
             };
+            account.meet(|path| json::find(&rest[..own_bytes], path).is_some());
             counter.locate(|| place(at)[0].clone());
             if !parsed.is_held {
                 (profiler.observe_last(|| place(at)[1].clone()))

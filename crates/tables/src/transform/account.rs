@@ -1,5 +1,7 @@
 //! Accounting for the rows that a decoder leaves out.
 
+mod lookout;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 use skysort_core::facts::Sifted;
@@ -41,6 +43,8 @@ pub struct Account {
     pub sifted: Sifted,
     /// The rows of the file in hand that are to be left out as deleted.
     pub deleted: DeletedRows,
+    /// The paths of the keys and the condition's columns that the stretch in hand has yet to show.
+    unmet: Vec<Vec<String>>,
     /// A line of JSON for each bad row.
     lines: Vec<u8>,
     /// That of the decoder. Without any, rows are only counted.

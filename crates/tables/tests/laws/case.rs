@@ -161,6 +161,7 @@ impl Case {
     pub fn sorting(&self) -> Job {
         let mut job = self.converting();
         (job.request.keys, job.is_unique) = (vec![self.by.parse().unwrap()], self.is_unique);
+        job.told = self.is_ordinary.then(|| "x=double".parse().unwrap());
         job
     }
 }

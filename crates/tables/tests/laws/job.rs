@@ -5,11 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use serde_json::Value;
+use skysort_core::facts::Sifted;
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::{self, Manifest};
 use skysort_core::input::{InputFile, Results};
 use skysort_core::records::{Row, RowEstimate};
-use skysort_core::table::{FileProfile, Profile, Request, Table};
+use skysort_core::table::{FileProfile, GivenType, Profile, Request, Table};
 use skysort_tables::{
     Converter, Decoder, Duplicates, Encoder, Error, File, Listing, Rows, Sample, align, columns,
     doubt_about, infer_in, merge_files,
@@ -48,6 +49,8 @@ impl File for Input {
 pub struct Job {
     pub request: Request,
     pub is_unique: bool,
+    /// The type to give if the job asks whether equal fractions are one key.
+    pub told: Option<GivenType>,
     /// The one file that is sampled, unless all are.
     pub sampled: Option<usize>,
     /// How often files are divided, if at all.
@@ -66,6 +69,11 @@ impl Job {
     /// The result of `files`, unless the job is refused.
     pub fn run(&self, files: &[Input]) -> Option<Sorted> {
         match self.table(files).and_then(|table| self.sort(table, files)) {
+            Err(Error::Input(why)) if self.told.is_some() && why.contains("how a fraction") => {
+                let mut again = self.clone();
+                again.request.types.extend(again.told.take());
+                again.run(files)
+            }
             Err(Error::Input(why)) => {
                 println!("refused: {why}");
                 None
@@ -134,8 +142,9 @@ impl Job {
             }
         }
         rows.flush()?;
-        let sifted = sifted.into_iter().sum();
+        let sifted: Sifted = sifted.into_iter().sum();
         table.schema.check_unseen(&sifted).map_err(Error::Input)?;
+        (sifted.presence.check(&table, self.is_unique)).map_err(Error::Input)?;
         doubt_about(&table, &decoder.take_census(), "")
             .map_or(Ok(()), |it| Err(Error::Input(it)))?;
         let (_, profile) = merge_files(&table, profiles)?;
@@ -214,6 +223,7 @@ impl Sorted {
             filtered: None,
             deleted: None,
             rejected: None,
+            new_records: None,
             skipped: Vec::new(),
             job: None,
             files: vec![file],

@@ -243,6 +243,10 @@ impl Expected {
             rejected: (self.form.table())
                 .filter(|it| it.edits.may_reject())
                 .map(|_| self.sifted.rejected),
+            new_records: Some(self.sifted.presence.new_records).filter(|new| {
+                let all = taken.records.saturating_add(self.sifted.records());
+                self.sifted.rejected.records > 0 && (1..all).contains(new)
+            }),
             skipped: self.skipped.clone(),
             job: (sums.files == 0).then_some(self.job),
             files: Vec::new(),
@@ -252,18 +256,28 @@ impl Expected {
 
     /// Why `files` that hold the input in order are still not what was asked for, if they are not.
     pub fn objection(&self, files: &[(String, Summary)]) -> Option<String> {
-        self.objection_at(self.seams(files).iter())
+        let mut encoded = files.iter().filter_map(|it| it.1.encoded.as_ref());
+        self.objection_at(
+            self.seams(files).iter(),
+            encoded.any(|it| it.dropped_nulls > 0),
+        )
     }
 
     /// The same, from the `subtotals` of all the cells in order.
     pub fn objection_to_subtotals(&self, subtotals: &[&Subtotal]) -> Option<String> {
-        self.objection_at(subtotals.iter().flat_map(|it| &it.seams))
+        let drops_nulls = subtotals.iter().any(|it| it.sums.dropped_nulls > 0);
+        self.objection_at(subtotals.iter().flat_map(|it| &it.seams), drops_nulls)
     }
 
     fn objection_at<'a>(
         &self,
         mut seams: impl Iterator<Item = &'a Seam> + Clone,
+        drops_nulls: bool,
     ) -> Option<String> {
+        let table = self.form.table().filter(|_| drops_nulls);
+        if let Some(why) = table.and_then(|it| self.sifted.presence.objection_to_equal_nulls(it)) {
+            return Some(why);
+        }
         let edges = seams.clone().map(|it| it.edges);
         let at = Edges::needless_division(edges, self.together_bytes)?;
         let value = seams.nth(at)?.value.as_ref();

@@ -67,9 +67,10 @@ impl Pruner {
 }
 
 fn needed_bytes(table: &Table, file: &dyn File) -> Result<Vec<Range<u64>>> {
-    let (mut screen, account) = (Screen::new(table)?, &mut Account::default());
-    let footer = screen.footer(table, file, MAX_FOOTER_MEMORY_BYTES)?;
     let mut decoder = Decoder::new(table, 0);
+    decoder.begin(file.path());
+    let (mut screen, account) = (Screen::new(&decoder.table)?, &mut Account::default());
+    let footer = screen.footer(table, file, MAX_FOOTER_MEMORY_BYTES)?;
     let layout = decoder.reader(file, &footer, account, 0)?.layout;
     let needed = layout.needed();
     let groups = footer

@@ -1,0 +1,56 @@
+//! What a job takes over from the manifests of earlier results, since their rows no longer show it.
+
+use std::collections::BTreeMap;
+
+use skysort_core::table::{Description, Table, is_same_name};
+
+use super::{Earlier, Listing};
+use crate::transform::Projection;
+
+impl Listing {
+    /// Tells `table` which results its condition has already been applied to, and which folders above its input it
+    /// leaves unused.
+    pub(crate) fn note_history(&self, table: &mut Table) {
+        let (schema, edits) = (&mut table.schema, &self.request.edits);
+        let results = self.results.iter().filter(|_| edits.condition.is_some());
+        let (filtered, others) = results.partition(|it| self.has_filtered(&it.table));
+        let jobs = |results: Vec<&Earlier>| results.iter().map(|it| it.job.clone()).collect();
+        (schema.filtered_results, schema.unfiltered_results) = (jobs(filtered), jobs(others));
+        let unused = self.folders.unused_in_root().into_iter();
+        let is_wanted = |name: &str| {
+            !self.request.no_folder_columns && self.request.target.is_none() && edits.keeps(name)
+        };
+        let wanted = unused.filter_map(|(name, value)| is_wanted(&name).then_some((name, value?)));
+        schema.root_folders = wanted.collect();
+    }
+
+    /// Whether the condition has had its say on the rows of the result `earlier`. That may have dropped or converted
+    /// the columns since. It is asked again only if other options read values that are still there.
+    fn has_filtered(&self, earlier: &Description) -> bool {
+        let (request, kept) = (&self.request, Projection::of(earlier));
+        let reads_alike = earlier.edits.nulls == request.edits.nulls
+            && earlier.types.len() == request.types.len()
+            && (earlier.types.iter().zip(&request.types))
+                .all(|(a, b)| is_same_name(&a.name, &b.name) && a.column_type == b.column_type);
+        let is_gone = |name: &String| {
+            let mut path = earlier.path(name).iter();
+            (path.try_fold(&kept, |outer, name| Some(outer.member(name.as_bytes())?.1))).is_none()
+        };
+        earlier.edits.condition == request.edits.condition
+            && (reads_alike || earlier.schema.compared.iter().any(is_gone))
+    }
+
+    /// Gives each folder column the values that such folders had above the inputs of earlier results. Those jobs saw
+    /// one value only, and so made no column of it.
+    pub(super) fn add_roots_of_results(&mut self) {
+        for folder in &mut self.folders.all {
+            let own = self.results.iter().filter_map(|result| {
+                let mut roots = result.table.schema.root_folders.iter();
+                let (_, value) = roots.find(|it| is_same_name(it.0, &folder.name))?;
+                Some((result.job.clone(), value.clone()))
+            });
+            folder.of_results = BTreeMap::from_iter(own);
+            folder.values.extend(folder.of_results.values().cloned());
+        }
+    }
+}

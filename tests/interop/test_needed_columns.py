@@ -1,0 +1,125 @@
+"""An option that drops rows needs its column, in the new files and in each earlier result."""
+
+import pyarrow as pa
+import pytest
+from lakes import Lake, outcome
+
+KINDS = ["csv", "jsonl", "parquet"]
+HUMANS = "--by id --where bot=false"
+
+
+def content(kind, **columns):
+    rows = [dict(zip(columns, it, strict=True)) for it in zip(*columns.values(), strict=True)]
+    lines = [columns, *(it.values() for it in rows)]
+    as_csv = "".join(",".join("" if it is None else str(it).lower() for it in line) + "\n" for line in lines)
+    return {"csv": as_csv, "jsonl": rows, "parquet": columns}[kind]
+
+
+def put_weeks(place, kind, names=("bot", "bot", "bot")):
+    for week, name in enumerate(names):
+        place.put(f"{week}/a.{kind}", content(kind, id=[2 * week, 2 * week + 1], **{name: [False, True]}))
+
+
+def feed(lake, name, kind, **columns):
+    made = content(kind, **columns)
+    lake.put(f"{name}.{kind}", pa.table(made) if kind == "parquet" else made)
+
+
+@pytest.mark.parametrize("edit", ["--drop bot", "--select id --to parquet"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_merge_keeps_the_rows_that_its_condition_has_kept_before(place, kind, edit):
+    put_weeks(place, kind)
+    earlier = []
+    for week in range(3):
+        ids = place.ids(f"{HUMANS} {edit}", inputs=[*earlier, f"in/{week}"], output=f"to{week}")
+        assert ids == [0, 2, 4][: week + 1]
+        earlier = [f"to{week}"]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_result_that_lacks_the_column_of_another_condition_is_refused(place, kind):
+    put_weeks(place, kind)
+    place.sort("--by id --drop bot", inputs=["in/0"], output="dropped")
+    place.sort("--by id", inputs=["dropped"], output="old")
+    place.sort("--by id", inputs=["in/1"], output="whole")
+    assert "has no `bot`" in place.refusal(HUMANS, inputs=["old", "whole", "in/2"], output="refused")
+    place.sort(HUMANS, inputs=["whole", "in/2"], output="new")
+    assert place.ids("--by id", inputs=["old", "new"]) == [0, 1, 2, 4]
+
+
+@pytest.mark.parametrize("first", ["", "--partition-by bot"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_merged_week_that_renames_a_filtered_column_is_refused(place, kind, first):
+    put_weeks(place, kind, ["bot", "robot"])
+    place.sort(f"{HUMANS} {first}", inputs=["in/0"], output="old")
+    assert "no new file has `bot`" in place.refusal(HUMANS, inputs=["old", "in/1"])
+    place.sort("--by id --where robot=false", inputs=["in/1"], output="new")
+    assert place.ids("--by id --restart", inputs=["old", "new"]) == [0, 2]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_column_is_null_in_an_older_file_among_others(place, kind):
+    put_weeks(place, kind, ["other", "bot"])
+    assert place.ids(HUMANS) == [2]
+
+
+@pytest.mark.parametrize("to", ["", "--to parquet"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_rows_of_a_file_without_the_key_are_no_duplicates(place, kind, to):
+    place.put(f"0.{kind}", content(kind, id=[0, 1], n=[0, 0], k=[5, 6]))
+    place.put(f"1.{kind}", content(kind, id=[2, 3], n=[0, 0], key=[7, 8]))
+    assert "some file has no `k`" in place.refusal(f"--by k --unique {to}")
+    assert place.ids(f"--by k,id --unique {to}", output="distinct") == [0, 1, 2, 3]
+    assert place.ids(f"--by id --unique {to} --restart") == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_nulls_in_a_column_that_is_there_are_still_equal(place, kind):
+    place.put(f"0.{kind}", content(kind, id=[0, 1], k=[5, 6]))
+    place.put(f"1.{kind}", content(kind, id=[2, 3], k=[None, None]))
+    assert place.ids("--by k --unique") == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("first", "way_on"),
+    [
+        (["--by=k", "--unique"], ["--by=key", "--unique"]),
+        (["--by=k,id:desc", "--unique-by=k"], ["--by=key,id:desc", "--unique-by=key"]),
+        (["--by=id", "--where=k > 0", "--remember"], ["--by=id", "--where=key > 0", "--no-inherit"]),
+    ],
+    ids=["unique", "unique-by", "where"],
+)
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_appended_week_that_renames_the_column_is_refused(isolated, tmp_path, kind, first, way_on):
+    lake = Lake(isolated, tmp_path)
+    append = ["append", lake.raw, *lake.table]
+    feed(lake, 0, kind, id=[0, 1], n=[0, 0], k=[5, 6])
+    outcome(lake.start(*append, *first))
+    feed(lake, 1, kind, id=[2, 3], n=[0, 0], key=[7, 8])
+    assert "no new file has `k`" in outcome(lake.start(*append), fails=True)
+    assert lake.ids() == [0, 1]
+    outcome(lake.start(*append, *way_on, "--restart"))
+    assert lake.ids() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("kind", ["csv", "jsonl"])
+def test_a_week_that_renames_a_partitions_timestamp_is_refused(isolated, tmp_path, kind):
+    lake, options = Lake(isolated, tmp_path), "--partition-by=dt=day(ts)"
+    feed(lake, 0, kind, id=[0], n=[0], ts=["2026-01-01 10:00:00"])
+    lake.append(options)
+    feed(lake, 1, kind, id=[1], n=[0], time=["2026-01-02 10:00:00"])
+    assert "no new file has `ts`" in lake.refusal(options)
+    feed(lake, 1, kind, id=[1], n=[0], ts=["2026-01-02 10:00:00"])
+    lake.append(options)
+    assert lake.ids("ts IS NOT NULL") == [0, 1]
+
+
+@pytest.mark.parametrize("edit", ["", "--where id>=0"], ids=["merged", "sorted again"])
+def test_a_share_of_bad_rows_is_of_the_new_files(place, edit):
+    place.put("0/a.csv", "id\n" + "".join(f"{it}\n" for it in range(5000)))
+    place.put("1/a.csv", "id\n5000\nx\ny\nz\n")
+    place.sort("--by id:number", inputs=["in/0"], output="old")
+    options, inputs = f"--by id:number {edit} --max-bad-rows", ["old", "in/1"]
+    assert "3 of 4 rows are bad" in place.refusal(f"{options} 1%", inputs=inputs)
+    assert len(place.ids(f"{options} 75%", inputs=inputs)) == 5001
+    assert "3 of 4 rows are bad" in place.refusal(f"{options} 1%", inputs=inputs)
