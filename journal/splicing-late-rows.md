@@ -38,6 +38,8 @@ Now the level's value is the place of the row's own file, and the new files keep
 That mended only the table's own order. The independent check then found that `compact --unique-by` on another column kept a later row half the time. Under other keys no file counts as sorted, so places were ignored, and a rewritten file stood before or after its neighbour by the random name of its folder.
 Now a snapshot's files have one order under any keys: each sort's files stand where its oldest does, by their places. A file that a delete puts in a new order becomes a run of its own, and its folder names its old place after a `_`. Other engines' files have no places, and Iceberg gives them no order within a commit.
 
+[Ages are now stored](storing-a-rows-age.md), so a folder's name no longer gives a file's order.
+
 ## Limits
 
 - Bounds are of the first key alone. A block of files that has one value there cannot stay, and nor can a file with nulls there.

@@ -26,9 +26,13 @@ def test_files_that_a_compaction_leaves_keep_their_partitions(lake, name):
     lake.append(f"--partition-by=week,{name}")
     other(lake).append(pa.table({"id": [2, 3, 4], "week": [1, 2, 2], name: ["north", "north", "south"]}))
 
+    def counts(file):
+        """A rewrite stores ages under ids that no column has."""
+        return {id: count for id, count in file.value_counts.items() if id < 2_147_483_000}
+
     def of_week_2():
         files = (it for it in lake.files() if it.partition[0] == 2)
-        return {it.file_path: (it.partition, dict(it.value_counts), it.lower_bounds, it.split_offsets) for it in files}
+        return {it.file_path: (it.partition, counts(it), it.lower_bounds, it.split_offsets) for it in files}
 
     before = of_week_2()
     assert lake.compact("--where=week=1")["input_files"] == 2

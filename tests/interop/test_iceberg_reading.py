@@ -104,19 +104,19 @@ def test_old_files_are_printed_with_the_present_columns(lake):
     assert ids(lake, "--key=1") == [1]
 
 
-def test_another_writers_files_follow_the_sorted_runs_and_its_deletes_are_not_ignored(lake):
+def test_another_writers_files_are_merged_with_the_sorted_runs_and_its_deletes_are_not_ignored(lake):
     lake.put("1.jsonl", clicks(3, 3))
     lake.append()
     (own,) = lake.files()
     other(lake).append(pa.Table.from_pylist(clicks(0, 5)[::-1]))
     assert (ids(lake), ids(lake, "--key=0"), ids(lake, "--through=3")) == (
-        [3, 4, 5, 4, 3, 2, 1, 0],
+        [0, 1, 2, 3, 3, 4, 4, 5],
         [0],
-        [3, 3, 2, 1, 0],
+        [0, 1, 2, 3, 3],
     )
     assert "1 sorted run, and 1 file in no known order" in run(lake, "status")
     delete_row(other(lake), own, 0)
-    assert ids(lake) == [4, 5, 4, 3, 2, 1, 0]
+    assert ids(lake) == [0, 1, 2, 3, 4, 4, 5]
     assert "delete file" in run(lake, "files", fails=True)
     assert json.loads(run(lake, "status", "--json"))["delete_files"] == 1
     run(lake, "verify")

@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 from killing import deliver, kill_at
-from lakes import Lake
 from support import assert_result, client, expect, known_issue, serving, upload_records
 from test_streamed_files import FIRST_COMPLETION, of_records
 
@@ -183,19 +182,6 @@ def test_a_resume_has_the_store_check_a_large_file_that_has_no_receipt(skysort, 
     assert_result(job.s3, job.bucket, "out/", expected)
     copied = {it.headers.get("x-amz-copy-source", "").rpartition("part-")[2] for it in requests}
     expect(first.removeprefix("out/part-") in copied)
-
-
-@known_issue
-def test_a_compaction_that_drops_duplicates_keeps_equal_sort_keys_in_their_order(isolated, tmp_path):
-    lake = Lake(isolated, tmp_path)
-    for name, event in [("1.csv", 9), ("2.csv", 3)]:
-        lake.put(name, f"id,event\n1,{event}\n")
-        lake.append()
-    assert [it["event"] for it in lake.cat()] == [9, 3]
-    lake.compact("--unique-by=event")
-    events = [it["event"] for it in lake.cat()]
-    assert sorted(events) == [3, 9]
-    expect(events == [9, 3])
 
 
 @known_issue

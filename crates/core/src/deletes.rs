@@ -31,6 +31,26 @@ pub struct Deletes {
     pub lists: Vec<Vec<usize>>,
     /// The data files that any applies to, by their paths in the input.
     pub data: BTreeMap<String, Affected>,
+    /// The number of the first row of each data file, by its path, if the job's rows are numbered.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub first_rows: BTreeMap<String, u64>,
+    /// The numbers of the rows that stay, if the others are duplicates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub originals: Option<Originals>,
+}
+
+/// The field id of the column that has each row's number. A job whose target has it gets it for the files that lack it.
+pub const ROW_NUMBER_ID: i32 = 2_147_483_010;
+
+/// The rows that repeat no earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Originals {
+    /// The Parquet files that have their [numbers](ROW_NUMBER_ID) in order, each with its least and its greatest.
+    pub files: Vec<(DeleteFile, [u64; 2])>,
+    /// How many they are.
+    pub count: u64,
+    /// How many other rows no delete file has taken away.
+    pub duplicates: u64,
 }
 
 /// A data file that delete files apply to.
@@ -59,7 +79,7 @@ impl Deletes {
     /// The name and the bytes of the index as a record under a job's OUTPUT, unless it is empty. No other index has that
     /// name, so a sort of other deletes is another job.
     pub fn record(&self) -> Option<(String, Vec<u8>)> {
-        let bytes = (!self.data.is_empty()).then(|| seal(self))?;
+        let bytes = (*self != Self::default()).then(|| seal(self))?;
         let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes);
         Some((format!("{RECORDS}input-deletes-{crc:016x}.list"), bytes))
     }

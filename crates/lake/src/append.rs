@@ -17,7 +17,7 @@ use crate::session::{Changed, Planned, Session};
 use crate::settings::DATA;
 use crate::snapshot::{self, Draft};
 use crate::taken::{Taken, urls};
-use crate::{Lake, folders, runs};
+use crate::{Lake, folders};
 
 /// How files are to be appended.
 #[derive(Clone, Debug, Default)]
@@ -251,12 +251,12 @@ async fn add_snapshot(
             .map(|()| Operation::Overwrite)?,
         None => Operation::Append,
     };
-    let mut next = runs::note_order(room.next, table, (batch, room.unclaimed_order), |_| true)?;
+    let mut next = room.next;
     if let Some(feed) = feed {
         next = feed.add_to(next, table)?;
     }
     let ((), earlier, (next, kept)) = tokio::try_join!(
-        draft.add(room.spec_id, room.files, None),
+        draft.add(room.spec_id, room.files),
         snapshot::manifests(objects, table),
         session.taken.add_to(next, batch, objects, table)
     )?;

@@ -131,19 +131,28 @@ pub fn items(record: &Value, id: i32) -> &[Value] {
     }
 }
 
-/// Empties the field of `record` that has this `id`, if it is an array.
-pub fn clear(record: &mut Value, id: i32) {
+/// The field of `record` that has this `id`, with any union around its value.
+pub fn field_mut(record: &mut Value, id: i32) -> Option<&mut Value> {
     let (Value::Record(fields), name) = (record, member(id, ()).0) else {
-        return;
+        return None;
     };
-    for (_, value) in fields.iter_mut().filter(|it| it.0 == name) {
-        let value = match value {
-            Value::Union(_, value) => value,
-            value => value,
-        };
-        if let Value::Array(items) = value {
-            items.clear();
+    Some(&mut fields.iter_mut().find(|it| it.0 == name)?.1)
+}
+
+/// The items of the same, if it is an array. A null becomes an empty one.
+pub fn items_mut(record: &mut Value, id: i32) -> Option<&mut Vec<Value>> {
+    let value = match field_mut(record, id)? {
+        Value::Union(branch, value) => {
+            if **value == Value::Null {
+                (*branch, **value) = (*branch ^ 1, Value::Array(Vec::new()));
+            }
+            value
         }
+        value => value,
+    };
+    match value {
+        Value::Array(items) => Some(items),
+        _ => None,
     }
 }
 

@@ -178,6 +178,6 @@ impl Session<'_> {
         }
         let contents = snapshot::contents(&self.objects, &room.table).await?;
         let outgoing = self.outgoing(batch, &room.table, &contents)?;
-        draft.keep_all_but(&contents, &outgoing).await.map(drop)
+        draft.keep_all_but(&contents, &outgoing).await
     }
 }

@@ -213,7 +213,9 @@ impl Batch {
 
     /// Whether its commit may remove rows, or give them other values.
     pub fn changes_rows(&self) -> bool {
-        self.unread.is_some() || self.retypes() || !self.spec.order.unique_by.is_empty()
+        let drops_duplicates =
+            !self.spec.order.unique_by.is_empty() || self.deletes.originals.is_some();
+        self.unread.is_some() || self.retypes() || drops_duplicates
     }
 
     /// Finds what will tell whether its files have changed, unless an earlier run has.

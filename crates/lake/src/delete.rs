@@ -1,8 +1,8 @@
 //! `delete`: removing the rows that satisfy a condition, by rewriting the files that can hold any.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
-use skysort_core::table::{InPlace, Place};
+use skysort_core::table::InPlace;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result, SortOptions};
 use skysort_tables::{Matching, Predicate};
@@ -94,33 +94,16 @@ async fn next_batch(
     if to_read.is_empty() && unread.files.is_empty() {
         return Ok(None);
     }
-    let mut asked = match to_read.is_empty() {
-        true => JobSpec::default(),
-        false => how.asked(table)?,
-    };
+    let mut asked = how.written();
     asked.transform.condition = Some(Predicate::complement(condition));
-    let mut files = scan.dataset(Some(&asked.order.by), i64::MAX)?;
+    let mut files = scan.dataset(Some(&[]), i64::MAX)?;
     let folder = files.folder.clone();
     files.retain(|it| to_read.contains(&format!("{folder}{}", it.pin.path)));
-    // A run keeps its files' places only if all that are read of it are as the job writes them.
-    let mut runs = BTreeMap::<_, bool>::new();
-    for (run, file) in files
-        .runs
-        .iter()
-        .flat_map(|run| run.files.iter().map(move |it| (run, it)))
-    {
-        let url = files.url(file);
-        let is_fit =
-            run.is_sorted && scan.entries[&url].spec_id == table.default_partition_spec_id();
-        if let Some(place) = Place::of(&url) {
-            *runs.entry(place.run().to_owned()).or_insert(true) &= is_fit;
-        }
-    }
-    let in_place = InPlace {
-        runs: runs.into_iter().filter(|it| it.1).map(|it| it.0).collect(),
-        salt: table.last_sequence_number(),
+    // Each file's rows have one key, which is its place. So they keep their order, whichever that is.
+    let complete = |job: &mut JobSpec| {
+        splicing::write_into(job, |it| it.in_place = Some(InPlace {}));
+        job.order.by = Vec::from_iter(job.sink.partition_by.last().map(|it| it.key.clone()));
     };
-    let complete = |job: &mut JobSpec| splicing::write_into(job, |it| it.in_place = Some(in_place));
     let fresh = session
         .rewrite_of((&scan, files), table, &asked, complete)
         .await?;

@@ -5,6 +5,7 @@
 //! job's files, and names a new list of taken files. So the rows and the list change together or not at all.
 
 mod addition;
+mod ages;
 mod append;
 mod avro;
 mod backfill;
@@ -16,6 +17,7 @@ mod commits;
 mod compact;
 mod data_file;
 mod delete;
+mod duplicates;
 mod expire;
 mod feed;
 mod file_size;

@@ -8,6 +8,7 @@ use iceberg::spec::{
     TableMetadata, Transform,
 };
 
+use crate::ages::{Age, ORDER_ID};
 use crate::avro::{self, Header, Result, field, integer, items, text};
 
 /// The ids that Iceberg's specification gives to the fields of an entry.
@@ -54,9 +55,13 @@ pub struct Entry {
     pub has_unknown_value: bool,
     pub rows: u64,
     pub bytes: u64,
-    /// How old its rows count as.
+    /// What decides which delete files reach it.
     pub sequence_number: i64,
+    /// Where its rows stand among equal keys, if a rewrite has stored that.
+    pub age: Option<Age>,
     pub sort_order_id: Option<i32>,
+    /// The sort order that it is in, if it cannot claim that.
+    pub unclaimed_order: Option<i32>,
     /// The ids of some columns that it has.
     pub columns: Vec<i64>,
     /// The bounds of the paths of the files whose rows it deletes, if they are known.
@@ -150,6 +155,12 @@ impl Entry {
             .collect::<Option<_>>()?;
         (is_by_equality != equality_ids.is_empty()).then_some(())?;
         let sizes = items(file, id::SIZES[0]).iter();
+        let [counts, key, value] = id::VALUES;
+        let own = items(file, counts).iter();
+        let own =
+            own.filter_map(|it| Some((integer(it, key).filter(|&it| it >= ORDER_ID.into())?, it)));
+        let own = Vec::from_iter(own);
+        let count = |id: i32| integer(own.iter().find(|it| it.0 == i64::from(id))?.1, value);
         Some(Self {
             path: text(file, id::PATH)?.to_owned(),
             is_data: integer(file, id::CONTENT).unwrap_or(0) == 0,
@@ -161,6 +172,8 @@ impl Entry {
             rows: integer(file, id::ROWS)?.try_into().ok()?,
             bytes: integer(file, id::BYTES)?.try_into().ok()?,
             sequence_number: inherited(record, id::SEQUENCE_NUMBER, manifest)?,
+            age: Age::stored(count),
+            unclaimed_order: count(ORDER_ID).map(|it| it as i32),
             sort_order_id: integer(file, id::SORT_ORDER).map(|it| it as i32),
             columns: sizes.filter_map(|it| integer(it, id::SIZES[1])).collect(),
             deletes_within: (bound(id::LOWER).zip(bound(id::UPPER)))

@@ -5,22 +5,25 @@
 //! just the ones that the job applied. So no row comes back that another writer has deleted, and none goes that a rollback
 //! has restored.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use iceberg::spec::{Operation, TableMetadata, TableMetadataBuilder};
 use serde::{Deserialize, Serialize};
 use skysort_core::dataset::Dataset;
-use skysort_core::table::{Compression, Place};
+use skysort_core::deletes::Deletes;
+use skysort_core::input::Roster;
+use skysort_core::table::Compression;
 use skysort_engine::spec::{JobSpec, KeyRequest};
 use skysort_engine::{Error, ErrorKind, Result, SortOptions};
 
 use crate::addition::Room;
+use crate::ages::{Aged, Replacement};
 use crate::batch::Batch;
 use crate::commits::REWRITE;
 use crate::layout::{self, job_for};
 use crate::manifest::Entry;
 use crate::objects::METADATA;
-use crate::runs::{self, DeleteIndex, Scan};
+use crate::runs::{DeleteIndex, Scan};
 use crate::session::Session;
 use crate::snapshot::{self, Draft, Listed};
 use crate::taken::urls;
@@ -49,14 +52,20 @@ pub struct Unread {
 }
 
 impl Rewriting {
+    /// A sort that writes such files, and has no keys yet.
+    pub(crate) fn written(&self) -> JobSpec {
+        let mut asked = JobSpec::default();
+        (asked.sink.compression, asked.sink.file_bytes) = (self.compression, self.file_bytes);
+        asked
+    }
+
     /// The sort that it asks for of the files of `table`.
     pub(crate) fn asked(&self, table: &TableMetadata) -> Result<JobSpec> {
-        let mut asked = JobSpec::default();
+        let mut asked = self.written();
         asked.order.by = match self.by.is_empty() {
             true => layout::keys_of(table)?,
             false => self.by.clone(),
         };
-        (asked.sink.compression, asked.sink.file_bytes) = (self.compression, self.file_bytes);
         layout::order_id_of(table, &asked.order.by)?;
         Ok(asked)
     }
@@ -81,7 +90,17 @@ impl Session<'_> {
         asked: &JobSpec,
         complete: impl FnOnce(&mut JobSpec),
     ) -> Result<Batch> {
-        let (roster, deletes) = scan.roster(files).await?;
+        self.batch_of(scan.roster(files).await?, table, asked, complete)
+    }
+
+    /// The same of the files of a `roster`, which have these `deletes`.
+    pub fn batch_of(
+        &self,
+        (roster, deletes): (Roster, Deletes),
+        table: &TableMetadata,
+        asked: &JobSpec,
+        complete: impl FnOnce(&mut JobSpec),
+    ) -> Result<Batch> {
         let mut job = job_for(table, asked)?;
         source::read_by_id(&mut job, &self.objects, table, &deletes)?;
         // A job may not write inside its INPUT.
@@ -90,6 +109,17 @@ impl Session<'_> {
         let mut batch = Batch::new(asked, job, roster, &self.version, self.restart);
         batch.deletes = deletes;
         Ok(batch)
+    }
+
+    /// `batch` with other `deletes`, for a command that has `asked` so.
+    pub fn with_deletes(&self, mut batch: Batch, asked: &JobSpec, deletes: Deletes) -> Batch {
+        for target in batch.spec.sink.target.iter_mut() {
+            target.deletes = deletes.record().map(|(name, _)| name);
+        }
+        let roster = Roster::clone(&batch.roster);
+        let mut batch = Batch::new(asked, batch.spec, roster, &self.version, self.restart);
+        batch.deletes = deletes;
+        batch
     }
 
     /// Sorts what `batch` reads, and commits the replacement unless another writer leaves no need or no room for that.
@@ -138,48 +168,33 @@ impl Session<'_> {
                 "the table says that the files to replace have {before} rows, but they have {after}"
             )));
         }
+        if let Some(originals) = (batch.deletes.originals.as_ref()).filter(|it| it.count != written)
+        {
+            return Err(ErrorKind::Damaged.error(format!(
+                "{} rows are no duplicates, but {written} were written",
+                originals.count
+            )));
+        }
         let operation = match (batch.changes_rows(), room.files.is_empty()) {
             (false, _) => Operation::Replace,
             (true, false) => Operation::Overwrite,
             (true, true) => Operation::Delete,
         };
         let mut draft = Draft::new(&self.objects, table, id);
-        // The rows keep their age, but no delete that spares the old files may reach the new, in another partition.
-        let deletes = snapshot::entries(&contents).filter(|it| it.is_by_equality());
-        let age = deletes
-            .map(|it| it.sequence_number)
-            .fold(batch.sequence_number, i64::max);
-        // Rows that take one file's place in its partition keep its very age. Any delete that reaches them has been applied.
-        let (mut ages, mut by_age) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
-        if let Some(in_place) =
-            (batch.spec.sink.target.as_ref()).and_then(|it| it.in_place.as_ref())
-        {
-            for ((url, _), old) in urls(&batch.roster).zip(&outgoing) {
-                let own = if old.spec_id == room.spec_id {
-                    old.sequence_number
-                } else {
-                    age
-                };
-                let known = ages.entry(in_place.place(&url).0).or_insert(own);
-                *known = own.max(*known);
-            }
-        }
-        for file in room.files {
-            let own = Place::replaced_by(file.file_path()).and_then(|it| ages.get(it));
-            by_age
-                .entry(own.copied().unwrap_or(age))
-                .or_default()
-                .push(file);
-        }
-        for (age, files) in by_age {
-            draft.add(room.spec_id, files, Some(age)).await?;
-        }
-        let kept = draft.keep_all_but(&contents, &outgoing).await?;
-        let folders = HashSet::<_>::from_iter(kept.iter().flat_map(|it| it.path.split('/')));
-        let order = (batch, room.unclaimed_order);
-        let next = runs::note_order(room.next, table, order, |id| folders.contains(id))?;
+        let replacement = Replacement {
+            table,
+            files: &Aged::all(&self.objects, table, &contents)?,
+            outgoing: &outgoing,
+            read: &outgoing[..batch.roster.files.len()],
+            target: (batch.spec.sink.target.as_ref()).expect("a rewrite has a target"),
+            written: &room.files,
+            spec_id: room.spec_id,
+        };
+        draft.labels = replacement.labels()?.into();
+        draft.add(room.spec_id, room.files).await?;
+        draft.keep_all_but(&contents, &outgoing).await?;
         draft.note(REWRITE, &batch.id);
-        draft.finish(operation, next, None).await
+        draft.finish(operation, room.next, None).await
     }
 
     /// The files among the `contents` of `table` that `batch` takes out, and first those that it has read. Fails if
@@ -221,8 +236,8 @@ impl Session<'_> {
                 return Err(changed(format!("has added {} in the old type", late.path)));
             }
         }
-        if (batch.neighbours.as_ref())
-            .is_some_and(|it| *it != splicing::neighbours(contents, &outgoing))
+        if let Some(seen) = &batch.neighbours
+            && *seen != splicing::neighbours(&Aged::all(&self.objects, table, contents)?, &outgoing)
         {
             return Err(changed(
                 "has changed the files that were to stay".to_owned(),

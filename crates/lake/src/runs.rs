@@ -1,32 +1,29 @@
 //! A table's snapshot as a [`Dataset`]: its partitions, the sorted runs in each, and each file's keys.
 //!
 //! Iceberg says that a file is in a sort order, and never that several are in it together. Its bounds are by column, and
-//! may be cut, so they cannot show that where a value spans two files. The parts of one job are one run by construction,
-//! with any that have been spliced in, and only their names still say so once other engines have expired the snapshots and rewritten the manifests.
+//! may be cut, so they cannot show that where a value spans two files. So each file's [age](crate::ages) names its run.
 
 mod deletes;
 pub mod partitions;
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use iceberg::arrow::type_to_arrow_type;
-use iceberg::spec::{NestedField, PrimitiveType, Struct, TableMetadata, TableMetadataBuilder};
+use iceberg::spec::{NestedField, PrimitiveType, Struct, TableMetadata};
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::form::Form;
 use skysort_core::input::{InputFile, Roster};
 use skysort_core::records::{RowEstimate, Ties};
-use skysort_core::table::{
-    Column, ColumnType, Evidence, Format, Key, KeyRequest, Place, Table, key,
-};
+use skysort_core::table::{Column, ColumnType, Evidence, Format, Key, KeyRequest, Table, key};
 use skysort_engine::Result;
 use skysort_tables::Bound;
 
 pub use self::deletes::DeleteIndex;
-use crate::batch::Batch;
+use crate::ages::Aged;
 use crate::manifest::Entry;
 use crate::objects::Objects;
-use crate::snapshot::{self, Listed};
+use crate::snapshot::Listed;
 use crate::{layout, schema, selection, unfit};
 
 /// No sample is read, and only the memory of a scan goes by this.
@@ -43,9 +40,8 @@ pub struct Scan<'a> {
     pub table: &'a TableMetadata,
     /// Its data files, by their URLs as this program spells them.
     pub entries: HashMap<String, &'a Entry>,
-    /// The same, in the order of their rows: each sort's files where its oldest is, as that sort left them. It settles ties
-    /// under any keys.
-    files: Vec<(String, &'a Entry)>,
+    /// The same, in the order of their rows. It settles ties under any keys.
+    pub files: Vec<Aged<'a>>,
     pub deletes: DeleteIndex<'a>,
 }
 
@@ -55,26 +51,11 @@ impl<'a> Scan<'a> {
         table: &'a TableMetadata,
         contents: &'a [Listed],
     ) -> Result<Self> {
-        let data = snapshot::entries(contents).filter(|it| it.is_data);
-        let files = data.map(|it| Ok((objects.locate(&it.path)?.to_string(), it)));
-        let mut files: Vec<_> = files.collect::<Result<_>>()?;
-        let origin = |url: &str| Place::of(url).map(|it| it.origin());
-        let mut ages = HashMap::new();
-        for (url, file) in &files {
-            if let Some(place) = origin(url) {
-                let age = ages.entry(place.run().to_owned()).or_insert(i64::MAX);
-                *age = file.sequence_number.min(*age);
-            }
-        }
-        files.sort_by_cached_key(|(url, file)| {
-            let place = origin(url);
-            let age = (place.as_ref()).map_or(file.sequence_number, |it| ages[it.run()]);
-            (age, place, url.clone())
-        });
+        let files = Aged::all(objects, table, contents)?;
         Ok(Self {
             objects,
             table,
-            entries: files.iter().cloned().collect(),
+            entries: files.iter().map(|it| (it.url.clone(), it.entry)).collect(),
             files,
             deletes: DeleteIndex::of(table, contents),
         })
@@ -82,7 +63,7 @@ impl<'a> Scan<'a> {
 
     /// The rank of each file's rows among equal keys, by its URL.
     pub fn ranks(&self) -> HashMap<&str, usize> {
-        self.files.iter().map(|it| &*it.0).zip(0..).collect()
+        self.files.iter().map(|it| &*it.url).zip(0..).collect()
     }
 
     /// Whether any delete file applies to `file`.
@@ -90,7 +71,7 @@ impl<'a> Scan<'a> {
         self.deletes.for_file(file).next().is_some()
     }
 
-    /// Its files up to the sequence number `newest`. The order is `by` those keys, or else
+    /// Its files that are as old as the commit `newest`. The order is `by` those keys, or else
     /// the table's own, if this program can follow that.
     pub fn dataset(&self, by: Option<&[KeyRequest]>, newest: i64) -> Result<Dataset> {
         let table = self.table;
@@ -111,39 +92,20 @@ impl<'a> Scan<'a> {
             ))
         });
         let mut partitions = HashMap::<_, Vec<_>>::new();
-        for file in self
-            .files
-            .iter()
-            .filter(|it| it.1.sequence_number <= newest)
-        {
-            partitions.entry(file.1.partition()).or_default().push(file);
+        for file in self.files.iter().filter(|it| it.age.commit <= newest) {
+            let partition = file.entry.partition();
+            partitions.entry(partition).or_default().push(file);
         }
         let mut partitions = Vec::from_iter(partitions);
         partitions
             .sort_by(|((a, of_a), _), ((b, of_b), _)| a.cmp(b).then_with(|| compare(of_a, of_b)));
-        let unclaimed = unclaimed_orders(table);
-        let is_sorted = |entry: &Entry| {
-            let of_batch = entry
-                .path
-                .split('/')
-                .find_map(|it| unclaimed.get(it).copied());
-            order_id.is_some() && of_batch.or(entry.sort_order_id) == order_id
-        };
+        let is_sorted = |file: &Aged<'_>| order_id.is_some() && file.order_id == order_id;
+        let are_one_run =
+            |a: &&Aged<'_>, b: &&Aged<'_>| a.age.run == b.age.run && is_sorted(a) && is_sorted(b);
         for ((spec_id, values), files) in partitions {
             let partition = partitions::levels(table, spec_id, values);
-            // Each run comes where its oldest file does.
-            let (mut runs, mut numbers) = (Vec::<Vec<_>>::new(), HashMap::new());
-            for file in files {
-                let place = Place::of(&file.0).filter(|_| is_sorted(file.1));
-                let number =
-                    place.map(|it| *numbers.entry(it.run().to_owned()).or_insert(runs.len()));
-                match number.and_then(|it| runs.get_mut(it)) {
-                    Some(run) => run.push(file),
-                    None => runs.push(vec![file]),
-                }
-            }
-            for files in runs {
-                let describe = |(url, entry): &&(String, &'a Entry)| {
+            for files in files.chunk_by(are_one_run) {
+                let describe = |Aged { url, entry, .. }: &&Aged<'_>| {
                     let [first_key, last_key] =
                         first.map_or_else(Default::default, |it| keys(entry, it));
                     DataFile {
@@ -154,7 +116,7 @@ impl<'a> Scan<'a> {
                     }
                 };
                 let run = Run {
-                    is_sorted: is_sorted(files[0].1),
+                    is_sorted: is_sorted(files[0]),
                     partition: partition.clone(),
                     files: files.iter().map(describe).collect(),
                 };
@@ -217,7 +179,7 @@ impl<'a> Scan<'a> {
         let folders = self
             .files
             .iter()
-            .map(|(url, _)| url.trim_end_matches(|it| it != '/'));
+            .map(|file| file.url.trim_end_matches(|it| it != '/'));
         Ok(Dataset {
             folder: Roster::common_folder(folders),
             form: Form::rows(ROWS, reading),
@@ -271,32 +233,4 @@ fn keys(file: &Entry, (column, descending): (&NestedField, bool)) -> [Vec<u8>; 2
         ends[1].clear();
     }
     ends
-}
-
-/// The property that has, by its id, the sort order of each batch whose files could not all claim theirs. Such files are
-/// in this program's order, which for JSON and for the two zeros of floats is not Iceberg's.
-const UNCLAIMED: &str = "skysort.unclaimed-orders";
-
-/// The id of the order of each such batch of `table`. Without it, a batch is only sorted once more.
-fn unclaimed_orders(table: &TableMetadata) -> BTreeMap<String, i32> {
-    let text = table.properties().get(UNCLAIMED);
-    text.and_then(|it| serde_json::from_str(it).ok())
-        .unwrap_or_default()
-}
-
-/// Notes in the `next` version of `table` the `unclaimed` order of `batch`, and forgets each batch that is not `kept`.
-pub fn note_order(
-    next: TableMetadataBuilder,
-    table: &TableMetadata,
-    (batch, unclaimed): (&Batch, Option<i32>),
-    is_kept: impl Fn(&str) -> bool,
-) -> Result<TableMetadataBuilder> {
-    let earlier = unclaimed_orders(table);
-    let mut orders = earlier.clone();
-    orders.retain(|id, _| is_kept(id));
-    orders.extend(unclaimed.map(|it| (batch.id.clone(), it)));
-    let text = serde_json::to_string(&orders).map_err(unfit)?;
-    let changed = (orders != earlier).then(|| (UNCLAIMED.to_owned(), text));
-    next.set_properties(changed.into_iter().collect())
-        .map_err(unfit)
 }

@@ -10,7 +10,7 @@ use std::collections::HashSet;
 use iceberg::spec::TableMetadataBuilder;
 use skysort_core::input::Roster;
 use skysort_engine::cost::Bill;
-use skysort_engine::result::Overview;
+use skysort_engine::result::{Manifest, Overview};
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{Client, Error, ErrorKind, Location, Preview, Remedy, Result, SortOptions};
 use uuid::Uuid;
@@ -339,6 +339,29 @@ impl<'a> Session<'a> {
         };
         self.probe_found_rows = Some(sorted?.records > 0);
         marked
+    }
+
+    /// Sorts a `draft`, which is never committed, and gives its result. If the sort fails once the batch that it is `made_of`
+    /// has lost, it gives nothing.
+    pub async fn draft(
+        &mut self,
+        draft: &Batch,
+        (asked, options): (&JobSpec, SortOptions),
+        made_of: &Batch,
+    ) -> Result<Option<Manifest>> {
+        let (client, output) = (self.client, self.batches.output(&draft.id)?);
+        client.interruptible(self.batches.store(draft)).await?;
+        let sorted = async {
+            self.run_job(draft, asked, options).await?;
+            client.interruptible(client.job(&output).result()).await
+        };
+        match sorted.await {
+            Err(error) if !matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::Outage) => {
+                self.refresh().await?;
+                self.fail(made_of, error).await.map(|()| None)
+            }
+            sorted => sorted.map(Some),
+        }
     }
 
     async fn run_job(

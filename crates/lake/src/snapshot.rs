@@ -16,6 +16,7 @@ use skysort_engine::{ErrorKind, Result};
 use tokio::task::spawn_blocking;
 use uuid::Uuid;
 
+use crate::ages::Label;
 use crate::manifest::write::{self, Encoded};
 use crate::manifest::{self, Entry};
 use crate::objects::{Objects, damaged, join};
@@ -215,6 +216,8 @@ pub struct Draft<'a> {
     table: &'a TableMetadata,
     id: i64,
     pub manifests: Vec<ManifestFile>,
+    /// The ages that it is to store of the files that it adds or keeps, by their paths.
+    pub labels: Arc<HashMap<String, Label>>,
     /// What it adds and takes away.
     summary: HashMap<&'static str, u64>,
     /// The rest of its summary.
@@ -228,6 +231,7 @@ impl<'a> Draft<'a> {
             table,
             id,
             manifests: Vec::new(),
+            labels: Arc::default(),
             summary: HashMap::new(),
             notes: HashMap::from([("engine-name".to_owned(), "skysort".to_owned())]),
         }
@@ -237,34 +241,25 @@ impl<'a> Draft<'a> {
         self.notes.insert(key.to_owned(), value.to_owned());
     }
 
-    /// Stores manifests of new `files` of this partition spec. Their rows count as old as
-    /// `sequence_number`, if there is one.
-    pub async fn add(
-        &mut self,
-        spec_id: i32,
-        files: Vec<DataFile>,
-        sequence_number: Option<i64>,
-    ) -> Result<()> {
+    /// Stores manifests of new `files` of this partition spec. They get its own sequence number, so no delete file that
+    /// the table has can reach them.
+    pub async fn add(&mut self, spec_id: i32, files: Vec<DataFile>) -> Result<()> {
         for file in &files {
             self.count("added-data-files", 1);
             self.count("added-records", file.record_count());
             self.count("added-files-size", file.file_size_in_bytes());
         }
         let (table, ids) = (Arc::new(self.table.clone()), (self.id, spec_id));
+        let labels = self.labels.clone();
         self.write(files.chunks(MOST_ENTRIES).map(|files| {
-            let (table, files) = (table.clone(), files.to_vec());
-            move || write::of_new(&table, ids, &files, sequence_number)
+            let (table, files, labels) = (table.clone(), files.to_vec(), labels.clone());
+            move || write::of_new(&table, ids, &files, &labels)
         }))
         .await
     }
 
     /// Keeps all the `contents` of its parent but the `outgoing` data files, and the delete files that apply to no other.
-    /// Gives the data files that it keeps.
-    pub async fn keep_all_but<'b>(
-        &mut self,
-        contents: &'b [Listed],
-        outgoing: &[&Entry],
-    ) -> Result<Vec<&'b Entry>> {
+    pub async fn keep_all_but(&mut self, contents: &[Listed], outgoing: &[&Entry]) -> Result<()> {
         let mut paths = HashSet::<_>::from_iter(outgoing.iter().map(|it| it.path.clone()));
         let kept =
             Vec::from_iter(entries(contents).filter(|it| it.is_data && !paths.contains(&it.path)));
@@ -291,17 +286,18 @@ impl<'a> Draft<'a> {
             .filter(|it| !it.entries.is_empty())
             .partition(|it| {
                 it.manifest.has_deleted_files()
-                    || it.entries.iter().any(|it| paths.contains(&it.path))
+                    || (it.entries.iter())
+                        .any(|it| paths.contains(&it.path) || self.labels.contains_key(&it.path))
             });
-        let (id, paths) = (self.id, Arc::new(paths));
+        let (id, paths, labels) = (self.id, Arc::new(paths), self.labels.clone());
         self.manifests
             .extend(same.iter().map(|it| it.manifest.clone()));
         self.write(changed.into_iter().map(|it| {
             let (manifest, bytes, paths) = (it.manifest.clone(), it.bytes.clone(), paths.clone());
-            move || write::without(&manifest, &bytes, id, &paths)
+            let labels = labels.clone();
+            move || write::without(&manifest, &bytes, id, &paths, &labels)
         }))
-        .await?;
-        Ok(kept)
+        .await
     }
 
     fn count(&mut self, what: &'static str, more: u64) {

@@ -132,16 +132,12 @@ pub fn read_by_id(
 }
 
 impl Scan<'_> {
-    /// The files of `dataset` as the input of a sort, the oldest run first, and their delete files.
+    /// The files of `dataset` as the input of a sort, the oldest first, and their delete files.
     pub async fn roster(&self, mut dataset: Dataset) -> Result<(Roster, Deletes)> {
         self.pin(&mut dataset).await?;
-        let (mut runs, ranks) = (Vec::from_iter(&dataset.runs), self.ranks());
-        runs.sort_by_cached_key(|run| run.files.first().map(|it| ranks[&*dataset.url(it)]));
-        let files = Vec::from_iter(
-            runs.into_iter()
-                .flat_map(|it| &it.files)
-                .map(|it| it.pin.clone()),
-        );
+        let (mut files, ranks) = (Vec::from_iter(dataset.files()), self.ranks());
+        files.sort_by_cached_key(|it| ranks[&*dataset.url(it)]);
+        let files = Vec::from_iter(files.into_iter().map(|it| it.pin.clone()));
         let roster = Roster {
             folder: dataset.folder,
             files,

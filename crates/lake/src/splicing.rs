@@ -2,7 +2,7 @@
 //!
 //! A partition's largest sorted run is its *base*, and its other rows are *late*. Files of the base whose keys no late row
 //! comes near stay, in *blocks*. The job writes the rest into the gaps between those, as [`Splice`]s. A row that the plan
-//! has not foreseen lies in no splice and makes a run of its own, so a wrong plan costs time and never the order.
+//! has not foreseen lies in no splice. Its partition is then rewritten whole, so a wrong plan costs time and never the order.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec;
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::records::Row;
 use skysort_core::table::{
@@ -21,9 +22,9 @@ use skysort_engine::taken::fingerprint;
 use skysort_tables::{Decoder, File, Rows};
 use tokio::task::spawn_blocking;
 
+use crate::ages::Aged;
 use crate::manifest::Entry;
 use crate::runs::Scan;
-use crate::snapshot::{self, Listed};
 use crate::unfit;
 
 /// The keys of a late file are read here if it is no larger than this. The bounds of a larger one stand for its keys.
@@ -48,7 +49,7 @@ pub type Values = Vec<Option<String>>;
 type Keys = [Vec<u8>; 2];
 
 /// Takes out of `dataset` the files that can stay, and the partitions that must wait. Gives the splices between those
-/// files. The partitions in `spliced` are not one run though they have been spliced, so none of their files stay.
+/// files. The partitions in `spliced` have had rows that lay in no splice, so none of their files stay.
 pub async fn spare(
     scan: &Scan<'_>,
     dataset: &mut Dataset,
@@ -60,8 +61,7 @@ pub async fn spare(
             break;
         }
         let mut rewritten = partition.to_vec();
-        if let Some(base) =
-            base_of(scan, dataset, partition).filter(|_| !spliced.contains(&values(&partition[0])))
+        if let Some(base) = base_of(partition).filter(|_| !spliced.contains(&values(&partition[0])))
         {
             let late = (partition.iter().enumerate())
                 .filter(|it| it.0 != base)
@@ -73,7 +73,8 @@ pub async fn spare(
                 .map(|it| bytes(&partition[base].files[it.clone()]));
             let is_worthwhile = kept.sum::<u64>() * LEAST_SHARE
                 >= partition.iter().map(|it| bytes(&it.files)).sum();
-            if let Some(own) = gaps(dataset, &partition[base], &blocks).filter(|_| is_worthwhile) {
+            let own = gaps(dataset, &partition[base], &blocks);
+            if is_worthwhile && !own.is_empty() {
                 splices.extend(own);
                 blocks
                     .into_iter()
@@ -111,16 +112,27 @@ pub fn write_into(job: &mut JobSpec, describe: impl FnOnce(&mut Target)) {
     });
 }
 
-/// A fingerprint of the files among `contents` that stay in the runs of the `outgoing` ones. Splices fit only between
+/// Whether a job with these `splices` may have `written` rows of their partitions that lie in none of them.
+pub fn has_strays(splices: &[Splice], written: &[spec::DataFile]) -> bool {
+    let place = |file| Place::replaced_by(spec::DataFile::file_path(file));
+    let (placed, others): (Vec<_>, Vec<_>) = written.iter().partition(|it| place(it).is_some());
+    let filled = HashSet::<_>::from_iter(placed.iter().filter_map(|it| place(it)));
+    let partitions = HashSet::<_>::from_iter(placed.iter().map(|it| it.partition()));
+    let are_all_filled = splices.iter().all(|it| filled.contains(&*it.place));
+    (others.iter()).any(|it| !are_all_filled || partitions.contains(it.partition()))
+}
+
+/// A fingerprint of those of a table's `files` that stay in the runs of the `outgoing` ones. Splices fit only between
 /// these, and a rollback could bring back a file where one of them now lies.
-pub fn neighbours(contents: &[Listed], outgoing: &[&Entry]) -> String {
-    fn run(file: &Entry) -> Option<(impl Eq + std::hash::Hash, String)> {
-        Some((file.partition(), Place::of(&file.path)?.run().to_owned()))
-    }
-    let runs = HashSet::<_>::from_iter(outgoing.iter().filter_map(|it| run(it)));
+pub fn neighbours(files: &[Aged<'_>], outgoing: &[&Entry]) -> String {
     let paths = HashSet::<_>::from_iter(outgoing.iter().map(|it| &it.path));
-    let kept = snapshot::entries(contents)
-        .filter(|it| !paths.contains(&it.path) && run(it).is_some_and(|it| runs.contains(&it)));
+    let (gone, kept): (Vec<_>, Vec<_>) =
+        files.iter().partition(|it| paths.contains(&it.entry.path));
+    let runs = HashSet::<_>::from_iter(gone.iter().map(|it| it.run()));
+    let kept = kept
+        .iter()
+        .filter(|it| runs.contains(&it.run()))
+        .map(|it| it.entry);
     let mut kept = Vec::from_iter(kept.map(|it| &*it.path));
     kept.sort_unstable();
     fingerprint(kept.join("\0").as_bytes())
@@ -135,19 +147,16 @@ fn bytes(files: &[DataFile]) -> u64 {
 }
 
 /// The index of the base among the `runs` of a partition, if it has one that is worth reading any late key for.
-fn base_of(scan: &Scan<'_>, dataset: &Dataset, runs: &[Run]) -> Option<usize> {
+fn base_of(runs: &[Run]) -> Option<usize> {
     let (index, base) = runs
         .iter()
         .enumerate()
         .filter(|it| it.1.is_sorted)
         .max_by_key(|it| bytes(&it.1.files))?;
-    let is_current = |file: &DataFile| {
-        scan.entries[&dataset.url(file)].spec_id == scan.table.default_partition_spec_id()
-    };
     let all: u64 = runs.iter().map(|it| bytes(&it.files)).sum();
     let has_bounds = base.files.iter().any(|it| !it.first_key.is_empty());
     let is_fit = base.files.len() > 1 && has_bounds && bytes(&base.files) * LEAST_SHARE >= all;
-    (is_fit && runs.iter().flat_map(|it| &it.files).all(is_current)).then_some(index)
+    is_fit.then_some(index)
 }
 
 /// Ranges that hold all the keys of the late `files`, in order and apart.
@@ -269,26 +278,19 @@ fn blocks(
     blocks
 }
 
-/// The splices around the `blocks` of the `base`, unless they cannot be named.
-fn gaps(dataset: &Dataset, base: &Run, blocks: &[Range<usize>]) -> Option<Vec<Splice>> {
+/// The splices around the `blocks` of the `base`.
+fn gaps(dataset: &Dataset, base: &Run, blocks: &[Range<usize>]) -> Vec<Splice> {
     let files = &base.files;
     let starts = [0].into_iter().chain(blocks.iter().map(|it| it.end));
     let ends = blocks.iter().map(|it| it.start).chain([files.len()]);
-    let splice = |(start, end): (usize, usize)| {
-        let place = Place::of(&dataset.url(&files[start])).filter(Place::fits_folder)?;
-        Some(Splice {
-            partition: values(base),
-            from: files[..start]
-                .last()
-                .map_or(Vec::new(), |it| it.last_key.clone()),
-            through: files.get(end).map_or(Vec::new(), |it| it.first_key.clone()),
-            place: place.0,
-        })
+    let splice = |(start, end): (usize, usize)| Splice {
+        partition: values(base),
+        from: files[..start]
+            .last()
+            .map_or(Vec::new(), |it| it.last_key.clone()),
+        through: files.get(end).map_or(Vec::new(), |it| it.first_key.clone()),
+        place: Place::name_for(&dataset.url(&files[start])),
     };
-    let all: Option<Vec<_>> = starts
-        .zip(ends)
-        .filter(|(start, end)| start < end)
-        .map(splice)
-        .collect();
-    all.filter(|it| !it.is_empty())
+    let gaps = starts.zip(ends).filter(|(start, end)| start < end);
+    gaps.map(splice).collect()
 }

@@ -62,8 +62,8 @@ pub struct Delete {
     /// The rows to remove, in SQL over the table's columns, or else over its partitions
     #[arg(long = "where", value_name = "CONDITION", allow_hyphen_values = true)]
     condition: String,
-    /// The columns to sort the new files by, each as NAME[:asc|desc] [default: the table's sort order]
-    #[arg(long, value_name = "KEY,...", value_delimiter = ',', action = clap::ArgAction::Set)]
+    /// Does nothing, since each file's rows keep their order
+    #[arg(long, hide = true, value_name = "KEY,...", value_delimiter = ',', action = clap::ArgAction::Set)]
     by: Vec<KeyRequest>,
 }
 

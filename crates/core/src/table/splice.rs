@@ -3,8 +3,6 @@
 //! A file must not have rows from both sides of the files that stay. So such a job has one more level of partitions, which
 //! is no column. Its value is the place that the row takes, by its key or by its file, or null if that is none.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use super::{NULL_FOLDER, Target};
@@ -21,7 +19,7 @@ pub struct Splice {
     /// The greatest, unless no file follows.
     #[serde(with = "hex")]
     pub through: Vec<u8>,
-    /// The place in the run of the first file that it replaces.
+    /// The [name](Place::name_for) of the first file that it replaces.
     pub place: String,
 }
 
@@ -30,10 +28,10 @@ impl Splice {
     pub const LEVEL: &str = "skysort-place";
 }
 
-/// Where a file stands in the run that one sort began, as its URL tells.
+/// Where a file stands in the run that one sort began, as its URL tells. It counts unless the table stores the file's age.
 ///
-/// It is that sort's job, and then the file's number. A file that has replaced others has the place of the first of
-/// those, and then its own number. Places compare as their files' rows do.
+/// It is that sort's job, and then the file's number. Up to 0.11.0, a file that replaced others got the place of the first
+/// of those, and then its own number. Places compare as their files' rows do.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(pub String);
 
@@ -72,34 +70,20 @@ impl Place {
         self.0.matches('-').count().saturating_sub(1)
     }
 
-    /// Whether a folder's name has room for it.
-    pub fn fits_folder(&self) -> bool {
-        self.0.len() <= 200
+    /// The value of the [level](Splice::LEVEL) for the rows that take the place of the file at `url`.
+    pub fn name_for(url: &str) -> String {
+        format!("{:016x}", Self::number_of(url))
+    }
+
+    /// A number that tells `text` from others.
+    pub fn number_of(text: &str) -> u64 {
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, text.as_bytes())
     }
 }
 
-/// Says that the rows of each input file are to take that file's place, so that equal keys keep their order.
+/// Says that the rows of each input file are to take that file's place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InPlace {
-    /// The runs that have the job's order and partitions. The rows of any other file become a run of their own.
-    pub runs: BTreeSet<String>,
-    /// What tells the names of those new runs from any other job's.
-    pub salt: i64,
-}
-
-impl InPlace {
-    /// The place that the rows of the file at `url` take.
-    pub fn place(&self, url: &str) -> Place {
-        let name = format!("{} {url}", self.salt);
-        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes());
-        let new_run = format!("{:0JOB_BYTES$x}", crc >> (64 - 4 * JOB_BYTES));
-        let place = Place::of(url).map(|own| match self.runs.contains(own.run()) {
-            true => own,
-            false => Place(format!("{new_run}{MOVED_FROM}{}", own.origin().0)),
-        });
-        place.filter(Place::fits_folder).unwrap_or(Place(new_run))
-    }
-}
+pub struct InPlace {}
 
 impl Target {
     /// Whether the job has the [level](Splice::LEVEL) of places.

@@ -11,6 +11,7 @@ use iceberg::spec::{
 use serde_json::{Value as Json, json};
 
 use super::{id, inherited, is_alive, kind_of};
+use crate::ages::{Label, ORDER_ID};
 use crate::avro::{self, Header, Result, field, integer, member, text};
 
 /// A manifest's line in its snapshot's list, which has no path yet, and its bytes.
@@ -24,13 +25,12 @@ struct Record {
     file: Value,
 }
 
-/// The manifest of the `files` that the snapshot `snapshot_id` adds to a partition spec of `table`. Their rows
-/// count as old as `sequence_number`, if there is one.
+/// The manifest of the `files` that the snapshot `snapshot_id` adds to a partition spec of `table`, with any `labels`.
 pub fn of_new(
     table: &TableMetadata,
     (snapshot_id, spec_id): (i64, i32),
     files: &[DataFile],
-    sequence_number: Option<i64>,
+    labels: &HashMap<String, Label>,
 ) -> Result<Encoded> {
     let spec = table.partition_spec_by_id(spec_id);
     let fields = spec.ok_or("a partition spec is gone")?.fields();
@@ -53,9 +53,9 @@ pub fn of_new(
         Ok(Record {
             status: ManifestStatus::Added,
             snapshot_id,
-            sequence_number,
+            sequence_number: None,
             file_sequence_number: None,
-            file: describe(file, &kinds)?,
+            file: labelled(describe(file, &kinds)?, labels)?,
         })
     });
     encode(
@@ -66,12 +66,14 @@ pub fn of_new(
     )
 }
 
-/// The `earlier` manifest with these `bytes`, as the snapshot `snapshot_id` has it, which takes out the files at `paths`.
+/// The `earlier` manifest with these `bytes`, as the snapshot `snapshot_id` has it, which takes out the files at `paths`
+/// and gives others their `labels`.
 pub fn without(
     earlier: &ManifestFile,
     bytes: &[u8],
     snapshot_id: i64,
     paths: &HashSet<String>,
+    labels: &HashMap<String, Label>,
 ) -> Result<Encoded> {
     let (mut header, records) = Header::read(bytes)?;
     let find = |record: &Json, id| {
@@ -84,6 +86,10 @@ pub fn without(
     if let (true, Json::Array(fields)) = (lacks_content, &mut header.schema["fields"]) {
         fields.insert(0, required(id::CONTENT, "content", "int"));
     }
+    let lacks_counts = find(&header.schema, id::VALUES[0]).is_none();
+    if let (true, Json::Array(fields)) = (lacks_counts, &mut header.schema["fields"]) {
+        fields.push(by_column(id::VALUES, "value_counts", "long"));
+    }
     let alive = records.filter(|it| it.as_ref().map_or(true, is_alive));
     let records = alive.map(|record| {
         let record = record?;
@@ -92,6 +98,9 @@ pub fn without(
             .clone();
         if let (true, Value::Record(fields)) = (lacks_content, &mut file) {
             fields.insert(0, member(id::CONTENT, 0));
+        }
+        if let (true, Value::Record(fields)) = (lacks_counts, &mut file) {
+            fields.push(member(id::VALUES[0], None::<Value>));
         }
         let added_by = integer(&record, id::SNAPSHOT).unwrap_or(earlier.added_snapshot_id);
         let (status, snapshot_id) = match text(&file, id::PATH) {
@@ -103,14 +112,14 @@ pub fn without(
             .into_iter()
             .filter(|_| status == ManifestStatus::Deleted)
         {
-            avro::clear(&mut file, bounds);
+            avro::items_mut(&mut file, bounds).map(Vec::clear);
         }
         Ok(Record {
             status,
             snapshot_id,
             sequence_number: inherited(&record, id::SEQUENCE_NUMBER, earlier),
             file_sequence_number: inherited(&record, id::FILE_SEQUENCE_NUMBER, earlier),
-            file,
+            file: labelled(file, labels)?,
         })
     });
     let ids = (snapshot_id, earlier.partition_spec_id);
@@ -120,6 +129,29 @@ pub fn without(
         (earlier.content, earlier.partitions.clone()),
         records,
     )
+}
+
+/// The description of a `file`, with what any of these `labels` says of it.
+fn labelled(mut file: Value, labels: &HashMap<String, Label>) -> Result<Value> {
+    let Some(label) = text(&file, id::PATH).and_then(|it| labels.get(it)) else {
+        return Ok(file);
+    };
+    let mut own = BTreeMap::from_iter(label.age.counts());
+    if let Some([claimed, order]) = label.orders {
+        *avro::field_mut(&mut file, id::SORT_ORDER).ok_or("a new file has no order")? =
+            claimed.into();
+        own.extend(
+            order
+                .filter(|_| order != claimed)
+                .map(|it| (ORDER_ID, it.into())),
+        );
+    }
+    let [map, key, value] = id::VALUES;
+    let counts = avro::items_mut(&mut file, map).ok_or("a file's counts are no list")?;
+    counts.retain(|it| integer(it, key).is_none_or(|it| !own.contains_key(&(it as i32))));
+    let pair = |(id, count): (i32, i64)| Value::Record(vec![member(key, id), member(value, count)]);
+    counts.extend(own.into_iter().map(pair));
+    Ok(file)
 }
 
 /// The `header` has the schema of the files in the `records`.
@@ -187,6 +219,17 @@ fn optional(id: i32, name: &str, kind: impl Into<Json>) -> Json {
     json!({"name": name, "type": ["null", kind.into()], "default": null, "field-id": id})
 }
 
+/// The schema of a map from columns to values of this `kind`.
+fn by_column([id, key, value]: [i32; 3], name: &str, kind: &str) -> Json {
+    let fields = [required(key, "key", "int"), required(value, "value", kind)];
+    let pair = json!({"type": "record", "name": format!("k{key}_v{value}"), "fields": fields});
+    optional(
+        id,
+        name,
+        json!({"type": "array", "items": pair, "logicalType": "map"}),
+    )
+}
+
 /// The schema of what [`describe`] gives.
 fn file_schema(partitions: &[(&PartitionField, PrimitiveType)]) -> Result<Json> {
     let partitions = partitions
@@ -204,15 +247,6 @@ fn file_schema(partitions: &[(&PartitionField, PrimitiveType)]) -> Result<Json> 
             Ok(optional(*field_id, name, avro_type(kind, *field_id)?))
         });
     let partitions = partitions.collect::<Result<Json>>()?;
-    let by_column = |[id, key, value]: [i32; 3], name, kind| {
-        let fields = [required(key, "key", "int"), required(value, "value", kind)];
-        let pair = json!({"type": "record", "name": format!("k{key}_v{value}"), "fields": fields});
-        optional(
-            id,
-            name,
-            json!({"type": "array", "items": pair, "logicalType": "map"}),
-        )
-    };
     Ok(json!({"type": "record", "name": "r2", "fields": [
         required(id::CONTENT, "content", "int"),
         required(id::PATH, "file_path", "string"),

@@ -22,9 +22,14 @@ impl Session<'_> {
         write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
     ) -> Result<bool> {
         let addition = sorted.and_then(|it| it.addition.as_ref());
-        let left_out = sorted
+        let mut left_out = sorted
             .map(|it| LeftOut::of(&it.manifest))
             .unwrap_or_default();
+        // The job takes the duplicates that drafts have found for deleted rows.
+        let found =
+            (batch.deletes.originals.as_ref()).map_or(0, |it| it.duplicates.min(left_out.deleted));
+        (left_out.deleted, left_out.duplicates) =
+            (left_out.deleted - found, left_out.duplicates + found);
         // A catalog numbers a new order itself, and no requirement can hold it to the number that the files claim.
         let mut order_offers = ORDER_OFFERS * usize::from(matches!(self.catalog, Catalog::Rest(_)));
         // Each offer has its own snapshot and new columns, and any of them may yet win.

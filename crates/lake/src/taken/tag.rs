@@ -52,7 +52,7 @@ pub async fn draft<'a>(
     };
     let mut draft = Draft::new(objects, table, snapshot::new_id());
     let described = files.iter().map(describe).collect::<Result<_>>()?;
-    draft.add(spec.spec_id(), described, None).await?;
+    draft.add(spec.spec_id(), described).await?;
     draft.note(PROPERTY, files[0].0);
     Ok(Some(draft))
 }

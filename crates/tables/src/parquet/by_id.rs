@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
+use skysort_core::deletes::ROW_NUMBER_ID;
 use skysort_core::table::{Table, Target};
 
 use super::fault::{Fault, Result};
@@ -18,7 +19,7 @@ use super::union::{Pairing, rebuild_as};
 const DROPPED: &str = "\0dropped ";
 
 /// A file's `schema` as a job reads it: with modern lists, and with the names that its fields have now, if it is one of
-/// the `target`'s own files.
+/// the `target`'s own files. It ends with the column of the rows' numbers, if the target has that.
 pub(super) fn renamed(schema: Schema, target: Option<&Target>) -> Result<Schema> {
     let schema = with_modern_lists(schema)?;
     let Some(target) = target.filter(|it| it.is_source) else {
@@ -29,10 +30,12 @@ pub(super) fn renamed(schema: Schema, target: Option<&Target>) -> Result<Schema>
     for (old, new) in &target.new_ids {
         names.extend(names.get(new).map(|&name| (*old, name)));
     }
-    Schema::new(
-        rename(schema.descriptor.root_schema(), (None, 0), target, &names)?,
-        Vec::new(),
-    )
+    let mut own = rename(schema.descriptor.root_schema(), (None, 0), target, &names)?;
+    let is_number = |it: &&TypePtr| field_id(it) == Some(ROW_NUMBER_ID);
+    if own.iter().find(is_number).is_none() {
+        own.extend(columns.iter().find(is_number).cloned());
+    }
+    Schema::new(own, Vec::new())
 }
 
 /// Whether the input of `table` is an Iceberg table's own files.

@@ -17,7 +17,8 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
-use skysort_core::deletes::{DeleteFile, Deletes};
+use parquet::file::statistics::Statistics;
+use skysort_core::deletes::{DeleteFile, Deletes, ROW_NUMBER_ID};
 use skysort_core::table::{Table, Target};
 
 use super::by_id::renamed;
@@ -43,6 +44,8 @@ pub struct DeletedRows {
     bits: Arc<[u64]>,
     /// The position in the file of the row that counts as the first.
     first: u64,
+    /// The number that the file's first row has among the job's.
+    first_number: u64,
 }
 
 impl DeletedRows {
@@ -53,11 +56,16 @@ impl DeletedRows {
         (self.bits.get((bit / 64) as usize)).is_some_and(|word| word >> (bit % 64) & 1 == 1)
     }
 
+    /// The number among the job's rows of the one at `position`, from 0.
+    pub(crate) fn number_of(&self, position: u64) -> u64 {
+        self.first_number + self.first + position
+    }
+
     /// The same for the rows that follow the first `count`.
     pub(crate) fn after(&self, count: u64) -> Self {
         Self {
-            bits: self.bits.clone(),
             first: self.first + count,
+            ..self.clone()
         }
     }
 }
@@ -101,9 +109,14 @@ impl DeleteReader {
         bytes: Range<u64>,
     ) -> std::result::Result<DeletedRows, Error> {
         let deletes = self.deletes.clone();
-        let Some(affected) = deletes.data.get(path) else {
-            return Ok(DeletedRows::default());
-        };
+        let affected = deletes.data.get(path);
+        let first_number = deletes.first_rows.get(path).copied().unwrap_or(0);
+        if affected.is_none() && deletes.originals.is_none() {
+            return Ok(DeletedRows {
+                first_number,
+                ..DeletedRows::default()
+            });
+        }
         let of_data = |fault: Fault| fault.of_file(file.name());
         let data = Opened::new(file, self.target.as_deref()).map_err(of_data)?;
         let rows = data.footer.file_metadata().num_rows().max(0) as u64;
@@ -111,6 +124,17 @@ impl DeleteReader {
             return Err(of_data(Fault::Memory("its count of rows is", rows / 8)));
         }
         let mut bits = vec![0u64; rows.div_ceil(64) as usize];
+        if let Some(originals) = &deletes.originals {
+            bits.fill(u64::MAX);
+            let numbers = first_number..first_number + rows;
+            let mut keep =
+                |position: u64| bits[(position / 64) as usize] &= !(1 << (position % 64));
+            for (listed, [least, greatest]) in &originals.files {
+                if *least < numbers.end && *greatest >= numbers.start {
+                    self.read(listed, |it| it.numbers_within(&numbers, &mut keep))?;
+                }
+            }
+        }
         let mut delete = |position: u64| {
             if let Some(word) = bits.get_mut((position / 64) as usize) {
                 *word |= 1 << (position % 64);
@@ -118,7 +142,7 @@ impl DeleteReader {
         };
         let (by_position, by_equality): (Vec<_>, Vec<_>) =
             deletes.of(path).partition(|it| it.equality_ids.is_empty());
-        for listed in by_position {
+        for (listed, affected) in by_position.into_iter().zip(affected.into_iter().cycle()) {
             self.read(listed, |it| it.positions(&affected.listed_as, &mut delete))?;
         }
         let urls = Vec::from_iter(by_equality.iter().map(|it| it.url()));
@@ -138,6 +162,7 @@ impl DeleteReader {
         Ok(DeletedRows {
             bits: bits.into(),
             first: 0,
+            first_number,
         })
     }
 
@@ -252,6 +277,25 @@ impl<'a> Opened<'a> {
                         _ => return Err(Fault::damaged("a row has no path or no position")),
                     }
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `visit` each of the row numbers in this file that is `within` a range, as a position in that.
+    fn numbers_within(&self, within: &Range<u64>, visit: &mut impl FnMut(u64)) -> Result<()> {
+        let leaf = self.needed_leaf(ROW_NUMBER_ID)?;
+        for group in self.footer.row_groups() {
+            if let Some(Statistics::Int64(known)) = group.column(leaf).statistics()
+                && let Some((&least, &most)) = known.min_opt().zip(known.max_opt())
+                && (least as u64 >= within.end || (most as u64) < within.start)
+            {
+                continue;
+            }
+            let mut next = self.column::<data_type::Int64Type>(group, leaf)?;
+            for count in batches(group) {
+                let numbers = next(count)?.into_iter().flatten().map(|it| it as u64);
+                (numbers.filter(|it| within.contains(it))).for_each(|it| visit(it - within.start));
             }
         }
         Ok(())

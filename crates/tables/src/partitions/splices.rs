@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use skysort_core::table::{InPlace, Key, Place, Splice, Table, key};
+use skysort_core::table::{Key, Place, Splice, Table, key};
 
 /// The splices of a job.
 pub(super) struct Splices {
@@ -12,7 +12,7 @@ pub(super) struct Splices {
     first: Key,
     /// The key of the place of a row that lies in no splice.
     elsewhere: Vec<u8>,
-    in_place: Option<InPlace>,
+    is_in_place: bool,
     is_result: bool,
 }
 
@@ -26,7 +26,7 @@ impl Splices {
             let values = levels.iter().zip(&splice.partition);
             let values =
                 Vec::from_iter(values.map(|(level, value)| Some(level.key_value(value.as_ref()?))));
-            // The rows of a partition that cannot be spelt lie in no splice, and so make a run of their own.
+            // The rows of a partition that cannot be spelt lie in no splice.
             if let Ok(partition) = key::encode(
                 &table.keys,
                 &Vec::from_iter(values.iter().map(Option::as_deref)),
@@ -44,19 +44,19 @@ impl Splices {
             by_partition,
             first: (table.sort_keys().first().or(table.keys.last()))?.clone(),
             elsewhere: null,
-            in_place: target.in_place.clone(),
+            is_in_place: target.in_place.is_some(),
             is_result: table.is_result,
         })
     }
 
     /// Takes in that the next rows are those of the file at `url`.
     pub fn begin_file(&mut self, url: &str) {
-        let Some(in_place) = &self.in_place else {
+        if !self.is_in_place {
             return;
-        };
+        }
         let place = match Place::replaced_by(url).filter(|_| self.is_result) {
             Some(place) => place.to_owned(),
-            None => in_place.place(url).0,
+            None => Place::name_for(url),
         };
         self.elsewhere.clear();
         key::text(place.as_bytes(), false, &mut self.elsewhere);
@@ -64,7 +64,7 @@ impl Splices {
 
     /// The key of the place of a row that has this `partition`, and these `keys` to sort by.
     pub fn place(&self, partition: &[u8], keys: &[u8]) -> &[u8] {
-        if self.in_place.is_some() {
+        if self.is_in_place {
             return &self.elsewhere;
         }
         let value = &keys[..key::first_column_bytes(&self.first, keys)];

@@ -1,5 +1,7 @@
 //! `cat` of a dataset that has several runs, as a table has. Each run is read a few row groups at a time.
 
+mod sorting;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, Write};
@@ -14,6 +16,7 @@ use skysort_tables::{DeleteReader, KeyedLine, Share, TableFile};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use self::sorting::{Lines, STRETCH_BYTES, Stretches};
 use super::remote::Remote;
 use super::{KeyBounds, in_turn, joined, of_printing};
 use crate::driver::Client;
@@ -28,8 +31,8 @@ const RUNS_AT_ONCE_FOR_A_KEY: usize = 64;
 const DELETES_BYTES: u64 = 16 << 30;
 
 impl Client {
-    /// Writes the rows of a table's `dataset` that are within `bounds` to `out`, as JSON Lines. The sorted runs of each
-    /// partition are merged, and its other runs follow them.
+    /// Writes the rows of a table's `dataset` that are within `bounds` to `out`, as JSON Lines. The runs of each
+    /// partition are merged, and those that are not sorted are sorted first.
     pub async fn cat_runs(
         &self,
         dataset: &Dataset,
@@ -56,14 +59,16 @@ impl Client {
             let table = Arc::new(table.clone());
             let mut cursors = Vec::new();
             for runs in dataset.partitions() {
-                let (sorted, others): (Vec<_>, Vec<_>) = runs.iter().partition(|it| it.is_sorted);
-                for merged in [&sorted[..]].into_iter().chain(others.chunks(1)) {
+                // With no order, the files simply follow each other.
+                for merged in runs.chunks(if table.keys.is_empty() { 1 } else { runs.len() }) {
+                    let shares_at_once = in_turn::threads().div_ceil(merged.len());
                     let each = merged.iter().enumerate();
                     cursors.extend(each.map(|(at, run)| {
-                        (
-                            Cursor::new(&store, run, &table, &bounds, &dataset.deletes),
-                            at + 1 == merged.len(),
-                        )
+                        let cursor = Cursor {
+                            shares_at_once,
+                            ..Cursor::new(&store, run, &table, &bounds, &dataset.deletes)
+                        };
+                        (cursor, at + 1 == merged.len())
                     }));
                 }
             }
@@ -83,10 +88,17 @@ impl Client {
             };
             let write = spawn_blocking(move || {
                 let (mut out, mut runs) = (out, Vec::new());
+                let mut stretches = Stretches::new(STRETCH_BYTES);
                 while let Some(started) = to_merge.blocking_recv() {
-                    let (cursor, is_last) = started?;
-                    runs.push(cursor);
+                    let (mut cursor, is_last) = started?;
+                    if cursor.is_sorted {
+                        runs.push(Box::new(cursor) as Lines);
+                    } else {
+                        cursor.shares_at_once = in_turn::threads();
+                        runs.extend(stretches.sort(cursor)?);
+                    }
                     if is_last {
+                        stretches = Stretches::new(STRETCH_BYTES);
                         merge(std::mem::take(&mut runs), &mut out)?;
                     }
                 }
@@ -100,17 +112,11 @@ impl Client {
 }
 
 /// Writes the rows of all the `runs` by their keys. Equal keys keep the order of the runs.
-fn merge(mut runs: Vec<Cursor>, out: &mut impl Write) -> Result<()> {
+fn merge(mut runs: Vec<Lines>, out: &mut impl Write) -> Result<()> {
     let (mut heads, count) = (BinaryHeap::new(), runs.len());
-    let shares_at_once = in_turn::threads().div_ceil(count);
     let mut next = |at: usize| {
-        runs[at].fill(shares_at_once)?;
-        Result::<_>::Ok(
-            runs[at]
-                .lines
-                .next()
-                .map(|(key, line)| Reverse((key, at, line))),
-        )
+        let line = runs[at].next().transpose()?;
+        Result::<_>::Ok(line.map(|(key, line)| Reverse((key, at, line))))
     };
     for at in 0..count {
         heads.extend(next(at)?);
@@ -139,11 +145,22 @@ struct Cursor {
     table: Arc<Table>,
     bounds: KeyBounds,
     deletes: DeleteReader,
+    is_sorted: bool,
+    shares_at_once: usize,
     lines: std::vec::IntoIter<KeyedLine>,
     /// The shares that are being read, and the others of the same file.
     begun: VecDeque<JoinHandle<Result<Vec<KeyedLine>, skysort_tables::Error>>>,
     shares: VecDeque<(Arc<TableFile>, Share)>,
     files: VecDeque<DataFile>,
+}
+
+impl Iterator for Cursor {
+    type Item = Result<KeyedLine>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let filled = self.fill(self.shares_at_once);
+        filled.map(|()| self.lines.next()).transpose()
+    }
 }
 
 impl Cursor {
@@ -156,6 +173,8 @@ impl Cursor {
     ) -> Self {
         Self {
             deletes: delete_reader(store, table, deletes),
+            is_sorted: run.is_sorted || table.keys.is_empty(),
+            shares_at_once: 1,
             store: store.clone(),
             table: table.clone(),
             bounds: bounds.clone(),

@@ -313,6 +313,20 @@ impl GroupReader<'_> {
         let constants =
             (self.constants.iter().zip(&spans)).map(|(bytes, spans)| Batch { bytes, spans });
         let mut batches = Vec::from_iter(decoded.chain(constants));
+        // A last column that neither the file nor its folders have is that of the rows' numbers.
+        let (mut numbered, mut number_spans) = (Pieces::default(), Vec::new());
+        if batches.len() < self.layout.stored.descriptor.num_columns() {
+            for number in numbers {
+                let number = account.deleted.number_of(number - 1);
+                Leaf::TOP_LEVEL.put_number(number, &mut numbered.bytes);
+                numbered.end_piece();
+            }
+            number_spans.extend(numbered.spans());
+            batches.push(Batch {
+                bytes: &numbered.bytes,
+                spans: &number_spans,
+            });
+        }
         let (mut retyped, mut misfits) = (Vec::new(), BTreeMap::new());
         for column in &self.layout.retyped {
             let leaf = Leaf::of(&self.layout.stored.descriptor.column(column.leaf));
