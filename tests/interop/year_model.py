@@ -171,6 +171,7 @@ class Year:
         self.run(
             "append",
             f"--replace=m = '{month}'",
+            f"--include={self.week}-fixed.jsonl",
             change=lambda old: [it for it in old if f"{it['ts']:%Y-%m}" != month] + rows,
         )
 

@@ -6,6 +6,7 @@ mod rest;
 
 use std::time::Duration;
 
+use iceberg::TableUpdate;
 use iceberg::spec::{
     FormatVersion, Operation, Snapshot, Summary, TableMetadata, TableMetadataBuildResult,
     TableMetadataBuilder,
@@ -178,9 +179,39 @@ impl Catalog {
         readable::check(&base.metadata, &next.metadata)?;
         match self {
             Self::Folder(folder) => folder.offer(base, next).await,
-            Self::Rest(rest) => rest.offer(&base.metadata, next.changes).await,
+            Self::Rest(rest) => {
+                rest.offer(&base.metadata, updates(&base.metadata, next))
+                    .await
+            }
         }
     }
+}
+
+/// The updates that make the `next` version of `base`. The library names a schema, a spec or an order as the one last added
+/// even if the table had it before. Iceberg's Java library adds nothing then, and knows it only by its id.
+fn updates(base: &TableMetadata, next: TableMetadataBuildResult) -> Vec<TableUpdate> {
+    let (table, mut updates) = (next.metadata, next.changes);
+    for update in &mut updates {
+        match update {
+            TableUpdate::SetCurrentSchema { schema_id }
+                if base.schema_by_id(table.current_schema_id()).is_some() =>
+            {
+                *schema_id = table.current_schema_id();
+            }
+            TableUpdate::SetDefaultSpec { spec_id }
+                if (base.partition_spec_by_id(table.default_partition_spec_id())).is_some() =>
+            {
+                *spec_id = table.default_partition_spec_id();
+            }
+            TableUpdate::SetDefaultSortOrder { sort_order_id }
+                if (base.sort_order_by_id(table.default_sort_order_id())).is_some() =>
+            {
+                *sort_order_id = table.default_sort_order_id();
+            }
+            _ => {}
+        }
+    }
+    updates
 }
 
 /// Waits for the next try, after an offer that was answered so and has not won, and since which the table `has_moved` or

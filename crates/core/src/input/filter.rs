@@ -66,6 +66,12 @@ impl Matcher {
         self.is_selection(&self.matches(path))
     }
 
+    /// Whether a pattern that includes has this `ending`.
+    pub(super) fn includes_ending(&self, ending: &str) -> bool {
+        let mut includes = self.patterns[..self.includes].iter();
+        includes.any(|it| it.glob.to_string().ends_with(ending))
+    }
+
     /// Whether any file in `folder`, whose name ends with a slash, might count.
     pub fn may_select_in(&self, folder: &str) -> bool {
         let includes = &self.patterns[..self.includes];

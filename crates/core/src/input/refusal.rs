@@ -58,6 +58,10 @@ pub enum Refusal {
     )]
     Copying(String),
     #[error(
+        "{url} is named as a file that is still being written. Leave such files out with --exclude '*{ending}'. If they are whole and keep their names, give an --include that ending, as in --include '*' --include '*{ending}'"
+    )]
+    NamedUnfinished { url: String, ending: String },
+    #[error(
         "{folder} may be hidden or a partition, since {beside} is in no partition of that name; leave it out with --exclude, or to sort it too, sort it by itself first and name that result and the others as separate INPUTs"
     )]
     MayBeHidden { folder: String, beside: String },

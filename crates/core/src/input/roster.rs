@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{InputFile, Refusal, Results, Skipped, table_log, writers};
+use super::{InputFile, Matcher, Refusal, Results, Skipped, table_log, writers};
 use crate::formats::Damage;
 use crate::formats::sealed::{seal, unseal};
 
@@ -88,6 +88,11 @@ impl Roster {
         table_log::check_hive(&self.folder, &self.files)?;
         writers::check_unstaged(&self.folder, &self.files)?;
         writers::check_complete(&self.folder, &self.files)
+    }
+
+    /// Refuses it if a file has a temporary name that the `matcher` does not ask for.
+    pub fn check_endings(&self, matcher: &Matcher) -> Result<(), Refusal> {
+        writers::check_endings(&self.folder, &self.files, matcher)
     }
 
     /// Refuses it if two of its files are one. They must be local, so that each ETag has an inode.

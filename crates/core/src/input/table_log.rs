@@ -14,6 +14,8 @@ const HUDI: &str = ".hoodie/";
 pub const HUDI_PARTITION: &str = ".hoodie_partition_metadata";
 const ICEBERG: &str = "metadata/";
 const SPARK: &str = "_spark_metadata/";
+/// The folder in an Iceberg table that has this program's records. It is there before the table's first commit.
+const TABLE_RECORDS: &str = "_skysort/";
 
 /// The folders, directly in a table's, that may hold its log, each with the usual names in it.
 pub const LOG_FOLDERS: [(&str, &[&str]); 4] = [
@@ -181,6 +183,7 @@ fn format_of_log(path: &str) -> Option<&'static str> {
         HUDI => Some("Hudi"),
         SPARK => Some("Spark's streaming"),
         ICEBERG if is_iceberg_metadata(name) => Some("Iceberg"),
+        TABLE_RECORDS => Some("Iceberg"),
         _ => None,
     }
 }

@@ -2,11 +2,25 @@
 
 use super::databricks::{COMMITTED, STARTED};
 use super::file::{folders, split_name};
-use super::{InputFile, Refusal};
+use super::{InputFile, Matcher, Refusal};
 use crate::names::{MANIFEST, MANIFEST_INDEX, RECORDS, SUCCESS};
 
 /// Where Hadoop and Spark keep what a job has not committed.
 const TEMPORARY: &str = "_temporary";
+
+/// What collectors, browsers and copying tools add to a file's name until it is whole.
+const UNFINISHED_ENDINGS: [&str; 10] = [
+    ".tmp",
+    ".temp",
+    ".part",
+    ".partial",
+    ".filepart",
+    ".inprogress",
+    ".in-progress",
+    ".download",
+    ".crdownload",
+    "_.gstmp",
+];
 
 /// How many of a file's first bytes show whether it is [Redshift's](is_unload_manifest).
 pub const UNLOAD_HEAD_BYTES: u64 = 256;
@@ -93,6 +107,31 @@ pub fn is_unload_manifest(head: &[u8]) -> bool {
     let words = head.iter().filter(|byte| !byte.is_ascii_whitespace());
     let start = br#"{"entries":[{"url":"s3://"#;
     words.take(start.len()).eq(start)
+}
+
+/// Refuses `files` in `folder` if one is named as unfinished, unless a pattern of `matcher` asks for that ending.
+pub(super) fn check_endings(
+    folder: &str,
+    files: &[InputFile],
+    matcher: &Matcher,
+) -> Result<(), Refusal> {
+    for file in files.iter().filter(|it| it.bytes > 0) {
+        let own = |ending: &str| {
+            let own = file
+                .path
+                .get(file.path.len().checked_sub(ending.len())?..)?;
+            own.eq_ignore_ascii_case(ending).then_some(own)
+        };
+        if let Some(ending) = UNFINISHED_ENDINGS.into_iter().find_map(own)
+            && !matcher.includes_ending(ending)
+        {
+            return Err(Refusal::NamedUnfinished {
+                url: format!("{folder}{}", file.path),
+                ending: ending.to_owned(),
+            });
+        }
+    }
+    Ok(())
 }
 
 /// Refuses `files` in `folder` if Hadoop has not finished copying one.

@@ -28,17 +28,20 @@ impl Client {
     ) -> Result<(Roster, Bill)> {
         let request = SortRequest::new(spec, SortOptions::default())?;
         let mut bill = Bill::default();
+        let mut found = None;
         if request.output.is_s3() && !self.settings.local && !is_busy {
-            let found = match sift_here(&request, sieve, stores, Capacity::FEW).await? {
+            found = match sift_here(&request, sieve, stores, Capacity::FEW).await? {
                 None => Box::pin(self.sift_on_workers(&request, sieve, stores, &mut bill)).await?,
                 few => few,
             };
-            if let Some(roster) = found {
-                return Ok((roster, bill));
-            }
         }
-        let found = sift_here(&request, sieve, stores, Capacity::ANY).await?;
-        Ok((found.expect("there is no limit to exceed"), bill))
+        if found.is_none() {
+            found = sift_here(&request, sieve, stores, Capacity::ANY).await?;
+        }
+        let roster = found.expect("there is no limit to exceed");
+        // Even a file that is an INPUT itself would be taken again under its final name.
+        roster.check_endings(&spec.source.filter.matcher()?)?;
+        Ok((roster, bill))
     }
 
     async fn sift_on_workers(

@@ -276,6 +276,7 @@ async fn folder(
     let is_result = inventory.is_result();
     let (roster, lack) = inventory.divide();
     logs.check_files(&roster.files)?;
+    roster.check_endings(matcher)?;
     neighbours::check_transactions(stores, transactions, &roster).await?;
     let logs = logs.into_paths();
     Ok((

@@ -1,0 +1,107 @@
+"""`append --replace` when it is repeated, beside a plain `append`, and with each way on that its errors name."""
+
+import pytest
+from lakes import Lake, before_first_commit, outcome
+from other_writer import other
+
+REPLACE = "--replace=day = 2"
+
+
+@pytest.fixture(params=["isolated", "stand_in"])
+def lake(request, tmp_path):
+    """Day 1 has the row 1, and day 2 the faulty row 2."""
+    env = request.getfixturevalue(request.param) | {"SKYSORT_DRIVER": "laptop"}
+    lake = Lake(env, tmp_path, has_catalog=request.param == "stand_in")
+    lake.put("old.csv", "id,day\n1,1\n2,2\n")
+    lake.append("--partition-by=day")
+    return lake
+
+
+def put(lake, name, *ids, day=2):
+    lake.put(f"{name}.csv", "id,day\n" + "".join(f"{it},{day}\n" for it in ids))
+
+
+@pytest.mark.parametrize(
+    ("way_on", "ids"), [([], [1, 10, 11]), ([REPLACE, "--include=late*", "--include=copy*"], [1, 10, 11])]
+)
+def test_a_repeat_after_a_late_file_is_refused_and_its_ways_on_lose_nothing(lake, way_on, ids):
+    put(lake, "fixed", 10)
+    lake.append(REPLACE)
+    assert lake.append(REPLACE)["input_files"] == 0
+    put(lake, "late", 11)
+    for again in ([REPLACE], ["--replace=day >= 2"], [REPLACE, "--dry-run"]):
+        said = lake.refusal(*again)
+        assert "fixed.csv" in said and "leave out --replace" in said and "--include" in said
+    assert lake.ids() == [1, 10]
+    if way_on:
+        put(lake, "copy", 10)
+    lake.append(*way_on)
+    lake.append()
+    assert lake.ids() == ids
+
+
+def test_other_days_and_second_corrections_can_be_replaced(lake):
+    put(lake, "fixed", 10)
+    lake.append(REPLACE)
+    put(lake, "first", 20, day=1)
+    lake.append("--replace=day = 1")
+    put(lake, "better", 30)
+    lake.append(REPLACE, "--include=better*")
+    put(lake, "more", 40, day=3)
+    lake.append()
+    assert lake.append(REPLACE, "--include=better*")["input_files"] == 0
+    assert lake.ids() == [20, 30, 40]
+
+
+def test_the_guard_holds_for_files_that_the_list_keeps_in_volumes(lake):
+    for id in range(10, 140):
+        put(lake, f"fixed-{id}", id)
+    lake.append(REPLACE)
+    assert lake.append(REPLACE)["input_files"] == 0
+    put(lake, "late", 140)
+    assert "an earlier --replace" in lake.refusal(REPLACE)
+    assert lake.ids() == [1, *range(10, 140)]
+
+
+@pytest.mark.parametrize("earlier", ["none", "replaced", "rolled back"])
+def test_it_never_succeeds_without_having_replaced(lake, earlier):
+    before = lake.load().current_snapshot().snapshot_id
+    if earlier != "none":
+        put(lake, "first", 9)
+        lake.append(REPLACE)
+    if earlier == "rolled back":
+        other(lake).manage_snapshots().rollback_to_snapshot(before).commit()
+    else:
+        put(lake, "fixed", 10)
+        lake.append()
+    assert "nothing was replaced" in lake.refusal(REPLACE)
+    put(lake, "copy", 10)
+    lake.append(REPLACE, "--include=copy*")
+    assert lake.ids() == [1, 10]
+
+
+@pytest.mark.parametrize("lake", ["stand_in"], indirect=True)
+@pytest.mark.parametrize("taken", [["a"], ["a", "b"]])
+def test_it_fails_each_time_if_a_plain_append_has_taken_its_files(lake, taken):
+    direct = list(lake.table)
+    put(lake, "a", 10)
+    put(lake, "b", 11)
+    rival = ["append", *(f"{lake.raw}{it}.csv" for it in taken), *direct]
+    with before_first_commit(lake, lambda: outcome(lake.start(*rival))):
+        assert "nothing was replaced" in lake.refusal(REPLACE)
+    assert "copy each taken file" in lake.refusal(REPLACE)
+    for id, name in enumerate(taken, 10):
+        put(lake, f"copy-{name}", id)
+    lake.append(REPLACE, "--include=copy*", *["--include=b.csv"] * ("b" not in taken))
+    lake.append()
+    assert lake.ids() == [1, 10, 11]
+
+
+def test_the_advice_on_a_late_file_of_another_day_loses_no_row(lake):
+    put(lake, "fixed", 10)
+    put(lake, "late", 3, day=1)
+    said = lake.refusal(REPLACE)
+    assert "--include" in said and "--where" not in said and "Widen" not in said
+    lake.append(REPLACE, "--include=fixed*")
+    lake.append()
+    assert lake.ids() == [1, 3, 10]
