@@ -16,13 +16,6 @@ def test_a_second_line_of_words_is_a_row_if_the_sample_misses_it_and_few_rows_fo
     assert (len(rows), rows[-1]) == (9 + count, {"city": "", "v": "sum", "y": "max"})
 
 
-def test_a_folder_that_fails_the_condition_rules_out_its_rows_whatever_they_have(place):
-    place.put("dt=1/a.csv", "id,dt\n1,1\n2,2\n")
-    place.put("dt=2/a.csv", "id,dt\n3,2\n")
-    assert place.ids("--by id --where dt=2") == [3]
-    assert place.ids("--by id --no-folder-columns --where dt=2", output="own") == [2, 3]
-
-
 def test_numbers_in_another_base_are_text(place):
     place.put("a.csv", "id,k\n1,0xf\n2,0x10\n3,0x0e\n")
     assert place.ids("--by k") == [3, 2, 1]

@@ -257,7 +257,7 @@ def test_a_result_whose_unnamed_columns_were_rearranged_does_not_name_those_of_r
 
 @pytest.mark.parametrize("kind", ["csv", "jsonl", "parquet"])
 @pytest.mark.parametrize("odd", [0, 1], ids=["sampled", "unsampled"])
-def test_folders_choose_the_files_whichever_have_that_column_too(place, kind, odd):
+def test_a_rows_own_value_wins_over_its_folder_or_stops_the_job(place, kind, odd):
     def put(folder, n, **own):
         frame = pd.DataFrame([{"id": n} | own])
         forms = {"csv": frame.to_csv(index=False), "jsonl": frame.to_dict("records"), "parquet": frame.to_dict("list")}
@@ -265,12 +265,16 @@ def test_folders_choose_the_files_whichever_have_that_column_too(place, kind, od
 
     for n in range(9):
         put(2, n, **({"day": 2} if n == odd else {}))
-    put(3, 9, day=2)
+    put(3, 9, day=3)
     peer = duckdb.sql(f"FROM read_{kind.rstrip('l')}('in/*/*', union_by_name = true) WHERE day::int = 2 ORDER BY id")
     options = "--by id --to parquet --where day=2"
     assert place.table(options, output="alike")["id"].to_pylist() == list(peer.df()["id"]) == list(range(9))
     put(2, odd, day=3)
-    assert "own `day` differs from its folder `day=2`" in place.refusal(options)
+    put(3, 9, day=2)
+    if odd == 0:
+        assert place.table(options, output="own")["id"].to_pylist() == list(range(1, 10))
+    else:
+        assert "own `day` differs from its folder `day=2`" in place.refusal(options)
     assert place.table(options, "--no-folder-columns", "--restart")["id"].to_pylist() == [9]
 
 

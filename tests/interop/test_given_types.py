@@ -5,6 +5,7 @@ from datetime import UTC, datetime, time
 from decimal import Decimal
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from lakes import Lake
 
@@ -93,3 +94,43 @@ def test_a_type_of_microseconds_drops_any_number_of_finer_digits(place, given, w
     assert f"t={given}" in place.refusal(TYPED, f"t={given.removesuffix('[us]')}", output="exact")
     found = place.table("--by t --to parquet", f"--type=t={given}", "--where=t < '2027-01-01'")
     assert found["t"].to_pylist() == [instant]
+
+
+def test_a_sort_of_a_table_applies_its_types(place):
+    place.put("a.csv", "id,a,b,c,d\n1,10,10,10,10\n")
+    place.run("append", "in", "table", "--by=id")
+    types = ["a=double", "B=decimal(9,2)", "c=text", "d=epoch_s"]
+    place.run("sort", "table", "out", "--by=id", "--to=parquet", *(f"--type={it}" for it in types))
+    found = pq.read_table("out")
+    assert found.schema.types[1:] == [pa.float64(), pa.decimal128(9, 2), pa.string(), pa.timestamp("us", "UTC")]
+    assert found.to_pylist() == [{"id": 1, "a": 10, "b": 10, "c": "10", "d": datetime.fromtimestamp(10, UTC)}]
+
+
+@pytest.mark.parametrize("projection", ["--drop=size", "--select=id"])
+def test_a_dropped_column_need_not_fit_its_type(place, projection):
+    place.put("a.csv", "id,size\n1,5\n2,unknown\n")
+    assert place.ids(TYPED, "size=int64", projection, "--max-bad-rows=5") == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("sale", "view", "name"),
+    [({"paid": 1}, None, "cart.paid"), ({"paid": 1}, {"n": 2}, "cart.paid"), ([{"paid": 1}], [], "cart.paid")],
+)
+def test_a_nested_type_needs_no_kept_row(place, sale, view, name):
+    place.put("a.jsonl", [{"id": 1, "kind": "sale", "cart": sale}, {"id": 2, "kind": "view", "cart": view}])
+    where = "--where=kind = 'view'"
+    assert place.ids(TYPED, f"{name}=epoch_s", where) == [2]
+    assert "no record has that field" in place.refusal(TYPED, f"{name}t=epoch_s", where, output="misspelt")
+
+
+@pytest.mark.parametrize("name", ["2.csv", "2.jsonl"])
+def test_text_joins_a_tables_times_of_day(lake, name):
+    lake.put("1.parquet", pa.table({"id": [0], "opens": [time(8)]}))
+    lake.append()
+    rows = list(enumerate(["09:30:00", "23:59:59.25", "7:05", "", "NA", "25:00:00", "09:30:00+01:00"], 1))
+    as_csv = "id,opens\n" + "".join(f"{id},{it}\n" for id, it in rows)
+    lake.put(name, as_csv if name == "2.csv" else [{"id": id, "opens": it or None} for id, it in rows])
+    assert "the table has it as `time`" in lake.refusal()
+    lake.append("--max-bad-rows=2")
+    wanted = [time(8), time(9, 30), time(23, 59, 59, 250_000), time(7, 5), None, None]
+    assert [it["opens"] for it in lake.rows()] == wanted

@@ -8,6 +8,7 @@ import pytest
 from lakes import Lake
 from other_writer import other
 from pyiceberg.types import StringType
+from support import expect, known_issue
 
 NOON = datetime(2026, 1, 1, 12, tzinfo=UTC)
 UUID = uuid.UUID("a0000000-0000-0000-0000-000000000001")
@@ -99,3 +100,56 @@ def test_a_tables_column_is_not_taken_for_its_twin_in_another_case(lake):
         schema.add_column("Email", StringType())
     lake.delete("\"Email\" = 'x' OR id = 2")
     assert lake.cat() == [{"id": 1, "email": "x", "Email": None}]
+
+
+def test_a_tables_strings_of_json_are_compared_as_a_results_are(lake):
+    lake.put("1.jsonl", [{"id": id, "user": it} for id, it in enumerate([123, "123", "anna", 5, "bo", 5.0])])
+    lake.append()
+    lake.delete("user = 'anna'")
+    assert lake.ids() == [0, 1, 3, 4, 5]
+    lake.delete("user IN ('123', '5')")
+    assert [(it["id"], it["user"]) for it in lake.rows()] == [(4, '"bo"')]
+    lake.delete("user <> 'bo'")
+    assert lake.ids() == [4]
+
+
+def test_a_row_may_have_a_dotted_name_as_a_nested_field(place):
+    rows = [{"id": 1, "a.b": 1}, {"id": 2, "a": {"b": 1}}, {"id": 3, "a": {"b": 2}}]
+    place.put("both/a.jsonl", rows)
+    both = {"inputs": ["in/both"]}
+    assert kept(place, "a.b = 1", **both) == [1, 2]
+    assert "name `a` in --select too" in place.refusal("--by id --select id,a.b", **both)
+    assert place.rows("--by id --select id,a.b,a", output="selected", **both) == rows
+    for options in ["--by a.b --unique", "--by a.b --unique --to parquet"]:
+        assert "`a.b` is a nested field here" in place.refusal(options, "--restart", **both)
+    for number, row in enumerate(rows):
+        place.put(f"files/{number}.parquet", {name: [value] for name, value in row.items()})
+    assert "`a.b` is a nested field here" in place.refusal("--by id --where a.b=1 --restart", inputs=["in/files"])
+
+
+@pytest.mark.parametrize("kind", ["csv", "jsonl", "parquet"])
+def test_a_row_whose_own_value_passes_is_kept_though_its_folder_does_not(place, kind):
+    for folder, ids, days in [(1, [1, 2], [1, 2]), (2, [3], [2])]:
+        rows = list(zip(ids, days, strict=True))
+        forms = {
+            "csv": "id,dt\n" + "".join(f"{id},{day}\n" for id, day in rows),
+            "jsonl": [{"id": id, "dt": day} for id, day in rows],
+            "parquet": {"id": ids, "dt": days},
+        }
+        place.put(f"dt={folder}/a.{kind}", forms[kind])
+    assert kept(place, "dt = 2") == [2, 3]
+
+
+@known_issue
+def test_so_is_one_whose_column_only_the_skipped_files_have(place):
+    place.put("dt=1/a.csv", "id,dt\n1,1\n2,2\n")
+    place.put("dt=2/a.csv", "id\n3\n")
+    expect(kept(place, "dt = 2") == [2, 3])
+
+
+@known_issue
+def test_so_is_one_that_is_appended(lake):
+    lake.put("dt=1/a.csv", "id,dt\n1,1\n2,2\n")
+    lake.put("dt=2/a.csv", "id,dt\n3,2\n")
+    lake.append("--where=dt = 2")
+    expect(lake.ids() == [2, 3])

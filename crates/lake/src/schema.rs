@@ -46,12 +46,7 @@ pub fn columns_after(table: &TableMetadata, last_id: i32) -> Vec<(String, String
 
 /// What a job must know to write files for `table`, and if that `is_source`, to read its files.
 pub fn target(table: &TableMetadata, is_source: bool) -> Result<Target> {
-    // Its own files have strings for JSON.
-    let json_ids = if is_source {
-        BTreeSet::new()
-    } else {
-        json_ids(table)
-    };
+    let json_ids = json_ids(table);
     let columns = stored_fields(table.current_schema().as_struct().fields(), &json_ids)?;
     // Its own files bring no new column.
     let specs = table.partition_specs_iter().filter(|_| !is_source);

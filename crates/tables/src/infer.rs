@@ -147,7 +147,8 @@ pub fn infer_in(
         return Err(Error::Input(what.to_owned()));
     }
     inferred.table.unique_keys = request.unique_keys;
-    inferred.table.target.clone_from(&request.target);
+    // A table that is the input has been given its `--type`s.
+    inferred.table.target = inferred.table.target.take().or(request.target.clone());
     // They may be many, and each task carries the table.
     inferred
         .table

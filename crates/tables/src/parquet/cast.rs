@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use parquet::basic::{LogicalType, TimeUnit, Type as Physical};
+use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::schema::types::{Type, TypePtr};
 
 use super::datum::{Leaf, number};
 use super::field_ids::field_id;
 use super::meaning::{DAY_NANOS, Meaning, int96, int96_nanos, logical, sign_extended};
-use super::schema::{physical, stored_bytes};
-use crate::types::DECIMAL_DIGITS;
+use super::schema::{physical, repetition, stored_bytes};
+use crate::types::{DECIMAL_DIGITS, value};
 
 /// Doubles hold every integer up to this, and print it with all its digits.
 const MAX_DOUBLE_INTEGER: u128 = 1 << f64::MANTISSA_DIGITS;
@@ -198,6 +198,15 @@ pub(super) enum Cast {
         from: Meaning,
         to: Meaning,
     },
+    /// A string becomes the time of day that it spells, in microseconds. A word for null becomes one if that `is_optional`.
+    TimeOfDay {
+        is_optional: bool,
+    },
+}
+
+/// Whether `field` has times of day as Iceberg stores them.
+pub(super) fn is_time_of_day(field: &Type) -> bool {
+    matches!(logical(field), Some(LogicalType::Time(it)) if it.unit == TimeUnit::MICROS)
 }
 
 impl Cast {
@@ -207,6 +216,10 @@ impl Cast {
         let (from, to, size) = (Meaning::of(field), Meaning::of(wide), stored_bytes(wide));
         Some(match (from, to) {
             _ if is_stored_alike(field, wide) || is_plainer(wide, field) => Self::Same,
+            _ if logical(field) == Some(LogicalType::String) && is_time_of_day(wide) => {
+                let is_optional = repetition(wide) == Repetition::OPTIONAL;
+                Self::TimeOfDay { is_optional }
+            }
             (_, Decimal { .. }) if are_same_decimals(field, wide) && room(field) <= room(wide) => {
                 Self::Padded { from, size }
             }
@@ -285,6 +298,13 @@ impl Cast {
                     _ => leaf.put_number(scaled as u64 & u64::MAX >> (64 - 8 * size), out),
                 }
             }
+            Self::TimeOfDay { is_optional } => match value::time_of_day(value) {
+                Some(micros) => leaf.put_number(micros, out),
+                None if is_optional && (value.is_empty() || value::is_null_word(value)) => {
+                    out.push(leaf.defined - 1)
+                }
+                None => return Err(format!("{:?}", String::from_utf8_lossy(value))),
+            },
             Self::Double { from } => {
                 let double = match from {
                     Meaning::Float { bytes: 4 } => f32::from_bits(number(value) as u32).into(),

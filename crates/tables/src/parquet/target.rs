@@ -15,7 +15,7 @@ use skysort_core::table::{
 use skysort_core::word;
 
 use super::by_id::is_dropped;
-use super::cast::{Cast, is_utc};
+use super::cast::{Cast, is_time_of_day, is_utc};
 use super::fault::{Fault, Result};
 use super::field_ids::field_id;
 use super::folders::Typed;
@@ -61,7 +61,18 @@ pub fn target(
     last_id: i32,
     is_source: bool,
 ) -> std::result::Result<Target, Error> {
-    let columns = (!columns.is_empty()).then(|| Schema::new(columns, Vec::new())?.to_text());
+    let schema = |columns: Vec<TypePtr>| match is_source {
+        // Its own files have strings for JSON.
+        true => {
+            let mut json_ids = Vec::new();
+            let columns = columns.iter().map(|it| stored(it, &mut json_ids));
+            let columns = columns.collect::<Result<_>>()?;
+            let note = (!json_ids.is_empty()).then(|| json_note(&json_ids));
+            Schema::new(columns, Vec::from_iter(note))
+        }
+        false => Schema::new(columns, Vec::new()),
+    };
+    let columns = (!columns.is_empty()).then(|| schema(columns)?.to_text());
     let columns = columns.transpose().map_err(of_input)?;
     Ok(Target {
         columns,
@@ -94,6 +105,37 @@ impl Fitted {
             json_ids: json_ids(&schema),
         })
     }
+}
+
+/// `field` as it is stored, with strings in place of any JSON in it. Their ids are added to `json_ids`.
+fn stored(field: &Type, json_ids: &mut Vec<i32>) -> Result<TypePtr> {
+    if field.is_group() {
+        let fields = field.get_fields().iter().map(|it| stored(it, json_ids));
+        return rebuild(
+            field,
+            repetition(field),
+            Some(fields.collect::<Result<_>>()?),
+        );
+    }
+    if logical(field) != Some(LogicalType::Json) {
+        return Ok(Arc::new(field.clone()));
+    }
+    json_ids.extend(field_id(field));
+    let string = Type::primitive_type_builder("", Physical::BYTE_ARRAY);
+    let string = string
+        .with_logical_type(Some(LogicalType::String))
+        .build()?;
+    rebuild_as(
+        field.name(),
+        &string,
+        repetition(field),
+        None,
+        field_id(field),
+    )
+}
+
+fn json_note(json_ids: &[i32]) -> KeyValue {
+    KeyValue::new(JSON_IDS.to_owned(), format!("{json_ids:?}"))
 }
 
 /// The ids of the strings that hold JSON, if `schema` has been fitted to a table.
@@ -236,7 +278,6 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
     let mut fitter = Fitter {
         last_id: target.last_id,
         target,
-        json_ids: Vec::new(),
     };
     let columns = fitter.fit_fields(&root.build()?, &input, Pairing::ByName)?;
     if columns.is_empty() {
@@ -254,8 +295,9 @@ pub(super) fn fit(table: &Table, target: &Target, union: &Union) -> Result<Schem
             column.name()
         )));
     }
-    let columns = (columns.iter().map(|it| fitter.stored(it))).collect::<Result<_>>()?;
-    let note = KeyValue::new(JSON_IDS.to_owned(), format!("{:?}", fitter.json_ids));
+    let mut json_ids = Vec::new();
+    let columns = (columns.iter().map(|it| stored(it, &mut json_ids))).collect::<Result<_>>()?;
+    let note = json_note(&json_ids);
     let legacy = Vec::from_iter(legacy.map(|it| &it.path().parts()[0]));
     let legacy = (!legacy.is_empty()).then(|| {
         KeyValue::new(
@@ -446,37 +488,9 @@ struct Fitter<'a> {
     target: &'a Target,
     /// The last id that has been given out.
     last_id: i32,
-    json_ids: Vec<i32>,
 }
 
 impl Fitter<'_> {
-    /// `field` as it is stored, with strings in place of any JSON in it.
-    fn stored(&mut self, field: &Type) -> Result<TypePtr> {
-        if field.is_group() {
-            let fields = field.get_fields().iter().map(|it| self.stored(it));
-            return rebuild(
-                field,
-                repetition(field),
-                Some(fields.collect::<Result<_>>()?),
-            );
-        }
-        if logical(field) != Some(LogicalType::Json) {
-            return Ok(Arc::new(field.clone()));
-        }
-        self.json_ids.extend(field_id(field));
-        let string = Type::primitive_type_builder("", Physical::BYTE_ARRAY);
-        let string = string
-            .with_logical_type(Some(LogicalType::String))
-            .build()?;
-        rebuild_as(
-            field.name(),
-            &string,
-            repetition(field),
-            None,
-            field_id(field),
-        )
-    }
-
     /// The fields of the table's group `own`, and then those that only `input` has.
     fn fit_fields(&mut self, own: &Type, input: &Input, pairing: Pairing) -> Result<Vec<TypePtr>> {
         let (ours, theirs) = (own.get_fields(), input.field.get_fields());
@@ -510,7 +524,7 @@ impl Fitter<'_> {
         // Text may spell bytes in hexadecimal or base 64.
         let is_text = |it: &Type| logical(it) == Some(LogicalType::String);
         let fits = is_json(own) == is_json(input.field)
-            && (is_text(own) || !is_text(input.field))
+            && (is_text(own) || is_time_of_day(own) || !is_text(input.field))
             && is_single(own)
             && is_single(input.field)
             && Cast::new(input.field, own).is_some();

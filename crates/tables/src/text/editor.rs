@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ops::Range;
 
-use skysort_core::table::{ColumnType, Format, KeyType, Quote, Table, is_same_name};
+use skysort_core::table::{ColumnType, Format, GivenType, KeyType, Quote, Table, is_same_name};
 use skysort_core::word;
 
 use super::csv::header::repeats_header;
@@ -16,6 +16,7 @@ use super::scanner::Record;
 use super::{json, lines};
 use crate::MAX_RECORD_BYTES;
 use crate::listing::job_of;
+use crate::transform::names::Namesake;
 use crate::transform::{Account, Filter, Projection, Written, unknown_twin};
 use crate::types::given;
 
@@ -33,8 +34,9 @@ pub struct Editor {
     own_quote: Option<Quote>,
     /// Where each column with a given type is, unless the conversion checks those. A row that is set aside must
     /// leave no trace in the types of the others.
-    typed: Vec<Place>,
-
+    typed: Vec<(GivenType, Place)>,
+    /// The nested fields that no record of JSON may have in place of a column.
+    namesakes: Vec<Namesake>,
     /// Each name to drop that delimited text may lack, and where it has a field that could hold that as JSON.
     outers: Vec<(String, Place)>,
     projection: Projection,
@@ -80,6 +82,8 @@ pub struct Place {
     path: Vec<String>,
     /// Its number among their fields, unless they are JSON.
     index: usize,
+    /// Where a record of JSON that lacks the column `a.b` may have it as a nested field.
+    nested: Option<Vec<String>>,
 }
 
 impl Place {
@@ -96,7 +100,12 @@ impl Place {
             .iter()
             .position(|it| path == std::slice::from_ref(it))
             .unwrap_or(usize::MAX);
-        Self { path, index }
+        let nested = Namesake::path_of(&path).filter(|_| table.format == Format::Jsonl);
+        Self {
+            path,
+            index,
+            nested,
+        }
     }
 
     /// Calls `take` with its value, which is `written` so in a record of `table`.
@@ -115,7 +124,9 @@ impl Place {
     #[inline]
     pub fn find<'a>(&self, table: &Table, record: &'a [u8]) -> Result<&'a [u8], String> {
         let found = match (table.format, Syntax::of(table)) {
-            (Format::Jsonl, _) => match json::find(record, &self.path) {
+            (Format::Jsonl, _) => match json::find(record, &self.path)
+                .or_else(|| json::find(record, self.nested.as_ref()?))
+            {
                 Some(found) if found.is_repeated => {
                     return Err(json::repeated(record, &self.path.join(".")));
                 }
@@ -154,7 +165,11 @@ impl Editor {
             !table.edits.is_empty() || !table.schema.unseen.is_empty() || own_nulls.is_some();
         let may_have_half_pairs = converts && table.format == Format::Jsonl;
 
-        if !is_asked && !may_have_half_pairs {
+        let namesakes = match table.format {
+            Format::Jsonl => Namesake::all(table, &[]),
+            _ => Vec::new(),
+        };
+        if !is_asked && !may_have_half_pairs && namesakes.is_empty() {
             return Ok(None);
         }
         let mut table = table.as_read().into_owned();
@@ -176,7 +191,11 @@ impl Editor {
         let typed = table
             .types
             .iter()
-            .filter(|_| table.edits.sets_aside || !converts);
+            .map(|given| (given.clone(), Place::new(&table, &given.name)))
+            .filter(|(_, place)| {
+                !converts || table.edits.sets_aside && projection.keeps(&place.path)
+            });
+        let typed = typed.collect();
         let names = table.dialect.iter().flat_map(|it| &it.names);
         let is_flat = |name: &String| {
             own.dialect
@@ -200,7 +219,8 @@ impl Editor {
             own_quote: job_of(path).and_then(|job| table.parts.get(job)?.quote),
             compared: compared.collect(),
             filter,
-            typed: typed.map(|given| Place::new(&table, &given.name)).collect(),
+            typed,
+            namesakes,
             order: (projection.arrange(names.map(String::as_str)).iter())
                 .map(|it| it.0)
                 .collect(),
@@ -253,6 +273,8 @@ impl Editor {
         }
         self.check_types(bytes)?;
         self.check_outers(bytes)?;
+        let has = |path: &[String]| json::find(bytes, path).is_some_and(|it| it.value != b"null");
+        self.namesakes.iter().try_for_each(|it| it.check(has))?;
 
         let has_half_pair =
             is_json && self.table.output == Format::Parquet && json::has_half_pair(bytes);
@@ -430,6 +452,9 @@ impl Editor {
             } = compared.place;
             let written = match self.plan.as_ref().map(|plan| plan.compared[column]) {
                 None => field(index),
+                Some(None) if compared.place.nested.is_some() => {
+                    Some(compared.place.find(table, record)?)
+                }
                 Some(None) => None,
                 Some(Some(outer)) => {
                     let inner = field(outer.value).and_then(|it| json::find(it, &path[1..]));
@@ -455,7 +480,7 @@ impl Editor {
 
     #[inline]
     fn check_types(&self, record: &[u8]) -> Result<(), String> {
-        for (place, given) in self.typed.iter().zip(&self.table.types) {
+        for (given, place) in &self.typed {
             let check = |written: &[u8]| {
                 let is_whole_json =
                     self.table.format == Format::Jsonl && given.column_type == ColumnType::Json;
@@ -541,7 +566,7 @@ impl Editor {
 
 /// Calls `visit` with each value that the JSON `value` has at `path`, which passes through any arrays. It
 /// lies inside `depth` others.
-fn each_at(
+pub fn each_at(
     value: &[u8],
     path: &[String],
     depth: usize,

@@ -121,7 +121,7 @@ pub fn infer(
         });
     }
     check_spellings(&table).map_err(in_file)?;
-    table.pruning = Pruner::before_sampling(listing).into_folders();
+    table.pruning = Pruner::folders_to_go_by(&table, listing);
     listing.note_history(&mut table);
     name_edits(&mut table, request, &known, heads)?;
     table.target.clone_from(&request.target);

@@ -3,11 +3,12 @@
 use std::collections::HashSet;
 
 use skysort_core::table::{
-    ColumnType, Format, GivenType, KeyRequest, KeyType, Request, Table, is_same_name,
+    ColumnType, Evidence, Format, GivenType, KeyRequest, KeyType, Request, Table, is_same_name,
 };
 
 use super::csv::Syntax;
 use super::drift::add_column;
+use super::editor::each_at;
 
 use super::folders::rearrange;
 use super::head::Head;
@@ -130,6 +131,9 @@ pub fn name_edits(
                 .to_owned(),
         ));
     }
+    if edits.condition.is_some() {
+        pin_nested_types(table, heads)?;
+    }
     let file = heads.first().map_or("the input", Head::name);
     (known.name_edits(table, request)).map_err(|what| Error::Input(format!("{file}: {what}")))?;
     let keys = table.keys.iter().map(|it| it.name.clone());
@@ -144,6 +148,38 @@ pub fn name_edits(
         }
     }
     project_dialect(table);
+    Ok(())
+}
+
+/// Pins each nested field with a given type that some record of `heads` has. Its name is then known to be spelt right,
+/// even if the condition keeps no record that has it.
+fn pin_nested_types(table: &mut Table, heads: &[Head<'_>]) -> Result<(), Error> {
+    let bare = Table::new(table.format).with(|it| it.edits.sets_aside = true);
+    for name in table.schema.nested_types.clone() {
+        let path = Vec::from_iter(
+            name.replace(".list.element", "")
+                .split('.')
+                .map(str::to_owned),
+        );
+        let is_found = std::cell::Cell::new(false);
+        for head in heads.iter().take_while(|_| !is_found.get()) {
+            head.scan(&bare, |record: Record<'_>| {
+                let note = |_: &[u8]| {
+                    is_found.set(true);
+                    Ok(())
+                };
+                _ = each_at(record.bytes(), &path, 0, &note);
+                Ok(())
+            })?;
+        }
+        let evidence = Evidence {
+            given: table.given_type(&name).filter(|_| is_found.get()),
+            ..Evidence::default()
+        };
+        if let Some(pin) = evidence.resolve(&Vec::from_iter(name.split('.').map(str::to_owned))) {
+            table.schema.insert(pin);
+        }
+    }
     Ok(())
 }
 

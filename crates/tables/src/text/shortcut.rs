@@ -41,7 +41,8 @@ impl Shortcut {
             .then_some(())?;
         let leads = Leads::new(table);
         let keys = table.keys.iter().map(|key| match table.path(&key.name) {
-            [name] => leads.name(name),
+            // Only the editor finds a record that has such a name as a nested field.
+            [name] if !name.contains('.') => leads.name(name),
             _ => None,
         });
         Some(Self {

@@ -104,6 +104,56 @@ impl Rival {
     }
 }
 
+/// A nested field that has the name of a column, such as `a.b`, where an option has taken that name for the column.
+pub struct Namesake {
+    name: String,
+    path: Vec<String>,
+    is_only_selected: bool,
+}
+
+impl Namesake {
+    /// The path of the nested field that has the name of the column at `path`, if there can be one.
+    pub fn path_of(path: &[String]) -> Option<Vec<String>> {
+        match path {
+            [name] if name.contains('.') => Some(name.split('.').map(str::to_owned).collect()),
+            _ => None,
+        }
+    }
+
+    /// Those of the keys of `table`, of its `compared` columns, and of the selected ones unless it keeps both forms.
+    pub fn all(table: &Table, compared: &[String]) -> Vec<Self> {
+        let kept = Projection::of(table);
+        let read = table.keys.iter().map(|it| &it.name).chain(compared);
+        let selected = table.edits.select.iter().map(|it| (it, true));
+        let all = read.map(|it| (it, false)).chain(selected);
+        let all = all.filter_map(|(name, is_only_selected)| {
+            let path = Self::path_of(table.path(name))?;
+            (!table.is_result && (!is_only_selected || !kept.keeps(&path))).then(|| Self {
+                name: path.join("."),
+                path,
+                is_only_selected,
+            })
+        });
+        all.collect()
+    }
+
+    /// Fails if a row or a file `has` the nested field and not the column, since its value would pass for a null.
+    #[inline]
+    pub fn check(&self, has: impl Fn(&[String]) -> bool) -> Result<(), String> {
+        let name = &self.name;
+        if has(std::slice::from_ref(name)) || !has(&self.path) {
+            return Ok(());
+        }
+        let way = match self.is_only_selected {
+            true => format!("To keep both, name `{}` in --select too", self.path[0]),
+            false => "Write all the rows in one of the two forms".to_owned(),
+        };
+        Err(format!(
+            "`{name}` is a nested field here, and other rows have a column of that very name. {way}"
+        ))
+    }
+}
+
 impl Known {
     /// Adds the columns that `request` names, and that its target or the other kind of file in `listing` has.
     pub fn with_others(mut self, request: &Request, listing: &Listing) -> Result<Self, String> {
@@ -205,10 +255,7 @@ impl Known {
         table.edits.clone_from(&request.edits);
         let kept = Projection::of(table);
         for key in &table.keys {
-            let mut path = table.path(&key.name).iter();
-            if (path.try_fold(&kept, |outer, name| Some(outer.member(name.as_bytes())?.1)))
-                .is_none()
-            {
+            if !kept.keeps(table.path(&key.name)) {
                 return Err(format!(
                     "`{}` is a key, so the result must have it. Name it in --select, and not in --drop",
                     key.name

@@ -70,6 +70,12 @@ impl Projection {
         self.keeps_others && self.members.is_empty()
     }
 
+    /// Whether anything is kept of the field at `path`.
+    pub fn keeps(&self, path: &[String]) -> bool {
+        let inner = |outer, name: &String| Some(Self::member(outer, name.as_bytes())?.1);
+        path.iter().try_fold(self, inner).is_some()
+    }
+
     /// Whether a value that has no members is kept.
     pub fn keeps_single_values(&self) -> bool {
         self.keeps_others

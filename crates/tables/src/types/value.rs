@@ -19,6 +19,16 @@ pub fn micros(time: Timestamp) -> Option<i64> {
     }
 }
 
+/// The microseconds since midnight of a time that is `written` like `09:30` or `09:30:00.25`, with no zone and no finer
+/// digits.
+pub fn time_of_day(written: &[u8]) -> Option<u64> {
+    let time = Timestamp::parse(&[b"1970-01-01T", written.trim_ascii()].concat())?;
+    micros(time)
+        .filter(|_| time.offset_seconds.is_none())?
+        .try_into()
+        .ok()
+}
+
 /// What R, databases, spreadsheets and Hive put for a missing number or timestamp.
 pub const NULL_WORDS: [&str; 4] = ["NA", "NULL", "N/A", "\\N"];
 

@@ -10,7 +10,7 @@ use skysort_core::input::{
     is_part, witnesses,
 };
 use skysort_core::names::{MANIFEST, PART, RECORDS, split_partition};
-use skysort_tables::{Listing, Pruner};
+use skysort_tables::Listing;
 
 use super::names::first_names;
 use super::{
@@ -177,6 +177,7 @@ impl Surveyor<'_> {
             return Ok(Some(testimony).filter(fits_reply));
         }
         check_readable(&roster.folder, &roster.files)?;
+        let origin = Origin::new(self.stores, &roster.folder)?;
         if let Some(request) = request {
             let listing_of = |are_empty: bool| {
                 let files = roster
@@ -195,13 +196,9 @@ impl Surveyor<'_> {
                 true => listing_of(true).unwrap_or_default(),
                 false => listing_of(false).map_err(|error| Refusal::Table(error.to_string()))?,
             };
-            table::prune(
-                &mut roster.files,
-                Pruner::before_sampling(&listing),
-                task.keeps_a_file,
-            );
+            let pruner = table::pruner_of_stretch(&origin, &roster, &listing, request).await?;
+            table::prune(&mut roster.files, pruner, task.keeps_a_file);
         }
-        let origin = Origin::new(self.stores, &roster.folder)?;
         check_unloads(&origin, &roster).await?;
         let (list, bytes) = StoredList::encode_stretch(&roster.files);
         roster.results.append(&mut chosen.results.clone());

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::{
-    Findings, InputFile, Piece, Refusal, Results, Sample, is_part, job_of_part,
+    Findings, InputFile, Piece, Refusal, Results, Roster, Sample, is_part, job_of_part,
 };
 use skysort_core::records::{Layout, Row, RowEstimate};
-use skysort_core::table::{FileProfile, Format, Request};
+use skysort_core::table::{FileProfile, Format, Request, Table};
 use skysort_tables::{self as tables, Inferred, Listing, Pruner};
 
 use super::SurveyError;
@@ -40,6 +40,17 @@ pub(super) async fn examine(
     results: &Results,
     request: &Request,
 ) -> Result<Sample, SurveyError> {
+    examine_after(None, origin, files, results, request).await
+}
+
+/// As [`examine`]. The table of a `first` sample decides which files are skipped, if there has been one.
+async fn examine_after(
+    first: Option<&Table>,
+    origin: &Origin,
+    files: &[&InputFile],
+    results: &Results,
+    request: &Request,
+) -> Result<Sample, SurveyError> {
     let refuse = |error: tables::Error| Refusal::Table(error.to_string());
     if files.is_empty()
         && let Some(inferred) =
@@ -48,8 +59,10 @@ pub(super) async fn examine(
         return Ok(summarize(inferred));
     }
     let mut listing = Listing::new(&origin.url(""), files, results, request).map_err(refuse)?;
-    let mut pruner = Pruner::before_sampling(&listing);
-    let wanted = Vec::from_iter(files.iter().copied().filter(|it| !pruner.skips(&it.path)));
+    let mut pruner = first.map_or_else(|| Pruner::before_sampling(&listing), Pruner::new);
+    let (wanted, skipped): (Vec<_>, Vec<&InputFile>) =
+        files.iter().partition(|it| !pruner.skips(&it.path));
+    let all = files;
     let files = if wanted.is_empty() { files } else { &wanted };
     let mut chosen = spread(FILES, files.len());
     // Parquet and text may be mixed, and the sample must show that.
@@ -98,6 +111,22 @@ pub(super) async fn examine(
         inferred = tables::infer_in(request, &listing, &samples);
     }
     let mut inferred = inferred.map_err(refuse)?;
+    let mut pruner = Pruner::new(&inferred.table);
+    match first {
+        Some(first) => inferred.table.pruning.clone_from(&first.pruning),
+        // Rows have a folder's column themselves, so more files are to be read than were sampled from.
+        None if skipped.iter().any(|it| !pruner.skips(&it.path)) => {
+            return Box::pin(examine_after(
+                Some(&inferred.table),
+                origin,
+                all,
+                results,
+                request,
+            ))
+            .await;
+        }
+        None => {}
+    }
     // Files are planned whole only if no plain one is larger than all that must be read so.
     // A result is seldom sorted, so the new files decide.
     let new = files.iter().filter(|it| results.of(it).is_none());
@@ -171,6 +200,28 @@ fn add_findings(
 fn spread(count: usize, files: usize) -> BTreeSet<usize> {
     let places = (0..count).map(|number| number * files.saturating_sub(1) / (count - 1));
     places.filter(|&at| at < files).collect()
+}
+
+/// What rules out files of `roster`, which is one stretch of a large input and has this `listing`. The job's sample
+/// comes later, so if any file would be skipped, the stretch takes its own to see which columns the rows have.
+pub(super) async fn pruner_of_stretch(
+    origin: &Origin,
+    roster: &Roster,
+    listing: &Listing,
+    request: &Request,
+) -> Result<Pruner, SurveyError> {
+    let mut pruner = Pruner::before_sampling(listing);
+    let files = Vec::from_iter(roster.files.iter().filter(|it| it.bytes > 0));
+    let is_doubted = |it: &&InputFile| roster.results.of(it).is_none() && pruner.skips(&it.path);
+    if request.target.is_some() || !files.iter().any(is_doubted) {
+        return Ok(pruner);
+    }
+    match examine(origin, &files, &roster.results, request).await {
+        Ok(sample) => Ok(sample.table.as_ref().map_or(pruner, Pruner::new)),
+        // A stretch may lack columns that others have, so only the job's sample can refuse the input.
+        Err(SurveyError::Refused(_)) => Ok(pruner),
+        Err(error) => Err(error),
+    }
 }
 
 /// Removes those of `files` that `pruner` skips. A job has input, so one stays if it `keeps_one`.

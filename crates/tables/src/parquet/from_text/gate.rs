@@ -14,6 +14,7 @@ use super::fixed::{Fixed, element_of};
 use super::shape::{ELEMENT, Fields, MAX_STRUCT_FIELDS, Shape, position};
 use super::signs::{Sign, Signs};
 use super::{MAX_LEAVES, least_fields, usage};
+use crate::parquet::cast::is_time_of_day;
 use crate::parquet::schema::members;
 use crate::parquet::target::{EMPTY_NAME, columns_of};
 use crate::text::csv::Field;
@@ -21,7 +22,7 @@ use crate::text::fault::excerpt;
 use crate::text::json;
 use crate::transform::Written;
 use crate::typed::{Class, Held, Holding, Item, Leads, Reader, Time, integer, kind};
-use crate::types::{Type, Types, given, lookalike};
+use crate::types::{Type, Types, given, lookalike, value};
 
 /// The most columns and members that are told apart. More can only be the keys of maps.
 const MAX_NODES: usize = 10 * MAX_LEAVES;
@@ -60,6 +61,8 @@ pub(super) enum Rule {
     Any,
     /// Values of its type in the table.
     Fixed(Fixed),
+    /// Times of day, which stay text until they are written.
+    TimeOfDay,
     /// Objects or arrays, as the table has.
     Nested(ValueKind),
     /// Values of the kind that the sample had.
@@ -220,6 +223,7 @@ impl Gate {
         // Whether every value of the token's class would have the same verdict and the same sign.
         let is_typical = match (token.kind, rule) {
             _ if [Class::NULL, Class::BOOLEAN, Class::DATE].contains(&class) => true,
+            (_, Rule::TimeOfDay) => false,
             (_, Rule::Fixed(it)) if it.column_type == ColumnType::Text => class != Class::OTHER,
             (_, Rule::Fixed(it)) if it.is_narrow => false,
             (kind::INTEGER, Rule::Fixed(it)) if it.column_type != ColumnType::Int64 => {
@@ -274,6 +278,7 @@ impl Gate {
             Some(field) if let Some(members) = members(field) => {
                 (Rule::Nested(ValueKind::Object), members.to_vec())
             }
+            Some(field) if is_time_of_day(field) => (Rule::TimeOfDay, Vec::new()),
             Some(field) => {
                 // A key of text is stored as strings, whatever its values are.
                 let fixed = Fixed::of(field).filter(|it| match it.column_type {
@@ -359,6 +364,9 @@ impl Node {
         match (self.rule, sign) {
             (Rule::Any | Rule::Open, _) | (_, Sign::Empty | Sign::Quotes) => true,
             (Rule::Fixed(fixed), _) => !matches!(written, Written::Nested) && fixed.fits(written),
+            (Rule::TimeOfDay, _) => {
+                written.is_vacant() || value::time_of_day(written.text()).is_some()
+            }
             (Rule::Nested(_), _) => false,
             (Rule::Pinned(String), _) => matches!(written, Written::String(_)),
             (Rule::Pinned(Boolean | Number | LocalTime | UtcTime), Sign::NullWord(_)) => {
@@ -383,6 +391,7 @@ impl Node {
                 let taken_as = Some(fixed.column_type).filter(|_| has_room);
                 (format!("the table has it as `{fixed}`"), taken_as)
             }
+            Rule::TimeOfDay => ("the table has it as `time`".to_owned(), None),
             Rule::Nested(kind) => (format!("the table has {} there", plural(kind)), None),
             Rule::Pinned(kind) => {
                 let taken_as = match kind {

@@ -169,13 +169,16 @@ pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
     );
     match paths.find(|path| {
         let outer = path.split(&format!(".{}", shape::ELEMENT)).next();
+        let is_sampled = (table.schema.pins.iter()).any(|it| it.path.join(".") == **path);
+        let is_filtered_out = is_sampled && fields.lacks(path);
         !fields.has_given(path)
             && !known.iter().any(|it| Some(&**it) == outer)
             && !table.schema.compared.contains(path)
+            && !is_filtered_out
             && !(table.target.iter().flat_map(|it| &it.typed)).any(|it| is_same_name(it, path))
     }) {
         Some(path) => Err(Fault::Refused(format!(
-            "--type names `{path}`, but no record has that field, or the object that has it is kept \
+            "--type names `{path}`, but no record has that field among those that are kept, or the object that has it is kept \
              as JSON. Spell it as the records do, or leave that --type out"
         ))),
         None => Ok(()),

@@ -318,6 +318,24 @@ impl Shape {
         }
     }
 
+    /// Whether it has no value at `path`, which is empty or starts with a dot. JSON that is kept whole may have one.
+    fn lacks(&self, path: &str) -> bool {
+        match (self, self.scalar()) {
+            (Self::Null | Self::Untyped, _) => true,
+            (Self::List(element), None) => {
+                let inner = path
+                    .strip_prefix('.')
+                    .and_then(|it| it.strip_prefix(ELEMENT));
+                element.lacks(inner.unwrap_or(path))
+            }
+            (Self::Struct(fields), _) if fields.0.is_empty() => true,
+            (Self::Struct(fields), None) => {
+                path.strip_prefix('.').is_some_and(|it| fields.lacks(it))
+            }
+            _ => false,
+        }
+    }
+
     /// The Parquet field called `name` that holds it. Anything can be null.
     fn field(&self, name: &str) -> Result<TypePtr> {
         let group = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
@@ -410,6 +428,15 @@ impl Fields {
             (path.strip_prefix(name.as_str())).is_some_and(|rest| shape.has_given(rest))
         };
         self.0.iter().any(is_inside)
+    }
+
+    /// Whether no record has a value at `path`, which has dots.
+    pub(super) fn lacks(&self, path: &str) -> bool {
+        self.0.iter().all(|(name, shape)| {
+            let rest = path.strip_prefix(name.as_str());
+            (rest.filter(|it| it.is_empty() || it.starts_with('.')))
+                .is_none_or(|it| shape.lacks(it))
+        })
     }
 
     /// The shape at `path`, if there is one.

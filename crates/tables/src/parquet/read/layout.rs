@@ -6,13 +6,13 @@ use super::calendar::{LegacyPartition, check_condition};
 use super::compared::{Compared, check_uuids};
 use super::narrowing::Narrowed;
 use super::retyping::Retyped;
-use crate::parquet::by_id::{as_dropped, renamed};
+use crate::parquet::by_id::{as_dropped, is_read_by_id, renamed};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::hints::Hints;
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::projection::project;
 use crate::parquet::schema::{Schema, leaf_count};
-use crate::transform::names::Rival;
+use crate::transform::names::{Namesake, Rival};
 use crate::transform::{Condition, Projection};
 
 /// What follows from a file's schema.
@@ -67,6 +67,17 @@ impl Layout {
         condition
             .iter()
             .try_for_each(|it| check_uuids(table, &own, it))?;
+        let compared = Vec::from_iter(
+            condition
+                .iter()
+                .flat_map(|it| it.usages().map(|it| it.0.clone())),
+        );
+        for namesake in Namesake::all(table, &compared)
+            .iter()
+            .filter(|_| !is_read_by_id(table))
+        {
+            (namesake.check(|path| own.find(path).is_some())).map_err(Fault::Refused)?;
+        }
         let usages = condition.iter().flat_map(Condition::usages);
         Ok(Self {
             narrowed: Narrowed::all(table, &own, &sources)?,

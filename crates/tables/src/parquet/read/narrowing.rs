@@ -48,7 +48,7 @@ impl Narrowed {
                 Cast::Double { from } | Cast::Single { from } => {
                     !matches!(from, Meaning::Float { .. })
                 }
-                Cast::Exact { .. } | Cast::Time { .. } => true,
+                Cast::Exact { .. } | Cast::Time { .. } | Cast::TimeOfDay { .. } => true,
             })?;
             Some(Self {
                 index,

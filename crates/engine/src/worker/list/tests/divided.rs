@@ -463,3 +463,16 @@ async fn no_stretch_keeps_a_file_that_is_ruled_out_unless_all_are() {
         assert_eq!(again.unwrap().0.difference, None);
     }
 }
+
+#[tokio::test]
+async fn no_stretch_skips_a_file_by_a_column_that_its_rows_have() {
+    let cloud = Cloud::default();
+    for number in 0..60 {
+        let name = format!("day={}/{number}.jsonl", ["a", "b", "c"][number % 3]);
+        cloud.put(&name, b"{\"id\":1,\"day\":\"b\"}\n");
+    }
+    for capacity in [Capacity::ANY, FEW_FILES] {
+        let surveyed = cloud.survey("in/ where day='b'", None, capacity).await;
+        assert_eq!(surveyed.unwrap().1.len(), 60);
+    }
+}
