@@ -114,15 +114,15 @@ def test_an_equality_delete_may_name_a_nested_field(lake):
     assert_everywhere(lake, [2], 2)
 
 
-@pytest.mark.parametrize("options", [[], ["--type=n=double"]])
-def test_an_equality_delete_finds_a_column_by_the_name_mapping(lake, options):
+def test_an_equality_delete_finds_a_column_by_the_name_mapping(lake):
     lake.put("1.csv", "id,n\n1,10\n")
     lake.append()
     pq.write_table(pa.table({"n": [20, 30], "id": [2, 3]}), added := lake.folder / "added.parquet")
     other(lake).add_files([str(added)])
     delete_equal(lake, [("n", pa.int64(), "2")], [[20]])
     assert ids(lake.cat()) == [1, 3]
-    assert lake.compact(*options)["deleted"] == 1
+    assert "with no field id" in lake.compact("--type=n=double", fails=True)
+    assert lake.compact()["deleted"] == 1
     assert lake.rows() == [{"id": 1, "n": 10}, {"id": 3, "n": 30}]
 
 

@@ -38,9 +38,9 @@ def test_a_backfill_takes_the_place_of_its_partitions_in_one_snapshot(lake, cond
     delete_row(other(lake), next(it for it in lake.files() if it.partition[0] == 20514), 0)
     lake.put("fixed.jsonl", events(2, 10, 12, 14))
     plan = lake.append(f"--replace={condition}", "--dry-run")
-    assert (plan["removed"], plan["removed_files"], plan["input_files"]) == (2, 2, 1)
+    assert (plan["removed"], plan["removed_files"], plan["input_files"]) == (1, 2, 1)
     result = lake.append(f"--replace={condition}")
-    assert (result["removed"], result["records"]) == (2, 3)
+    assert (result["removed"], result["records"]) == (1, 3)
     assert [row["id"] for row in lake.rows()] == [1, 2, 5, 10, 12, 14]
     assert [it.operation.value for it in [lake.load().current_snapshot().summary]] == ["overwrite"]
     assert lake.ids(snapshot_id=before) == [1, 2, 3, 4, 5]

@@ -260,6 +260,7 @@ impl JobSpec {
             edits: _,
             file_bytes: _,
             unique_keys: _,
+            identifying_levels: _,
             partitions: _,
             target: self.sink.target,
             keeps_partition_columns: self.sink.keeps_partition_columns,
@@ -312,6 +313,10 @@ impl JobSpec {
         let unique_keys = Some(self.keys(self.order.unique_by.len()).len())
             .filter(|&count| !self.order.unique_by.is_empty() && count < keys.len());
         let partitions = self.sink.partition_by.iter().map(|it| it.partition.clone());
+        let identifying = self.order.by.iter().take(match self.order.unique_by.len() {
+            0 if self.order.ties.unique => usize::MAX,
+            count => count,
+        });
         self.is_table().then(|| table::Request {
             format: self.table_format(),
             keys,
@@ -327,6 +332,7 @@ impl JobSpec {
             file_bytes: self.sink.file_bytes,
             edits: Box::new(self.transform.edits()),
             unique_keys,
+            identifying_levels: Vec::from_iter(identifying.filter_map(|it| self.level_of(it))),
             partitions: partitions.collect(),
             target: self.sink.target.clone(),
             keeps_partition_columns: self.sink.keeps_partition_columns,
@@ -339,9 +345,7 @@ impl JobSpec {
         let levels = &self.sink.partition_by;
         let mut keys = Vec::from_iter(levels.iter().map(|it| it.key.clone()));
         for key in self.order.by.iter().take(count) {
-            let is_own =
-                |it: &PartitionRequest| it.partition.period.is_none() && it.key.name == key.name;
-            match levels.iter().position(is_own) {
+            match self.level_of(key) {
                 Some(level) => {
                     keys[level].key_type = keys[level].key_type.or(key.key_type);
                     keys[level].descending |= key.descending;
@@ -350,6 +354,12 @@ impl JobSpec {
             }
         }
         keys
+    }
+
+    /// The level of its partitions that has the values of the column of `key`, if one has.
+    fn level_of(&self, key: &KeyRequest) -> Option<usize> {
+        let mut levels = self.sink.partition_by.iter();
+        levels.position(|it| it.partition.period.is_none() && it.key.name == key.name)
     }
 
     /// The checks of the input that it waives.

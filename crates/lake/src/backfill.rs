@@ -58,7 +58,7 @@ impl Session<'_> {
                  was replaced. To add the new files' rows beside them, leave out {OPTION}. To replace, {WAY_ON}"
             )));
         }
-        Ok(Some(batch.removing(unread)))
+        Ok(Some(batch.removing(self.without_deleted(unread).await?)))
     }
 
     /// Whether `replacement` has been committed and not rolled back, and no other file of this `choice` has been taken

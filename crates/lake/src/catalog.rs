@@ -56,7 +56,7 @@ pub struct Version {
 
 impl Version {
     /// The version that the file at `url` has as `json`, if this program can write to such a table.
-    fn parse(url: String, json: Value) -> Result<Self> {
+    fn parse(url: String, mut json: Value) -> Result<Self> {
         let refuse = |what| Err(ErrorKind::Output.error(format!("the table of {url} {what}")));
         match json["format-version"].as_u64() {
             Some(format) if format != FormatVersion::V2 as u64 => {
@@ -68,6 +68,21 @@ impl Version {
                 return refuse("uses Iceberg's encryption, which is not supported".to_owned());
             }
             _ => {}
+        }
+        let schemas = json["schemas"].as_array().into_iter().flatten();
+        let mut current = schemas.filter(|it| it["schema-id"] == json["current-schema-id"]);
+        if let Some(name) = current.find_map(field_with_default) {
+            return refuse(format!(
+                "gives older rows a default for `{name}`, which only Iceberg's format 3 allows. Have another engine \
+                 copy that column to one with no default, and drop it"
+            ));
+        }
+        // Some writers leave out a snapshot's operation. Other readers then assume the one that promises least.
+        let snapshots = json.get_mut("snapshots").and_then(Value::as_array_mut);
+        for snapshot in snapshots.into_iter().flatten() {
+            if let Some(Value::Object(summary)) = snapshot.get_mut("summary") {
+                summary.entry("operation").or_insert("overwrite".into());
+            }
         }
         let metadata = serde_json::from_value(json).map_err(|error| damaged(&url, error))?;
         Ok(Self {
@@ -230,6 +245,16 @@ pub async fn judge_offer(
         return Err(error);
     }
     patience.after(error).await
+}
+
+/// The name of a field that has a default for older rows, anywhere in this `part` of a schema.
+fn field_with_default(part: &Value) -> Option<&str> {
+    match part {
+        Value::Object(_) if !part["initial-default"].is_null() => part["name"].as_str(),
+        Value::Object(inner) => inner.values().find_map(field_with_default),
+        Value::Array(inner) => inner.iter().find_map(field_with_default),
+        _ => None,
+    }
 }
 
 /// A table at `location` that has no columns, and is stored nowhere.

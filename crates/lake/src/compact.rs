@@ -15,12 +15,12 @@ use crate::ages::in_the_way;
 use crate::batch::Batch;
 use crate::catalog::Version;
 use crate::duplicates::Search;
-use crate::retype::Retyping;
+use crate::retype::{Retyping, has_ancestors};
 use crate::rewrite::{Rewriting, changed};
 use crate::runs::Scan;
 use crate::selection::Selector;
 use crate::session::{Changed, Planned, Session};
-use crate::{Lake, layout, snapshot, splicing, unfit};
+use crate::{Lake, layout, name_mapping, snapshot, splicing, unfit};
 
 /// Each replacement of a file can cut it, so a run is rewritten once most of its files have been replaced more often.
 const MOST_DEPTH: i64 = 3;
@@ -83,8 +83,8 @@ impl Lake<'_> {
             done?;
         }
         let seen = session.version.metadata.current_snapshot_id();
-        let retype =
-            async |version: &Version| match &Retyping::all(&version.metadata, &how.types)?[..] {
+        let retype = async |version: &Version| {
+            match &Retyping::all(&version.metadata, &how.types)?[..] {
                 [] => Ok(None),
                 // No file is left to rewrite, unless one has come since.
                 all if all.iter().any(Retyping::rewrites)
@@ -92,8 +92,15 @@ impl Lake<'_> {
                 {
                     Err(changed("has added rows in the old type".to_owned()))
                 }
+                all if all.iter().any(Retyping::rewrites) && has_ancestors(&version.metadata) => {
+                    Err(ErrorKind::Usage.error(
+                        "the table has no rows to rewrite, and a rollback would bring back rows that have nulls for the \
+                         new type. First run `skysort expire --older-than 0s`",
+                    ))
+                }
                 all => Retyping::apply(version, all).map(Some),
-            };
+            }
+        };
         session.amend(retype).await?;
         session
             .amend(async |version: &Version| how.reordered(version))
@@ -320,6 +327,10 @@ async fn next_work(session: &Session<'_>, how: &Compaction, due: &Due) -> Result
         ),
     };
 
+    if let Some(retyped) = &retyped {
+        name_mapping::check(objects, table, retyped).await?;
+    }
+
     let selector = Selector::of_partitions(table, how.condition.as_deref())?;
     let mut ids = how.ids_with_nulls_first(table);
     ids.extend(selector.iter().flat_map(Selector::ids));
@@ -370,13 +381,6 @@ async fn next_work(session: &Session<'_>, how: &Compaction, due: &Due) -> Result
         splicing::write_into(job, |it| it.splices = splices);
         for target in job.sink.target.iter_mut() {
             target.new_ids = retypings.iter().map(|it| it.ids).collect();
-            // Delete files know the columns of files without ids by the old ones.
-            for (.., id) in &mut target.mapped_ids {
-                *id = retypings
-                    .iter()
-                    .find(|it| it.ids.1 == *id)
-                    .map_or(*id, |it| it.ids.0);
-            }
         }
     };
     let fresh = session.rewrite_of(

@@ -77,7 +77,7 @@ async fn next_batch(
     for (url, &file) in &scan.entries {
         match selector.matching(file) {
             Matching::None => {}
-            // Only a reading counts the rows that delete files have left.
+            // Where a job can apply the delete files, this machine need not download them to count the rows.
             Matching::All if !selector.is_of_columns() || !scan.has_deletes(file) => {
                 unread.files.insert(url.clone());
                 unread.rows += file.rows;
@@ -107,5 +107,6 @@ async fn next_batch(
     let fresh = session
         .rewrite_of((&scan, files), table, &asked, complete)
         .await?;
+    let unread = session.without_deleted(unread).await?;
     Ok(Some((session.choose(fresh.removing(unread)).await?, asked)))
 }

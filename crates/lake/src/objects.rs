@@ -22,6 +22,9 @@ const MOST_LOSSES: u32 = 100;
 /// How often an object is written while the store loses or damages it.
 pub const MOST_WRITES: u32 = 10;
 
+/// The names from the top of a file's schema down to each of some leaves.
+type Paths = Vec<Vec<String>>;
+
 /// The store that a table is in.
 #[derive(Clone)]
 pub struct Objects {
@@ -29,6 +32,8 @@ pub struct Objects {
     pub is_s3: bool,
     /// The objects that have been [read once](Self::read_once), by their URLs.
     known: Arc<Mutex<HashMap<String, Arc<[u8]>>>>,
+    /// The answers that [`paths_without_ids`](Self::paths_without_ids) has given, by the files' URLs.
+    known_paths: Arc<Mutex<HashMap<String, Paths>>>,
 }
 
 impl Objects {
@@ -38,6 +43,7 @@ impl Objects {
             stores: client.stores(location).await?,
             is_s3: location.is_s3(),
             known: Arc::default(),
+            known_paths: Arc::default(),
         })
     }
 
@@ -119,6 +125,17 @@ impl Objects {
     pub async fn statistics(&self, url: &str, bytes: u64) -> Result<FileStatistics> {
         let (store, name) = self.file(url)?;
         Ok(read_statistics(&store, &[(name, bytes)]).await?.remove(0))
+    }
+
+    /// The paths of the leaves of that file which have no field id. Its footer is read once, however often a commit is offered.
+    pub async fn paths_without_ids(&self, url: &str, bytes: u64) -> Result<Paths> {
+        let known = || (self.known_paths.lock()).unwrap_or_else(PoisonError::into_inner);
+        if let Some(paths) = known().get(url) {
+            return Ok(paths.clone());
+        }
+        let paths = self.statistics(url, bytes).await?.paths_without_ids;
+        known().insert(url.to_owned(), paths.clone());
+        Ok(paths)
     }
 
     /// Stores an object whose name no other bytes can have, and reads it back.

@@ -1,13 +1,18 @@
 //! `compact --type`: giving a column of a table another type.
 //!
 //! Where Iceberg promotes the old type, only the schema changes. Otherwise the column gets a new field id, and every file
-//! is rewritten in the commit that changes the schema. Older snapshots keep the old id, and so stay readable.
+//! is rewritten in the commit that changes the schema. Older snapshots and tags keep the old id, and so stay readable.
+//!
+//! The head of a branch is read by the table's present schema, in which the old files would have nulls. So the table may have
+//! no other branch, and that commit's snapshot has no parent, which keeps engines from rolling back across it.
 
+use std::collections::HashSet;
+use std::iter::successors;
 use std::sync::Arc;
 
 use iceberg::spec::{
-    MappedField, NameMapping, NestedField, PrimitiveType, Schema, SortOrder, TableMetadata,
-    TableMetadataBuilder,
+    MAIN_BRANCH, MappedField, NameMapping, NestedField, PrimitiveType, Schema, Snapshot,
+    SnapshotRef, SortOrder, TableMetadata, TableMetadataBuilder,
 };
 use skysort_engine::spec::{ColumnType, GivenType};
 use skysort_engine::{ErrorKind, Result};
@@ -15,7 +20,7 @@ use skysort_engine::{ErrorKind, Result};
 use crate::batch::Batch;
 use crate::catalog::Version;
 use crate::schema::is_promotion;
-use crate::{layout, unfit};
+use crate::{layout, snapshot, unfit};
 
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 
@@ -40,9 +45,12 @@ impl Retyping {
             };
             let schema = table.current_schema();
             let field = layout::column(schema, &given.name)
-                .filter(|it| schema.as_struct().field_by_id(it.id).is_some());
-            let field =
-                field.ok_or_else(|| refusal("the table has no such column at its top level"))?;
+                .ok_or_else(|| refusal("the table has no such column"))?;
+            if schema.as_struct().field_by_id(field.id).is_none() {
+                return Err(refusal(
+                    "only a column at the top level can change its type. Append all the files to a new table with this --type",
+                ));
+            }
             let own = field.field_type.as_primitive_type();
             let own = own.ok_or_else(|| refusal("it has no single values"))?;
             if all.iter().any(|it| it.ids.0 == field.id) {
@@ -66,6 +74,9 @@ impl Retyping {
                 return Err(refusal(
                     "the table is or was partitioned by it, or has it as an identifier",
                 ));
+            }
+            if !keeps_id && let Some(why) = other_heads(table)? {
+                return Err(refusal(&why));
             }
             last_id += i32::from(!keeps_id);
             all.push(Self {
@@ -161,6 +172,37 @@ impl Retyping {
         };
         change().map_err(unfit)
     }
+}
+
+/// Whether `table` has a snapshot that engines would roll back to.
+pub fn has_ancestors(table: &TableMetadata) -> bool {
+    let parent = table
+        .current_snapshot()
+        .and_then(|it| it.parent_snapshot_id());
+    parent.is_some_and(|it| table.snapshot_by_id(it).is_some())
+}
+
+/// Why `table` has rows outside its main branch that engines read by its present schema, or will, if it has.
+fn other_heads(table: &TableMetadata) -> Result<Option<String>> {
+    const EFFECT: &str = "only the main branch is rewritten, so the column would be null in";
+    let references = snapshot::references(table)?;
+    let mut branches = (references.iter()).filter(|it| it.0 != MAIN_BRANCH && it.1.is_branch());
+    if let Some((name, _)) = branches.next() {
+        return Ok(Some(format!(
+            "{EFFECT} the branch `{name}`. First merge what you need of that branch or tag it, and drop it"
+        )));
+    }
+    let note = |it: &'_ Snapshot, key| it.summary().additional_properties.get(key).cloned();
+    let parent = |it: &&SnapshotRef| table.snapshot_by_id(it.parent_snapshot_id()?);
+    let history = successors(table.current_snapshot(), parent).take(table.snapshots().len());
+    let ids = history.flat_map(|it| [note(it, "wap.id"), note(it, "published-wap-id")]);
+    let published = HashSet::<_>::from_iter(ids.flatten());
+    let mut staged = table.snapshots().filter_map(|it| note(it, "wap.id"));
+    Ok(staged.find(|it| !published.contains(it)).map(|id| {
+        format!(
+            "{EFFECT} the staged snapshot `{id}`. First publish it, or remove it with `skysort expire`"
+        )
+    }))
 }
 
 /// Iceberg's type for a column that is `own` and is to be `given`, if a sort either keeps each value or refuses it.

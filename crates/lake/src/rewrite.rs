@@ -47,7 +47,7 @@ pub struct Unread {
     pub condition: String,
     /// Their URLs, as a roster spells them.
     pub files: BTreeSet<String>,
-    /// Their rows, with any that delete files have taken away.
+    /// Their rows. Those that delete files have taken away count until [`Session::without_deleted`] has left them out.
     pub rows: u64,
 }
 
@@ -101,7 +101,11 @@ impl Session<'_> {
         asked: &JobSpec,
         complete: impl FnOnce(&mut JobSpec),
     ) -> Result<Batch> {
-        let mut job = job_for(table, asked)?;
+        // With no file to read it writes none, so the table may have partitions that no job can write.
+        let mut job = match roster.files.is_empty() {
+            true => asked.clone(),
+            false => job_for(table, asked)?,
+        };
         source::read_by_id(&mut job, &self.objects, table, &deletes)?;
         // A job may not write inside its INPUT.
         job.source.inputs[0] += METADATA;
@@ -109,6 +113,35 @@ impl Session<'_> {
         let mut batch = Batch::new(asked, job, roster, &self.version, self.restart);
         batch.deletes = deletes;
         Ok(batch)
+    }
+
+    /// The `unread` files, with only those of their rows counted that no delete file has taken away.
+    pub async fn without_deleted(&self, mut unread: Unread) -> Result<Unread> {
+        if unread.files.is_empty() {
+            return Ok(unread);
+        }
+        let table = &self.version.metadata;
+        let contents = snapshot::contents(&self.objects, table).await?;
+        let scan = Scan::new(&self.objects, table, &contents)?;
+        let mut files = scan.dataset(Some(&[]), i64::MAX)?;
+        let folder = files.folder.clone();
+        files.retain(|file| {
+            let url = format!("{folder}{}", file.pin.path);
+            unread.files.contains(&url) && scan.has_deletes(scan.entries[&url])
+        });
+        let count = async {
+            scan.pin(&mut files).await?;
+            Box::pin(self.client.count_deleted(&files)).await
+        };
+        match count.await {
+            Ok(deleted) => unread.rows -= deleted,
+            // A file that cannot be read can still be removed.
+            Err(error) if matches!(error.kind(), ErrorKind::Input | ErrorKind::Damaged) => self.client.notice(format!(
+                "the count of removed rows includes those that delete files have taken away, since {error}"
+            )),
+            Err(error) => return Err(error),
+        }
+        Ok(unread)
     }
 
     /// `batch` with other `deletes`, for a command that has `asked` so.
@@ -181,6 +214,8 @@ impl Session<'_> {
             (true, true) => Operation::Delete,
         };
         let mut draft = Draft::new(&self.objects, table, id);
+        // A rollback keeps the present schema, in which older files would have nulls for a column with a new field id.
+        draft.parent = draft.parent.filter(|_| !batch.retypes());
         let replacement = Replacement {
             table,
             files: &Aged::all(&self.objects, table, &contents)?,

@@ -23,7 +23,7 @@ use crate::batch::{Batch, Batches};
 use crate::catalog::{Catalog, Version};
 use crate::objects::Objects;
 use crate::taken::{Taken, urls};
-use crate::{Lake, layout, readable, unfit};
+use crate::{Lake, readable, unfit};
 
 /// What a command has done to a table.
 #[derive(Clone, Debug, Default)]
@@ -98,7 +98,6 @@ impl<'a> Session<'a> {
         let mut session = Self::open(lake, version).await?;
         let version = &session.version;
         // What would refuse any commit is to refuse the sort.
-        layout::partitions_of(&version.metadata)?;
         version.rehearse(&version.change()).map_err(unfit)?;
         readable::check_partitions(&session.objects, &version.metadata).await?;
         session.restart = options.restart.then(Uuid::new_v4);

@@ -146,7 +146,8 @@ impl Reach {
     }
 }
 
-fn parse_list(url: &str, bytes: &[u8]) -> Result<Vec<ManifestFile>> {
+/// The manifests in the list at `url`, which has these `bytes`.
+pub fn parse_list(url: &str, bytes: &[u8]) -> Result<Vec<ManifestFile>> {
     let list = ManifestList::parse_with_version(bytes, FormatVersion::V2);
     Ok(Vec::from_iter(
         list.map_err(|it| damaged(url, it))?.consume_entries(),
@@ -215,6 +216,8 @@ pub struct Draft<'a> {
     /// The table with any other changes that the same commit makes.
     table: &'a TableMetadata,
     id: i64,
+    /// The snapshot that it names as its parent. Engines roll back only along those.
+    pub parent: Option<i64>,
     pub manifests: Vec<ManifestFile>,
     /// The ages that it is to store of the files that it adds or keeps, by their paths.
     pub labels: Arc<HashMap<String, Label>>,
@@ -230,6 +233,7 @@ impl<'a> Draft<'a> {
             objects,
             table,
             id,
+            parent: table.current_snapshot_id(),
             manifests: Vec::new(),
             labels: Arc::default(),
             summary: HashMap::new(),
@@ -342,7 +346,7 @@ impl<'a> Draft<'a> {
         let snapshot = |id, list: String, earlier_by: i64, operation, additional_properties| {
             Snapshot::builder()
                 .with_snapshot_id(id)
-                .with_parent_snapshot_id(table.current_snapshot_id())
+                .with_parent_snapshot_id(self.parent)
                 .with_sequence_number(number - earlier_by)
                 .with_timestamp_ms(now - earlier_by)
                 .with_manifest_list(list)
@@ -378,7 +382,7 @@ impl<'a> Draft<'a> {
 
     /// Stores the list of its manifests, as that of the snapshot with this sequence `number`.
     async fn store_list(&self, number: i64) -> Result<String> {
-        let (id, parent) = (self.id, self.table.current_snapshot_id());
+        let (id, parent) = (self.id, self.parent);
         let memory = FileIO::new_with_memory();
         let encode = async {
             let buffer = memory.new_output(BUFFER)?.writer().await?;

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{TableMetadata, Transform};
 use skysort_core::dataset::Dataset;
 use skysort_core::deletes::{Affected, DeleteFile, Deletes};
-use skysort_core::input::{InputFile, Proof, Refusal, Roster, StoredRoster, is_part};
+use skysort_core::input::{InputFile, Proof, Roster, StoredRoster, is_part};
 use skysort_engine::job::RECORDS;
 use skysort_engine::spec::{Filter, Format, JobSpec, SourceFormat};
 use skysort_engine::store::READS_AT_ONCE;
@@ -147,12 +147,15 @@ impl Scan<'_> {
     }
 
     /// Finds each file of `dataset` in the store, and its delete files. Fails if one is not as the table lists it, or cannot be read.
-    async fn pin(&self, dataset: &mut Dataset) -> Result<()> {
+    pub async fn pin(&self, dataset: &mut Dataset) -> Result<()> {
         let mut urls = HashSet::new();
         for url in dataset.files().map(|it| dataset.url(it)) {
             check_readable(self.objects, self.table, self.entries[&url]).await?;
             if let Some(url) = urls.replace(url) {
-                return Err(Refusal::NamedTwice(url).into());
+                return Err(ErrorKind::Input.error(format!(
+                    "the table lists {url} twice, which Iceberg does not allow, and engines read its rows twice. Have \
+                     another engine overwrite the table with the rows that it should have"
+                )));
             }
         }
         let mut deletes = self.deletes_of(dataset)?;

@@ -207,6 +207,9 @@ impl Level {
 /// Gives `table`, which has its keys, the partitions of `request`.
 pub(crate) fn settle(table: &mut Table, request: &Request) {
     table.keeps_partition_columns |= request.keeps_partition_columns;
+    table
+        .identifying_levels
+        .clone_from(&request.identifying_levels);
     table.partitions = std::mem::take(&mut table.unsettled_partitions);
     // No engine reads the folders of an Iceberg table.
     if table.partitions.is_empty() || request.target.is_some() {

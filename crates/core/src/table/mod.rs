@@ -151,6 +151,9 @@ pub struct Request {
     /// See [`Table::unique_keys`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unique_keys: Option<usize>,
+    /// See [`Table::identifying_levels`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub identifying_levels: Vec<usize>,
 }
 
 /// A column to sort by, as the input has it.
@@ -193,6 +196,9 @@ pub struct Table {
     /// The Iceberg table whose columns the result is to have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target: Option<Box<Target>>,
+    /// The levels of its partitions whose columns the user has named among those that tell a duplicate.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub identifying_levels: Vec<usize>,
     /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
     /// not read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

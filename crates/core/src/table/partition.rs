@@ -167,6 +167,17 @@ impl Table {
         self.keys.get(self.partitions.len()..).unwrap_or_default()
     }
 
+    /// Whether a row's `encoded` key has a null in a column that the user has named to tell duplicates by. Duplicates
+    /// share their partition too, but one of nulls says nothing about them.
+    pub fn lacks_identity(&self, mut encoded: &[u8]) -> bool {
+        self.identifying_keys().iter().enumerate().any(|(at, own)| {
+            let column;
+            (column, encoded) = encoded.split_at(key::first_column_bytes(own, encoded));
+            (at >= self.partitions.len() || self.identifying_levels.contains(&at))
+                && key::has_null(std::slice::from_ref(own), column)
+        })
+    }
+
     /// Whether the result's files may leave out columns that their folders have.
     pub fn trims_files(&self) -> bool {
         let is_of_column = |it: &Partition| it.period.is_none();

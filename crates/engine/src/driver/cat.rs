@@ -9,6 +9,7 @@ mod download;
 mod held;
 mod in_turn;
 mod merging;
+mod opening;
 mod remote;
 mod wanted;
 

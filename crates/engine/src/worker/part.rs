@@ -12,7 +12,7 @@ use skysort_core::names::{JobId, Series};
 use skysort_core::records::{
     Block, Divider, Encoded, Layout, Merger, Point, Reach, Summary, Ties, Totals,
 };
-use skysort_core::table::{Profile, key};
+use skysort_core::table::Profile;
 use skysort_core::task::{Group, Stop};
 use skysort_tables::{Compressor, Converter, Duplicates, Encoder};
 
@@ -164,9 +164,7 @@ impl PartWriter {
                         key.clone_into(&mut last_key);
                     }
                 }
-                if is_dropped
-                    && table.is_some_and(|table| key::has_null(table.identifying_keys(), key))
-                {
+                if is_dropped && table.is_some_and(|table| table.lacks_identity(key)) {
                     part.encoded.dropped_nulls += 1;
                 }
                 uncounted_bytes += record.len();

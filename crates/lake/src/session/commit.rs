@@ -8,7 +8,7 @@ use crate::addition::{LeftOut, Room};
 use crate::batch::{Batch, Offer};
 use crate::catalog::{Catalog, judge_offer};
 use crate::patience::Patience;
-use crate::{commits, schema, snapshot, unfit};
+use crate::{commits, name_mapping, schema, snapshot, unfit};
 
 /// How often a catalog is offered a new sort order by itself, before that goes with the commit.
 const ORDER_OFFERS: usize = 3;
@@ -59,7 +59,11 @@ impl Session<'_> {
             };
             let files = Vec::from_iter(room.files.iter().map(|it| it.file_path().to_owned()));
             let new_columns = schema::columns_after(&room.table, base.metadata.last_column_id());
-            let next = match write(self, Room { left_out, ..room }, id).await {
+            let written = async {
+                name_mapping::check(&self.objects, &base.metadata, &room.table).await?;
+                write(self, Room { left_out, ..room }, id).await
+            };
+            let next = match written.await {
                 Ok(next) => commits::add(next, &base.metadata, (&batch.id, id))?,
                 Err(error) => {
                     self.outlive_expiry(error).await?;

@@ -61,7 +61,13 @@ impl DeletedRows {
         self.first_number + self.first + position
     }
 
-    /// The same for the rows that follow the first `count`.
+    /// How many of the rows at these `positions` are deleted.
+    pub fn count(&self, positions: Range<u64>) -> u64 {
+        let end = positions.end.min(64 * self.bits.len() as u64);
+        (positions.start..end).filter(|&it| self.has(it)).count() as u64
+    }
+
+    /// The deleted rows among those that follow the first `count`.
     pub(crate) fn after(&self, count: u64) -> Self {
         Self {
             first: self.first + count,

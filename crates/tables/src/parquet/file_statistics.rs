@@ -19,6 +19,9 @@ pub struct FileStatistics {
     pub group_starts: Vec<u64>,
     /// Those of each leaf that has a field id.
     pub leaves: Vec<LeafStatistics>,
+    /// The path of each leaf that has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub paths_without_ids: Vec<Vec<String>>,
 }
 
 /// The statistics of one leaf column, over all the row groups.
@@ -55,11 +58,14 @@ impl FileStatistics {
         let parse = || {
             let footer = ParquetMetaDataReader::decode_metadata(footer)?;
             let leaves = 0..footer.file_metadata().schema_descr().num_columns();
+            let columns = footer.file_metadata().schema_descr().columns().iter();
+            let without_ids = columns.filter(|it| !it.self_type().get_basic_info().has_id());
             let groups = footer.row_groups().iter();
             Ok(Self {
                 rows: footer.file_metadata().num_rows() as u64,
                 group_starts: groups.map(|it| it.column(0).byte_range().0).collect(),
                 leaves: leaves.filter_map(|it| of_leaf(&footer, it)).collect(),
+                paths_without_ids: without_ids.map(|it| it.path().parts().to_vec()).collect(),
             })
         };
         guarded(parse).map_err(|_| "its footer cannot be read as Parquet".to_owned())

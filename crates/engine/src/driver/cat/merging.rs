@@ -4,31 +4,27 @@ mod sorting;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::io::{self, Write};
+use std::io::Write;
 use std::sync::Arc;
 
 use futures::executor::block_on;
 use futures::{StreamExt, stream};
 use skysort_core::dataset::{DataFile, Dataset, Run};
-use skysort_core::deletes::Deletes;
 use skysort_core::table::Table;
-use skysort_tables::{DeleteReader, KeyedLine, Share, TableFile};
+use skysort_tables::{KeyedLine, Share, TableFile};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::sorting::{Lines, STRETCH_BYTES, Stretches};
-use super::remote::Remote;
+use super::opening::Opener;
 use super::{KeyBounds, in_turn, joined, of_printing};
 use crate::driver::Client;
 use crate::error::{ErrorKind, Result};
-use crate::store::{Location, Store};
 
 /// So many runs look for their first wanted row at once, since each look takes several round trips.
 const RUNS_AT_ONCE: usize = 8;
 /// The same for one key, of which a run holds few rows.
 const RUNS_AT_ONCE_FOR_A_KEY: usize = 64;
-/// The most that the deletes of one run are held to. Little of it is used.
-const DELETES_BYTES: u64 = 16 << 30;
 
 impl Client {
     /// Writes the rows of a table's `dataset` that are within `bounds` to `out`, as JSON Lines. The runs of each
@@ -40,16 +36,10 @@ impl Client {
         out: impl Write + Send + 'static,
     ) -> Result<()> {
         self.interruptible(async {
-            let table = dataset.form.table().filter(|it| it.target.is_some());
-            let table =
-                table.ok_or_else(|| ErrorKind::Usage.error("only a table's runs are merged"))?;
-            if dataset.runs.is_empty() {
+            let Some((store, table)) = self.store_of(dataset).await? else {
                 return Ok(());
-            }
-            let folder: Location = (dataset.folder.parse())
-                .map_err(|_| ErrorKind::Input.error("the table's files lie in several buckets"))?;
-            let store = self.stores(&folder).await?.open(&folder);
-            if folder.is_s3() && bounds.are_open() {
+            };
+            if !store.is_local() && bounds.are_open() {
                 self.announce_download(dataset.files().map(|it| it.pin.bytes).sum());
             }
             let at_once = match !bounds.are_open() && bounds.from == bounds.through {
@@ -66,7 +56,12 @@ impl Client {
                     cursors.extend(each.map(|(at, run)| {
                         let cursor = Cursor {
                             shares_at_once,
-                            ..Cursor::new(&store, run, &table, &bounds, &dataset.deletes)
+                            ..Cursor::new(
+                                Opener::new(&store, &table, dataset),
+                                run,
+                                &table,
+                                &bounds,
+                            )
                         };
                         (cursor, at + 1 == merged.len())
                     }));
@@ -128,23 +123,11 @@ fn merge(mut runs: Vec<Lines>, out: &mut impl Write) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// A reader of `deletes` through the client of `store`, for a thread that may block.
-fn delete_reader(store: &Store, table: &Table, deletes: &Arc<Deletes>) -> DeleteReader {
-    let store = store.clone();
-    DeleteReader::new((table, deletes.clone()), DELETES_BYTES, move |file| {
-        let folder = store.other(&file.folder.parse().map_err(io::Error::other)?);
-        let file = DataFile::from(file.pin.clone());
-        let opened = tokio::spawn(async move { Remote::open(&folder, &file).await });
-        Ok(Arc::new(block_on(opened)?.map_err(io::Error::other)?))
-    })
-}
-
 /// The wanted rows of one run that have yet to be written.
 struct Cursor {
-    store: Store,
+    opener: Opener,
     table: Arc<Table>,
     bounds: KeyBounds,
-    deletes: DeleteReader,
     is_sorted: bool,
     shares_at_once: usize,
     lines: std::vec::IntoIter<KeyedLine>,
@@ -164,18 +147,11 @@ impl Iterator for Cursor {
 }
 
 impl Cursor {
-    fn new(
-        store: &Store,
-        run: &Run,
-        table: &Arc<Table>,
-        bounds: &KeyBounds,
-        deletes: &Arc<Deletes>,
-    ) -> Self {
+    fn new(opener: Opener, run: &Run, table: &Arc<Table>, bounds: &KeyBounds) -> Self {
         Self {
-            deletes: delete_reader(store, table, deletes),
+            opener,
             is_sorted: run.is_sorted || table.keys.is_empty(),
             shares_at_once: 1,
-            store: store.clone(),
             table: table.clone(),
             bounds: bounds.clone(),
             lines: Default::default(),
@@ -209,17 +185,7 @@ impl Cursor {
     }
 
     fn open(&mut self, file: DataFile) -> Result<()> {
-        let (store, path) = (self.store.clone(), file.pin.path.clone());
-        let opened = tokio::spawn(async move {
-            let remote = Remote::open(&store, &file).await?;
-            if !remote.is_checked() {
-                remote.check_whole(&file).await?;
-            }
-            Result::<_>::Ok(remote)
-        });
-        let remote = joined(block_on(opened))?;
-        let deleted = self.deletes.rows_of(&path, &remote, 0..u64::MAX);
-        let deleted = deleted.map_err(|it| of_printing(it, ErrorKind::Input))?;
+        let (remote, deleted) = self.opener.open(file)?;
         let file = TableFile::open(
             self.table.clone(),
             Arc::new(remote),

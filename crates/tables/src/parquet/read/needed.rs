@@ -34,7 +34,7 @@ impl Screen {
         Footer::read_with(file, memory_bytes, &Vec::from_iter(names))
     }
 
-    /// Whether `group` must be read. If not, `account` counts its rows as filtered.
+    /// Whether `group` must be read. If not, `account` counts its rows as filtered, or as deleted.
     pub fn admits(&mut self, layout: &Layout, group: &RowGroup, account: &mut Account) -> bool {
         let has_folder = layout.compared.iter().map(|it| &it.column).any(|column| {
             column.index.is_some_and(|leaf| leaf < group.chunks.len())
@@ -50,7 +50,13 @@ impl Screen {
                 compared.bound(statistics, group.rows, bounds)
             })
         });
-        account.sifted.filtered += if may_hold { 0 } else { group.rows };
+        if !may_hold {
+            let deleted = account
+                .deleted
+                .count(group.first_row..group.first_row + group.rows);
+            account.sifted.deleted += deleted;
+            account.sifted.filtered += group.rows - deleted;
+        }
         may_hold
     }
 }
