@@ -144,8 +144,26 @@ class Feed:
         self.options += draw.choice([["--select", ",".join(self.kept)], ["--drop", ",".join(dropped)]]) * bool(dropped)
         unique = ", ".join(list(keys)[: draw.choice([0, 0, 1, 2])])
         self.options += ["--unique-by", unique] * bool(unique)
+        self.unique_keys = unique.split(", ") * bool(unique)
         first = f"QUALIFY row_number() OVER (PARTITION BY {unique} ORDER BY {order}) = 1" * bool(unique)
         return f"SELECT {', '.join(self.kept)} FROM feed WHERE {self.where or 'true'} {first} ORDER BY {order}"
+
+    def keyless_weeks(self):
+        """Those whose file lacks a column of `--unique-by`. A nested field is missing where all around it is null."""
+
+        def has(value, path):
+            return not path or (value is not None and path[0] in value and has(value[path[0]], path[1:]))
+
+        weeks = {row["week"] for row in self.rows}
+        had = [{row["week"] for row in self.rows if has(row, key.split("."))} for key in self.unique_keys]
+        return weeks - weeks.intersection(*had)
+
+    def leave_out(self, weeks):
+        """Takes the files of those `weeks` from it."""
+        folders = tuple(f"week={it}/" for it in weeks)
+        self.rows = [row for row in self.rows if row["week"] not in weeks]
+        self.bad = [line for line in self.bad if not line[0].startswith(folders)]
+        self.files = {name: data for name, data in self.files.items() if not name.startswith(folders)}
 
     def ask(self, query):
         """DuckDB's answer about the good rows."""

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import shutil
 
 import pytest
 from feeds import Feed
@@ -40,12 +41,26 @@ def has_kept_rows(feed, name):
     return feed.ask(f"FROM feed WHERE ({feed.where}) AND {name.split('/')[0]} LIMIT 1")
 
 
+def repeats_a_missing_key(feed):
+    """Whether two rows that pass the condition are duplicates only because their file lacks a key."""
+    weeks, keys = ", ".join(map(str, feed.keyless_weeks())), ", ".join(feed.unique_keys)
+    kept = f"FROM feed WHERE ({feed.where or 'true'}) AND week IN ({weeks})"
+    return bool(weeks and feed.ask(f"SELECT 1 {kept} GROUP BY week, {keys} HAVING count(*) > 1"))
+
+
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_a_random_feed_sorts_as_duckdb_says(skysort, isolated, tmp_path, seed):
     feed = Feed(seed, rows_each=60)
     for name, data in feed.files.items():
         (tmp_path / "in" / name).parent.mkdir(parents=True)
         (tmp_path / "in" / name).write_bytes(data)
+    if weeks := feed.keyless_weeks():
+        if repeats_a_missing_key(feed):
+            refused = skysort(isolated, "sort", tmp_path / "in", tmp_path / "refused", *feed.options, status=1)
+            assert "some file has no" in refused.stderr and not (tmp_path / "refused/_manifest.json").exists()
+        feed.leave_out(weeks)
+        for week in weeks:
+            shutil.rmtree(tmp_path / "in" / f"week={week}")
     skysort(isolated, "sort", tmp_path / "in", tmp_path / "out", "--workers", 2, *feed.options)
     assert_result(feed, tmp_path / "out")
     skysort(isolated, "verify", tmp_path / "out", "--input", tmp_path / "in", "--workers", 2)
@@ -61,6 +76,7 @@ def test_a_random_feed_sorts_as_duckdb_says(skysort, isolated, tmp_path, seed):
 @pytest.mark.parametrize("seed", [0, 1, 4])
 def test_it_does_so_while_workers_are_killed(skysort, stand_in, driver, tmp_path, seed):
     feed, s3 = Feed(seed, rows_each=8000, dirt=0.01), client("s3", stand_in)
+    feed.leave_out(feed.keyless_weeks())
     s3.create_bucket(Bucket="lake")
     for name, data in feed.files.items():
         s3.put_object(Bucket="lake", Key=f"in/{name}", Body=data)

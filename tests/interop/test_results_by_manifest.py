@@ -1,6 +1,7 @@
 """A result's format, types and partitions are what its manifest says, so a merge equals a sort of everything."""
 
 import pytest
+from support import expect, known_issue
 
 CONVERT = "--by id --to parquet"
 
@@ -67,6 +68,34 @@ def test_a_weekly_pattern_goes_on_matching_the_text(place, values, pattern, more
         place.put(f"{week}/a.csv", f"id,k\n{2 * week},{values[0]}\n{2 * week + 1},{values[1]}\n")
     merged, whole = merged_and_whole(place, f"{CONVERT} {more}", f"--where=k LIKE '{pattern}'")
     assert merged == whole and [it["id"] for it in merged] == [1, 3]
+
+
+@pytest.mark.parametrize("first", ["10", "5"], ids=["no rows", "rows"])
+def test_a_weekly_condition_does_not_change_its_guess(place, first):
+    place.put("0/a.csv", f"id,k\n0,{first}\n1,-\n2,#\n")
+    place.put("1/a.csv", "id,k\n3,10\n4,5\n")
+    options = "--by id --where k>'3' --drop k --to parquet"
+    place.sort(options, inputs=["in/0"], output="old")
+    assert "k=text" in place.refusal(options, inputs=["old", "in/1"])
+    merged = place.ids(f"{options} --type k=text", inputs=["old", "in/1"])
+    assert merged == place.ids(options, output="all") and merged[-1] == 4 and 3 not in merged
+
+
+@known_issue
+@pytest.mark.parametrize("odd", [("NA", ""), ("3.1", "3.10")], ids=str)
+def test_a_converted_column_has_the_type_that_a_sort_of_everything_gives(place, odd):
+    for week, value in enumerate(odd):
+        place.put(f"{week}/a.csv", f"id,k\n{2 * week},1\n{2 * week + 1},{value}\n")
+    merged, whole = merged_and_whole(place, CONVERT)
+    expect(merged == whole)
+
+
+@known_issue
+def test_a_word_for_null_is_one_whether_or_not_a_conversion_came_first(place):
+    place.put("a.csv", "id,k\n0,1\n1,NA\n2,\n")
+    place.sort(CONVERT, output="converted")
+    condition = "--where=k IS NULL"
+    expect(place.ids(CONVERT, condition, inputs=["converted"]) == place.ids(CONVERT, condition, output="raw"))
 
 
 def test_a_period_does_not_hide_a_folder_with_another_value(place):

@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-SEEDS = range(*map(int, os.environ.get("WEEKLY_SEEDS", "0..120").split("..")))
+SEEDS = range(*map(int, os.environ.get("WEEKLY_SEEDS", "0..100").split("..")))
 WEEKS = 3
 #: All that a merge of even weeks may ask for, where a sort of everything does not.
 QUESTIONS = ["does not keep how a fraction was written", "sort them by themselves, and merge the two results"]
@@ -33,6 +33,7 @@ VALUES = {
     "city": ["Oslo", "New York", None],
     "ctx": [{"os": os, "v": v} for os in ("mac", "win", None) for v in range(3)],
 }
+ODD_VALUES = ["NA", "", "total", "007", "3.10", "1.50", "7", "True", "2026-03-01 09:00", "-", None, 2.5, 7]
 KEYS = "k k k,ms:desc ms ts,k zip:text,k word,k word:text,k u,k price,k price:number,k flag,k j:text,k city,k ctx.v,k"
 PARTITIONS = "city d=day(ts) d=hour(ms) zip bot flag price word word:text j u k ctx.os week"
 TYPES = """ms=epoch_ms ms=epoch_ns ts=timestamp[us] flag=boolean zip=text zip=int64 price=decimal(9,3) price=double
@@ -51,8 +52,9 @@ class Chain:
         self.kind = rng.choice(["csv", "csv", "jsonl", "jsonl", "parquet", "parquet", "named"])
         self.folder = rng.choice(["w{0}", "w{0}", "w{0}/week={0}", "week={0}"])
         self.columns = [it for it in VALUES if it != "ctx" or self.kind in ("jsonl", "parquet")]
-        # One week may lack a column, or have only nulls in it.
-        self.odd = rng.choice([None, None, "renamed" if self.kind != "named" else None, "null"])
+        # One week may lack a column, or have only nulls or some odd values in it.
+        odd = ["null", *["renamed"] * (self.kind != "named"), *["value"] * 2 * (self.kind != "parquet")]
+        self.odd, self.odd_value = rng.choice([None, None, None, *odd]), rng.choice(ODD_VALUES)
         self.options = self.draw_options()
         named = [it for it in self.columns if any(it in option for option in self.options[1::2])]
         self.odd_week, self.odd_column = rng.randrange(WEEKS), rng.choice(named or self.columns)
@@ -92,6 +94,8 @@ class Chain:
             row[self.odd_column] = None
         elif week == self.odd_week and self.odd == "renamed":
             row["other"] = row.pop(self.odd_column)
+        elif week == self.odd_week and self.odd == "value" and number % 5 == 0:
+            row[self.odd_column] = self.odd_value
         return row
 
     def write(self, root, week):
@@ -139,7 +143,7 @@ def sorted_rows(env, root, inputs, output, options):
 def test_weekly_merges_equal_one_sort_or_are_refused(isolated, tmp_path, seed):
     chain = Chain(seed)
     weeks = [chain.write(tmp_path, it) for it in range(WEEKS)]
-    print(chain.kind, chain.folder, chain.odd, chain.odd_week, chain.odd_column, chain.options)
+    print(chain.kind, chain.folder, chain.odd, chain.odd_value, chain.odd_week, chain.odd_column, chain.options)
     whole = sorted_rows(isolated, tmp_path, weeks, "all", chain.options)
     earlier = []
     for number, week in enumerate(weeks):

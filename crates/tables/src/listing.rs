@@ -35,6 +35,8 @@ pub struct Listing {
     pub(crate) jobs: BTreeSet<String>,
     /// The results that are tables.
     pub(crate) results: Vec<Earlier>,
+    /// What the manifest says of a result that has no rows, if there is one.
+    pub(crate) empty: Option<Description>,
     /// The names of the folders that tell more than their rows do, in lower case. That is all but the partitions of a
     /// result of text, by a column of its input's own.
     pub(crate) telling_folders: BTreeSet<String>,
@@ -77,6 +79,8 @@ impl Listing {
         let mut listing = Self {
             folders: Folders::of(root, in_folders)?,
             request: request.clone(),
+            empty: (results.empty.as_ref())
+                .and_then(|it| Some(it.form.table()?.description.clone())),
             ..Self::default()
         };
         for folder in &mut listing.folders.all {

@@ -20,7 +20,7 @@ fn a_tab_in_a_line_is_not_taken_for_a_folders_value() {
     sort(&world, "raw/d=1", "one", options);
     assert_eq!(
         sort(&world, "one raw/d=2", "two", options),
-        "x\t1\t\nx\t2\t\nx\t3\t2\n"
+        "x\t1\t1\nx\t2\t1\nx\t3\t2\n"
     );
 }
 

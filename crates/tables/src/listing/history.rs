@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use skysort_core::table::{Description, Table, is_same_name};
+use skysort_core::table::{Description, Source, Table, is_same_name};
+use skysort_core::word;
 
 use super::{Earlier, Listing};
-use crate::transform::Projection;
+use crate::Error;
+use crate::transform::{Condition, Kind, Projection};
 
 impl Listing {
     /// Tells `table` which results its condition has already been applied to, and which folders above its input it
@@ -22,6 +24,32 @@ impl Listing {
         };
         let wanted = unused.filter_map(|(name, value)| is_wanted(&name).then_some((name, value?)));
         schema.root_folders = wanted.collect();
+    }
+
+    /// Refuses a `table` whose condition guesses another type for a column than it did when it made an earlier result. The
+    /// rows that it left out then cannot be judged again.
+    pub(crate) fn check_earlier_guesses(&self, table: &Table) -> Result<(), Error> {
+        let Some(condition) = Condition::of(table).map_err(Error::Input)? else {
+            return Ok(());
+        };
+        let all = self.results.iter().map(|it| &it.table).chain(&self.empty);
+        for earlier in all.filter(|it| it.edits.condition == table.edits.condition) {
+            for (name, _) in condition.usages().filter(|it| it.1.needs_type()) {
+                let Some((then, now)) = earlier.pin(name).zip(table.pin(name)) else {
+                    continue;
+                };
+                let [was, is] = [then, now].map(|it| Kind::of(it.column_type).family());
+                let are_guessed = [then, now].iter().all(|it| it.source == Source::Sample);
+                if are_guessed && was != is {
+                    return Err(Error::Input(format!(
+                        "--where took `{name}` for {was} in an earlier result, and would take it for {is} now. Pass \
+                         --type {} to go on as before. For another type, sort all the raw files again with that",
+                        word!("{name}={}", then.column_type)
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether the condition has had its say on the rows of the result `earlier`. That may have dropped or converted

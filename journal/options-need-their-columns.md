@@ -1,0 +1,34 @@
+# An option that drops rows needs its column
+
+A missing column was null everywhere. So [a merge filtered out its history](bugs/weekly-merge-filters-out-its-history.md), and [a renamed key collapsed a week](bugs/renamed-column-collapses-a-week.md). The only check was that some row of the job, or the table, had the column.
+
+| option | verdict |
+| --- | --- |
+| Judge by the sample and the manifests. | It refuses before any work. But JSON's results list no columns, and a sample cannot show that no row has a member. Reasoned, not built. |
+| Have the first pass note the columns that it meets. | Chosen. One rule serves every format. A split's label grows by four numbers, and JSON is searched only until a row has shown each column. |
+| Keep all the rows of a file that lacks the key of `--unique`. | Such a result would repeat a key, which `verify` and every merge rule out. Reasoned, not built. |
+
+The condition's columns are needed only if it has left out a row, so `error IS NULL` passes a week with no such member.
+
+## New refusals
+
+All are measured, against 0e7f4d76.
+
+| feeds | newly refused |
+| --- | --- |
+| `benches/table_feeds.py`, 120 | none |
+| `benches/merge_feeds.py`, 120 | 3 by a first try at the check of guesses, which also doubted stored strings |
+| `test_random_feeds.py`, 300 | 68 or more, and at most 86 |
+
+Four of five files in a random feed lack some column. In those 68, that is a key of `--unique-by`, and the old answer dropped the file's rows as duplicates of a null. The test now expects the refusal, and compares the rows without those files. No other random feed is refused.
+
+## The law
+
+`tests/interop/test_weekly_law.py` merges three weeks under random options, and compares them with one sort. One week may lack a column, or have only nulls or one odd value in it. A merge of even weeks may ask only two named questions.
+
+With a different odd value in each week, 15 of 700 chains differed (measured):
+
+- In two, `--where` guessed text in one week and booleans in another. That is now refused.
+- In 13, the rows and their order were the same, but a column was numbers or times where one sort makes strings. `NA` in one week and an empty field in another do that, as do `3.1` and `3.10`. **This is open.** The first week has lost its spelling by then, so only a refusal could help, and it would stop every feed whose writer changes its word for null.
+
+The laws of conversion in `crates/tables/tests/laws` still break on 26 and 16 of the seeds 1000 to 6000, and still skip such cases (measured). In nearly all, a conversion made strings of figures because of `NA`, and a later job took that word for a value. **This is open too.** Both have tests in `test_results_by_manifest.py` that are expected to fail.
