@@ -183,7 +183,7 @@ def test_a_nested_field_keeps_its_type_and_a_new_table_takes_the_value(isolated,
     lake.put("1.jsonl", [{"id": 1, "cart": {"price": 10}}])
     lake.append()
     lake.put("2.jsonl", [{"id": 2, "cart": {"price": 9.99}}])
-    for said in [lake.compact("--type=cart.price=double", fails=True)]:
+    for said in [lake.refusal(), lake.compact("--type=cart.price=double", fails=True)]:
         assert "a new table" in said and "compact --type" not in said
     assert [row["cart"]["price"] for row in anew(lake, "--type=cart.price=double")] == [10, 9.99]
 

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import subprocess
+import uuid
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
@@ -136,6 +137,19 @@ def test_a_name_that_has_moved_to_another_column_means_that_one(lake):
     repartition(lake, "day")
     lake.delete("dt < '2026-02-01'")
     assert lake.ids() == [1] == printed(lake, "dt = '2026-06-01'")
+
+
+def test_a_uuid_in_another_spelling_removes_nothing(lake):
+    value = uuid.UUID(int=0xABC)
+    rows = pa.table({"id": [1], "k": pa.array([value.bytes], pa.uuid())})
+    lake.put("1.parquet", rows)
+    lake.append()
+    lake.delete("id = 1")
+    other(lake).update_spec().add_identity("k").commit()
+    other(lake).add_files([f"{lake.raw}1.parquet"])
+    for rest in ("", " AND id = 1"):
+        assert "in lower case" in lake.delete(f"k <> '{str(value).upper()}'{rest}", fails=True)
+    assert [lake.delete(f"k {it} '{value}'")["removed"] for it in ("<>", "=")] == [0, 1]
 
 
 def test_a_literal_that_is_no_day_chooses_nothing(lake):

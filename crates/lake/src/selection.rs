@@ -59,7 +59,8 @@ impl<'a> Selector<'a> {
                 schema.accessor_by_field_id(field.id).is_some() || !field.field_type.is_primitive()
             })
             .unzip();
-        let (mut terms, mut only_partition, mut only_column) = (Vec::new(), None, None);
+        let (mut terms, mut only_partition) = (Vec::new(), None);
+        let mut are_partitions = Vec::new();
         for name in &names {
             let term = match find_columns(&all, name)[..] {
                 [only] => Some(Term::new(table, fields[only], Transform::Identity)),
@@ -68,32 +69,30 @@ impl<'a> Selector<'a> {
                     Term::partition_named(table, name)?
                 }
             };
-            if Term::partitions(table).all(|it| Some(it.2) != term) {
-                if needs_partitions {
-                    let mut own = Vec::from_iter(Term::partitions(table).map(|it| it.1));
-                    own.sort_unstable();
-                    own.dedup();
-                    return Err(format!(
-                        "--where chooses partitions, and `{name}` is none; the table has [{}]",
-                        own.join(", ")
-                    ));
-                }
-                only_column = Some(name);
+            let is_partition = Term::partitions(table).any(|it| Some(it.2) == term);
+            are_partitions.push(is_partition);
+            if needs_partitions && !is_partition {
+                let mut own = Vec::from_iter(Term::partitions(table).map(|it| it.1));
+                own.sort_unstable();
+                own.dedup();
+                return Err(format!(
+                    "--where chooses partitions, and `{name}` is none; the table has [{}]",
+                    own.join(", ")
+                ));
             }
             terms.push(term.ok_or_else(|| {
                 format!("--where has `{name}`, and the table has no such column or partition")
             })?);
         }
-        match (only_column, only_partition) {
-            (None, _) => predicate
-                .read_literals(|at, literal, edge| terms[at].read(&names[at], literal, edge))?,
-            (Some(_), None) => {}
-            (Some(_), Some(name)) => {
-                return Err(format!(
-                    "--where has the partition `{name}` beside other columns. Compare the column that it is made from instead"
-                ));
-            }
+        if let Some(name) = only_partition.filter(|_| are_partitions.contains(&false)) {
+            return Err(format!(
+                "--where has the partition `{name}` beside other columns. Compare the column that it is made from instead"
+            ));
         }
+        predicate.read_literals(|at, literal, edge| match are_partitions[at] {
+            true => terms[at].read(&names[at], literal, edge),
+            false => Ok(None),
+        })?;
         Ok(Self {
             table,
             predicate,

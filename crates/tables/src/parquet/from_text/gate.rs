@@ -414,6 +414,12 @@ impl Node {
             && !text.starts_with(b"{")
             && !lookalike::is_figure(text.trim_ascii())
             && written.types().best() == Type::Text;
+        let widening = match name.contains('.') {
+            true => {
+                "append all the files to a new table with a wider --type, since a nested field keeps its type"
+            }
+            false => "widen the table's column with `skysort compact --type`",
+        };
         let mut ways = match taken_as {
             Some(it)
                 if is_single
@@ -437,7 +443,7 @@ impl Node {
             }
             _ if matches!(self.rule, Rule::Pinned(_)) => "Correct it".to_owned(),
             _ => format!(
-                "Correct the value, pass --drop {}, or widen the table's column with `skysort compact --type`",
+                "Correct the value, pass --drop {}, or {widening}",
                 word!(
                     "{}",
                     name.split(&format!(".{ELEMENT}")).next().unwrap_or(name)
