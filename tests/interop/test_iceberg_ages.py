@@ -234,3 +234,27 @@ def test_duplicates_by_another_column_go_in_one_commit_that_moves_no_row(isolate
     assert (status["sorted_runs"], status["open_jobs"]) == (1, [])
     lake.expire()
     assert sum(it.endswith(".parquet") for it in lake.stored()) == status["files"]
+
+
+@pytest.mark.parametrize("case", ["strings as times", "no value at first"])
+def test_duplicates_are_chosen_by_the_keys_that_the_tables_order_lacks(isolated, tmp_path, case):
+    lake, has_strings = Lake(isolated, tmp_path), case == "strings as times"
+    times = ["2026-01-01T00:00:00Z", "2026-02-01T00:30:00+01:00", "2026-02-01T00:00:00Z", "2026-01-09T00:00:00Z"]
+    for week, ts in enumerate(times):
+        if has_strings:
+            lake.put(f"{week}.parquet", pa.table({"id": [week], "k": [1], "ts": [ts]}))
+        else:
+            lake.put(f"{week}.csv", f"id,k,ts\n{week},1,{ts if week else ''}\n")
+        lake.append("--unique-by=k", by="k,ts:timestamp:desc" if has_strings else "k,ts:desc")
+    assert lake.compact("--unique-by=k")["removed"] == 3
+    assert lake.ids() == [2]
+
+
+def test_a_nested_key_may_have_a_dot_in_its_own_name(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    for week, found in enumerate([{1: 500, 2: 200, 3: 404}, {4: 300, 5: 200}]):
+        lake.put(f"{week}.jsonl", [{"id": id, "attrs": {"http.status": it}} for id, it in found.items()])
+        lake.append(by="attrs.http.status")
+    for _ in range(2):
+        assert [ids(lake), ids(lake, "--key=200"), ids(lake, "--from=404")] == [[2, 5, 4, 3, 1], [2, 5], [3, 1]]
+        lake.compact()

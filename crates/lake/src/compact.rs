@@ -14,7 +14,7 @@ use crate::addition::{LeftOut, Room};
 use crate::ages::in_the_way;
 use crate::batch::Batch;
 use crate::catalog::Version;
-use crate::duplicates::Search;
+use crate::duplicates::{Search, further_keys};
 use crate::retype::{Retyping, has_ancestors};
 use crate::rewrite::{Rewriting, changed};
 use crate::runs::Scan;
@@ -67,9 +67,8 @@ impl Lake<'_> {
             .interruptible(self.begin_on_existing(options, false))
             .await?;
         let mut due = how.due(&session.version.metadata)?;
-        while let Some(mut work) = self
-            .client
-            .interruptible(next_work(&session, how, &due))
+        while let Some(mut work) = session
+            .on_current(async |it| next_work(it, how, &due).await)
             .await?
         {
             let mut search = work.search.take();
@@ -309,6 +308,11 @@ async fn next_work(session: &Session<'_>, how: &Compaction, due: &Due) -> Result
     if due.removes_duplicates {
         let mut unique = asked.clone();
         how.remove_duplicates(table, &mut unique)?;
+        if how.files.by.is_empty() {
+            let mut further = further_keys(table, &asked.order.by)?;
+            further.retain(|key| !how.unique_by.iter().any(|it| is_same_name(it, &key.name)));
+            unique.order.by.extend(further);
+        }
         match unique.order.by == asked.order.by {
             true => asked = unique,
             false => to_search = Some(unique),

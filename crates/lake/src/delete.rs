@@ -27,9 +27,8 @@ impl Lake<'_> {
             .client
             .interruptible(self.begin_on_existing(options, false))
             .await?;
-        while let Some((batch, asked)) = self
-            .client
-            .interruptible(next_batch(&session, condition, how))
+        while let Some((batch, asked)) = session
+            .on_current(async |it| next_batch(it, condition, how).await)
             .await?
         {
             session

@@ -10,12 +10,14 @@ use std::sync::Arc;
 use iceberg::spec::{NestedField, PrimitiveType, Schema, TableMetadata};
 use skysort_core::deletes::{DeleteFile, Deletes, Originals, ROW_NUMBER_ID};
 use skysort_core::input::{InputFile, Proof, Roster};
+use skysort_core::table::is_same_name;
 use skysort_engine::result::{File, Manifest};
 use skysort_engine::spec::{JobSpec, KeyRequest};
 use skysort_engine::{Result, SortOptions};
 
 use crate::addition::LeftOut;
 use crate::batch::Batch;
+use crate::feed::{Feed, Inheriting};
 use crate::objects::damaged;
 use crate::runs::Scan;
 use crate::session::Session;
@@ -144,6 +146,23 @@ impl Search {
         }
         Ok(())
     }
+}
+
+/// The keys that `table` is fed by after those of its sort `order`. That ends before a key that Iceberg would order
+/// differently, or whose column had no value at first. Yet they tell which duplicate is the first.
+pub fn further_keys(table: &TableMetadata, order: &[KeyRequest]) -> Result<Vec<KeyRequest>> {
+    let mut fed = Feed::new(table, &JobSpec::default(), Inheriting::default())?
+        .spec
+        .order
+        .by;
+    fed.retain(|it| layout::column(table.current_schema(), &it.name).is_some());
+    let is_same = |(a, b): (&KeyRequest, &KeyRequest)| {
+        is_same_name(&a.name, &b.name) && a.descending == b.descending
+    };
+    let further = fed
+        .get(order.len()..)
+        .filter(|_| order.iter().zip(&fed).all(is_same));
+    Ok(further.unwrap_or_default().to_vec())
 }
 
 /// The files of the result of `draft`, which has this `manifest`.

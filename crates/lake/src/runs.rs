@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 use std::collections::HashMap;
 
 use iceberg::arrow::type_to_arrow_type;
-use iceberg::spec::{NestedField, PrimitiveType, Struct, TableMetadata};
+use iceberg::spec::{NestedField, PrimitiveType, Struct, StructType, TableMetadata, Type};
 use skysort_core::dataset::{DataFile, Dataset, Run};
 use skysort_core::form::Form;
 use skysort_core::input::{InputFile, Roster};
@@ -147,9 +147,8 @@ impl<'a> Scan<'a> {
                 .unwrap_or(&asked.name)
                 .to_owned();
             if name != field.name {
-                reading
-                    .paths
-                    .insert(name.clone(), name.split('.').map(str::to_owned).collect());
+                let path = path_to(schema.as_struct(), field.id);
+                reading.paths.extend(path.map(|it| (name.clone(), it)));
                 fields.push((name.clone(), field));
             }
             // Files from before the column was widened have floats, which must compare as the doubles that they equal.
@@ -190,6 +189,18 @@ impl<'a> Scan<'a> {
             deletes: Default::default(),
         })
     }
+}
+
+/// The names that lead from `group` through structs to the field with this `id`. Any of them may have dots.
+fn path_to(group: &StructType, id: i32) -> Option<Vec<String>> {
+    group.fields().iter().find_map(|field| {
+        let rest = match &*field.field_type {
+            _ if field.id == id => Vec::new(),
+            Type::Struct(inner) => path_to(inner, id)?,
+            _ => return None,
+        };
+        Some([vec![field.name.clone()], rest].concat())
+    })
 }
 
 /// The order of two partitions of one spec, with nulls last.
