@@ -20,8 +20,9 @@ Only whether the sorted files fit the columns is left to the commit, since it ne
 
 They went once a version had no room for the batch. A cancelled batch still has room, and an offer of it may be on its way.
 So each offer is marked first, with the sequence number that it builds on. The files go once the table has passed every such number. If it has not, `expire` and `cancel` commit a snapshot that changes nothing. Other commands leave the batch open.
+An offer's mark goes as soon as it has been refused. At first it stayed, and a batch that had lost to a rollback then stayed open, since that raises no number.
 
-`cancel` has only the job's folder. For a table in a folder it loads the table, and is exact. For one in a catalog it succeeds only if there was no offer.
+`cancel` has only the job's folder. For a table in a folder it loads the table, and is exact. For one in a catalog it succeeds only if no offer is unanswered.
 To store the catalog's URL beside the job would make that exact too, but `cancel` would then send a token to an address that it had read in a bucket.
 
 ## Cost

@@ -14,4 +14,4 @@ The record is stored before the sort, in `_skysort/replacing-ID.json.zst`. So it
 ## What it cannot tell
 
 - A corrected file that a plain `append` took before any `--replace` had seen it looks like a faulty one.
-- Releases up to 0.11.0 stored no record.
+- Releases up to 0.11.0 stored no record, and a removal of orphans that does not spare `_skysort/` deletes the older records.

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import queue
 import re
 import subprocess
 import threading
@@ -15,7 +16,7 @@ from killing import deliver, kill_at
 from lakes import BUCKET, NAME, Lake, before_first_commit, outcome
 from other_writer import POSITIONS, add_delete_file, other, with_ids
 from pyiceberg.table.update import SetDefaultSortOrderUpdate
-from support import serving
+from support import running, serving
 
 USERS = "id,user,fixed\n1,7,42\n2,42,7\n3,7,9\n"
 
@@ -191,31 +192,46 @@ def test_cancel_tells_the_truth_of_a_sort_whose_offer_is_on_its_way(stand_in, tm
     lake.put("1.csv", "id,user\n1,a\n")
     lake.append("--local")
     lake.put("2.csv", "id,user\n2,erase-me\n")
-    offers = []
+    offers = queue.Queue()
 
     def answer(exchange):
         if re.match(r"POST .*/tables/clicks$|PUT .*/v2\.metadata", f"{exchange.command} {exchange.path}"):
-            offers.append(exchange)
-            return exchange.reply(403)
-        return exchange.forward(stand_in["AWS_ENDPOINT_URL"])
+            offers.put(exchange)
+        else:
+            exchange.forward(stand_in["AWS_ENDPOINT_URL"])
 
     with serving(answer) as url:
-        far = Lake(stand_in, tmp_path, has_catalog)
-        far.env = stand_in | {"AWS_ENDPOINT_URL": url}
-        far.table = [it.replace(stand_in["AWS_ENDPOINT_URL"], url) for it in far.table]
-        far.refusal("--local")
+        table = [it.replace(stand_in["AWS_ENDPOINT_URL"], url) for it in lake.table]
+        with running(
+            [os.environ["SKYSORT"], "append", lake.raw, *table, "--local"], stand_in | {"AWS_ENDPOINT_URL": url}
+        ):
+            offer = offers.get(timeout=600)
     (job,) = outcome(lake.start("status", *lake.table))["open_jobs"]
-    has_won = lands == "before cancel" and deliver(offers[0], stand_in) == 200
+    has_won = lands == "before cancel" and deliver(offer, stand_in) == 200
     cancel = subprocess.run([os.environ["SKYSORT"], "cancel", job], env=stand_in, capture_output=True, text=True)
-    has_won |= lands == "before expire" and deliver(offers[0], stand_in) == 200
+    has_won |= lands == "before expire" and deliver(offer, stand_in) == 200
     assert lake.expire()["kept"]["open_jobs"] == []
-    has_won |= lands == "after expire" and deliver(offers[0], stand_in) == 200
+    has_won |= lands == "after expire" and deliver(offer, stand_in) == 200
     assert has_won == (lands == "before cancel" or (has_catalog and lands == "before expire"))
     assert (cancel.returncode == 0) == (not has_catalog and not has_won), cancel.stderr
     assert (lake.ids(), bool(holders(lake, "erase-me"))) == ([1, 2][: 1 + has_won], has_won)
     assert not any("/offered-" in it for it in lake.stored())
     lake.append("--local")
     assert lake.ids() == [1, 2]
+
+
+def test_cancel_ends_a_sort_that_its_catalog_has_refused(lake, skysort):
+    lake.put("2.csv", "id,user,fixed\n4,8,8\n")
+
+    def answer(exchange):
+        return exchange.reply(403) if exchange.command == "POST" else exchange.forward(lake.catalog_url)
+
+    with catalog_by_way_of(answer) as table:
+        outcome(lake.start("append", lake.raw, *table), fails=True)
+    (job,) = lake.expire()["kept"]["open_jobs"]
+    skysort(lake.env, "cancel", job)
+    assert lake.expire()["kept"]["open_jobs"] == [] == [it for it in lake.stored() if job.split("/")[-2] + "/" in it]
+    assert lake.ids() == [1, 2, 3]
 
 
 @pytest.mark.parametrize("verb", ["append", "expire"])

@@ -28,6 +28,8 @@ pub struct Offer {
     pub batch: String,
     /// The table's sequence number in the version that the offer built on.
     pub sequence_number: i64,
+    /// The id of the snapshot that it adds.
+    pub snapshot: i64,
 }
 
 impl LostMark {
@@ -55,7 +57,10 @@ impl LostMark {
 
 impl Offer {
     fn name(&self) -> String {
-        format!("{OFFERED}{}-{}", self.batch, self.sequence_number)
+        format!(
+            "{OFFERED}{}-{}-{}",
+            self.batch, self.sequence_number, self.snapshot
+        )
     }
 }
 
@@ -116,14 +121,20 @@ impl Batches {
         create(&self.table, &offer.name(), Vec::new(), |_| true).await
     }
 
+    /// Deletes the mark of an `offer` that is known not to win.
+    pub async fn unmark_offer(&self, offer: &Offer) -> Result<()> {
+        Ok(self.table.delete(&[offer.name()]).await?)
+    }
+
     /// The offers of the batches whose ids start with `prefix`.
     pub async fn offers(&self, prefix: &str) -> Result<Vec<Offer>> {
         let marks = self.table.objects(&format!("{OFFERED}{prefix}")).await?;
         Ok(Vec::from_iter(marks.iter().filter_map(|mark| {
-            let (batch, number) = mark.path[OFFERED.len()..].split_once('-')?;
+            let mut fields = mark.path[OFFERED.len()..].split('-');
             Some(Offer {
-                batch: batch.to_owned(),
-                sequence_number: number.parse().ok()?,
+                batch: fields.next()?.to_owned(),
+                sequence_number: fields.next()?.parse().ok()?,
+                snapshot: fields.next()?.parse().ok()?,
             })
         })))
     }

@@ -1,7 +1,7 @@
 //! Offering a batch to its table until it is committed or lost.
 
 use iceberg::spec::TableMetadataBuilder;
-use skysort_engine::Result;
+use skysort_engine::{Error, ErrorKind, Result};
 
 use super::{Session, Sorted, Verdict};
 use crate::addition::{LeftOut, Room};
@@ -30,8 +30,9 @@ impl Session<'_> {
             (batch.deletes.originals.as_ref()).map_or(0, |it| it.duplicates.min(left_out.deleted));
         (left_out.deleted, left_out.duplicates) =
             (left_out.deleted - found, left_out.duplicates + found);
+        let is_catalog = matches!(self.catalog, Catalog::Rest(_));
         // A catalog numbers a new order itself, and no requirement can hold it to the number that the files claim.
-        let mut order_offers = ORDER_OFFERS * usize::from(matches!(self.catalog, Catalog::Rest(_)));
+        let mut order_offers = ORDER_OFFERS * usize::from(is_catalog);
         // Each offer has its own snapshot and new columns, and any of them may yet win.
         let mut offered = Vec::new();
         let mut patience = Patience::new(self.client.settings().patience);
@@ -76,13 +77,15 @@ impl Session<'_> {
                 self.client.notice("the sorted files are over a day old, and may be removed as orphans; sorting again".to_owned());
                 return Ok(false);
             }
-            if sorted.is_some() {
-                let offer = Offer {
-                    batch: batch.id.clone(),
-                    sequence_number: base.metadata.last_sequence_number(),
-                };
-                self.batches.mark_offer(&offer).await?;
+            let mark = sorted.map(|_| Offer {
+                batch: batch.id.clone(),
+                sequence_number: base.metadata.last_sequence_number(),
+                snapshot: id,
+            });
+            if let Some(mark) = &mark {
+                self.batches.mark_offer(mark).await?;
                 if self.batches.lost_mark(&batch.id).await?.is_some() {
+                    self.batches.unmark_offer(mark).await?;
                     self.refresh().await?;
                     continue;
                 }
@@ -92,6 +95,11 @@ impl Session<'_> {
             let answer = self.catalog.offer(&base, next).await;
             self.refresh().await?;
             if !self.has_won(&batch.id) {
+                // A catalog is sent each offer once, so its refusal is final too. A store's may be of a second try.
+                let is_final = |it: &Error| is_catalog && it.kind() != ErrorKind::Outage;
+                if let Some(mark) = mark.filter(|_| answer.as_ref().err().is_none_or(is_final)) {
+                    self.batches.unmark_offer(&mark).await?;
+                }
                 judge_offer((answer, self.version.url != base.url), &mut patience).await?;
                 self.refresh().await?;
             }
