@@ -13,3 +13,6 @@
 | A file that is listed twice was "named twice, by two INPUTs". | The message was that of a sort. | Still refused. The error names the table, and says to overwrite it. |
 | A nested number could not take `9.99`, and the advised `compact --type` was refused. | Only top-level columns can change their type. | Still refused. Both errors say so, and name a new table as the way on. |
 | A partition of numbers met `5A`, and the advised option gave the same error. | A table's partitions replace the given ones. | The error says that a partition keeps its type, and names a new table as the way on. |
+| An export of a column of JSON was refused, and the error offered only `--drop`. | The export has strings, which may or may not be JSON. | Still refused. The error says so, and to cast the column to JSON. |
+
+**Still open:** `cat` prints a column of JSON as strings, so `append` of its output quotes each value again, with exit 0. A test is marked to fail.

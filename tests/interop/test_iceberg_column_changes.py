@@ -115,6 +115,14 @@ def test_no_engine_rolls_back_across_a_new_type(isolated, request, tmp_path, has
     assert values(lake) == [10] and lake.load().snapshot_by_id(before) is None
 
 
+@pytest.mark.xfail(strict=True, reason="engines read the main branch by the present schema, whichever snapshot it has")
+def test_a_snapshot_from_before_a_new_type_can_be_forced_onto_main(lake):
+    before = current(lake)
+    lake.compact(RETYPE)
+    other(lake).manage_snapshots().set_current_snapshot(before).commit()
+    assert values(lake) == [10]
+
+
 def test_an_emptied_table_gets_a_new_type_once_no_rollback_can_fill_it(lake):
     lake.delete("id = 1")
     assert "skysort expire" in lake.compact(RETYPE, fails=True)
@@ -123,6 +131,17 @@ def test_an_emptied_table_gets_a_new_type_once_no_rollback_can_fill_it(lake):
     lake.put("2.csv", "id,ms\n2,0.5\n")
     lake.append()
     assert values(lake) == [0.5]
+
+
+def test_an_emptied_table_keeps_its_type_while_a_tag_has_imported_files(lake):
+    pq.write_table(pa.table({"id": [2], "ms": [20]}), path := lake.folder / "imported.parquet")
+    other(lake).add_files([str(path)])
+    other(lake).manage_snapshots().create_tag(tagged := current(lake), "year-end").commit()
+    lake.delete("id > 0")
+    other(lake).append(lake.load().schema().as_arrow().empty_table())
+    lake.expire()
+    assert "imported.parquet has `ms`" in lake.compact(RETYPE, fails=True)
+    assert values(lake, snapshot_id=tagged) == [10, 20]
 
 
 def test_imported_files_stop_a_new_type_while_any_snapshot_has_them(lake):

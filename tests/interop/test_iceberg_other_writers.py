@@ -4,6 +4,7 @@ import json
 from datetime import UTC, datetime
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -138,3 +139,27 @@ def test_a_null_partition_is_a_null_key_only_if_it_is_named(lake, order):
     assert "--equal-nulls" in lake.compact("--unique-by=country,event", fails=True)
     lake.compact("--unique-by=event")
     assert lake.ids() == [0, 2, 3]
+
+
+def with_json(lake):
+    lake.put("1.jsonl", [row | {"props": props} for row, props in zip(events(1, 1, 2), [{"a": 1}, "b"], strict=True)])
+    lake.append("--partition-by=dt=day(ts)", "--type=props=json")
+    return lake.cat()
+
+
+def test_an_export_with_a_column_of_json_goes_back_once_it_is_cast(lake):
+    rows = with_json(lake)
+    outcome(lake.start("sort", lake.location, export := lake.folder / "export", "--by=id"))
+    lake.put("2.parquet", pq.read_table(export))
+    assert "cast to JSON" in lake.refusal(f"--replace={FIRST}")
+    cast = duckdb.from_arrow(pq.read_table(export)).select("* REPLACE (props::JSON AS props)")
+    cast.write_parquet(f"{lake.raw}2.parquet")
+    assert lake.append(f"--replace={FIRST}")["removed"] == 2
+    assert lake.cat() == rows
+
+
+@pytest.mark.xfail(strict=True, reason="cat prints a column of JSON as strings, which append then quotes again")
+def test_what_cat_prints_of_a_column_of_json_goes_back_unchanged(lake):
+    lake.put("2.jsonl", rows := with_json(lake))
+    lake.append(f"--replace={FIRST}")
+    assert lake.cat() == rows

@@ -82,6 +82,7 @@ impl Lake<'_> {
             done?;
         }
         let seen = session.version.metadata.current_snapshot_id();
+        let objects = session.objects.clone();
         let retype = async |version: &Version| {
             match &Retyping::all(&version.metadata, &how.types)?[..] {
                 [] => Ok(None),
@@ -97,7 +98,12 @@ impl Lake<'_> {
                          new type. First run `skysort expire --older-than 0s`",
                     ))
                 }
-                all => Retyping::apply(version, all).map(Some),
+                all => {
+                    let next = Retyping::apply(version, all)?;
+                    let retyped = version.rehearse(&next).map_err(unfit)?;
+                    name_mapping::check(&objects, &version.metadata, &retyped).await?;
+                    Ok(Some(next))
+                }
             }
         };
         session.amend(retype).await?;

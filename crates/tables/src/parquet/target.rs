@@ -531,6 +531,13 @@ impl Fitter<'_> {
         if fits || input.needed.is_none() && repetition(own) == Repetition::OPTIONAL {
             return Ok(own.clone());
         }
+        if is_json(own) && is_text(input.field) {
+            return Err(Fault::Refused(format!(
+                "column `{}` holds JSON in the table, and the input has strings, which may or may not. If they do, as \
+                 in an export of the table, write the files again with that column cast to JSON, as DuckDB can",
+                input.path
+            )));
+        }
         if own.is_group() && is_json(input.field) {
             return Err(Fault::Refused(format!(
                 "column `{0}` has fields of its own in the table, but the input's values are of mixed kinds, or have \
