@@ -281,6 +281,8 @@ def test_a_writer_that_stores_no_hint_does_not_stop_a_command(stand_in, tmp_path
     [
         (["append"], [1, 3, 4]),
         (["append", "--replace=id > 0"], [4]),
+        (["delete", "--where=id = 3"], [1]),
+        (["compact", "--by=id"], [1, 3]),
     ],
 )
 def test_a_command_outlives_the_expiry_of_the_snapshot_that_it_has_loaded(lake, command, ids):
