@@ -171,9 +171,10 @@ def test_a_table_does_not_go_back_behind_its_hint(lake, lost):
     add(lake, 1, 2)
     for file in Path(lake.location, "metadata").glob(lost):
         file.unlink()
+    left = len(list(Path(lake.location, "metadata").glob("v*.json")))
     for said in (lake.refusal(), lake.sort("out", fails=True), lake.compact(fails=True)):
-        assert "v2.metadata.json is missing" in said and "delete the hint" in said
-    Path(lake.location, "metadata/version-hint.text").unlink()
+        assert "v2.metadata.json is missing" in said and f"write {left} in metadata/version-hint.text" in said
+    Path(lake.location, "metadata/version-hint.text").write_text(str(left))
     lake.append()
     assert lake.ids() == [1, 2]
 

@@ -141,6 +141,25 @@ def test_a_refusal_leaves_the_folder_closed_while_another_command_is_asking(isol
         assert "has moved" in lake.refusal()
 
 
+def test_a_table_that_spells_its_folder_otherwise_is_registered_and_closed(isolated, tmp_path):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        Path(lake.location).symlink_to(Path(lake.location).rename(tmp_path / "disk2"))
+        register(lake, catalog.url)
+        assert "has moved" in lake.refusal()
+
+
+def test_a_table_that_a_catalog_has_changed_and_lost_is_not_registered_as_it_was(isolated, tmp_path):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        register(lake, catalog.url)
+        lake.put("2.jsonl", clicks(3, 2))
+        lake.table = [NAME, "--catalog", catalog.url]
+        lake.append()
+        # So it is if write.metadata.path leads elsewhere.
+        Path(catalog.tables.pop("clicks")).unlink()
+        assert "has had commits there" in register(lake, catalog.url, fails=True)
+        assert not catalog.tables
+
+
 def test_a_name_that_is_taken_is_refused(isolated, tmp_path):
     with (
         folder_and_catalog(isolated, tmp_path) as (first, catalog),

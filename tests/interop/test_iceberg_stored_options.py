@@ -5,7 +5,8 @@ import shlex
 
 import pyarrow as pa
 import pytest
-from lakes import Lake, before_first_commit, by_id, outcome
+from lakes import NAME, Lake, before_first_commit, by_id, outcome
+from pyiceberg.table.update import RemoveSchemasUpdate
 
 
 @pytest.fixture
@@ -105,6 +106,14 @@ def test_a_run_that_remembers_keeps_what_another_has_stored_meanwhile(shared):
     assert values(shared, "id") == [10, 11, 21, 31]
     assert values(shared, "email") == ["a", "b", None, None]
     assert '"max_bad_rows"' in shared.load().properties["skysort.feed"]
+
+
+def test_a_comment_in_a_stored_condition_hides_no_other(lake):
+    lake.put("1.csv", "id\n1\n")
+    append(lake, "--by=id", "--where=id < 9 -- ours", "--remember")
+    lake.put("2.csv", "id\n2\n3\n4\n9\n")
+    append(lake, "--where=id > 2\nAND id <> 4 -- mine")
+    assert values(lake, "id") == [1, 3]
 
 
 def test_a_condition_that_is_remembered_each_week_is_stored_once(lake):
@@ -221,3 +230,18 @@ def test_a_dropped_field_stays_out_of_a_renamed_struct(shared, by_whom):
         append(shared, *advice(append(shared, fails=True), ", pass "))
     append(shared)
     assert values(shared, "person")[-2:] == [{"name": "n"}] * 2
+
+
+def test_a_dropped_column_stays_out_once_its_schema_is_removed(shared):
+    shared.put("1.csv", "id,ssn\n1,secret\n")
+    append(shared, "--by=id")
+    shared.load().update_schema().delete_column("ssn").commit()
+    shared.put("2.csv", "id\n2\n")
+    append(shared)
+    shared.expire()
+    table = shared.catalog().load_table(NAME)
+    old = [it for it in table.schemas() if it != table.schema().schema_id]
+    table.catalog.commit_table(table, (), (RemoveSchemasUpdate(schema_ids=old),))
+    assert len(shared.load().schemas()) == 1
+    shared.put("3.csv", "id,ssn\n3,secret\n")
+    assert "`ssn` was dropped" in append(shared, fails=True)

@@ -60,6 +60,12 @@ impl Job {
                      `skysort expire` deletes its files unless the table has taken them"
                 ));
             }
+            Some(Withdrawal::Closed) => {
+                return late(format!(
+                    "the table has closed the sort in {output}, and may list its files. `skysort expire` deletes them \
+                     once it does not"
+                ));
+            }
             None => {}
         }
         match client.job(&output).cancel().await? {

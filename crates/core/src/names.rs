@@ -34,6 +34,8 @@ pub const MANIFEST: &str = "_manifest.json";
 pub const MANIFEST_INDEX: &str = "_manifest.json.index";
 /// The name of the empty file that follows a manifest and its last check.
 pub const SUCCESS: &str = "_SUCCESS";
+/// What `expire` leaves in place of the manifest of a sort that a table has committed.
+pub const CHECKSUMS: &str = "_checksums.json";
 /// What the names of a result's files start with.
 pub const PART: &str = "part-";
 /// The folder of the records that outlive a job.

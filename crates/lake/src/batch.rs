@@ -420,7 +420,9 @@ impl Batches {
 
     /// Gives a new `batch` an id that is not spent. A table that has been set back can ask for the same work again.
     pub async fn revive(&self, batch: &mut Batch) -> Result<()> {
-        while self.is_spent(batch).await? {
+        // Only a sort that has been committed has that record.
+        let checksums = |batch: &Batch| join(&batch.id, crate::checksums::CHECKSUMS);
+        while self.is_spent(batch).await? || self.data.head(&checksums(batch)).await?.is_some() {
             batch.id = fingerprint(batch.id.as_bytes());
         }
         Ok(())

@@ -3,7 +3,7 @@
 use skysort_engine::store::Store;
 use skysort_engine::{Client, ErrorKind, Location, Result};
 
-use crate::batch::{Batch, Batches, LostMark};
+use crate::batch::{Batch, Batches, LostMark, is_id};
 use crate::objects::Objects;
 use crate::session::{LateOffers, Session, Verdict};
 use crate::taken::Taken;
@@ -18,6 +18,8 @@ pub enum Withdrawal {
     Committed,
     /// It is not offered again, but only its table's catalog knows what became of an earlier offer.
     Offered,
+    /// It looks unfinished, but its table has closed it, and may list its files.
+    Closed,
 }
 
 impl<'a> Lake<'a> {
@@ -26,7 +28,9 @@ impl<'a> Lake<'a> {
         let cancel = async {
             let objects = Objects::around(client, output).await?;
             let Some((batches, batch)) = Batches::with_job_in(&objects, output).await? else {
-                return Ok(None);
+                return Ok(is_closed_early(client, output)
+                    .await
+                    .then_some(Withdrawal::Closed));
             };
             let withdrawal = match Self::in_folder(client, &batches.table, &batch).await? {
                 Some(lake) => lake.withdraw(&batch).await?,
@@ -42,6 +46,9 @@ impl<'a> Lake<'a> {
 
     /// The table of `batch`, if it is the one in `folder` that needs no catalog.
     async fn in_folder(client: &'a Client, folder: &Store, batch: &Batch) -> Result<Option<Self>> {
+        if batch.table.is_some() && !crate::catalog::is_table(folder).await? {
+            return Ok(None);
+        }
         let address = Address::Folder(crate::objects::locate(&folder.url(""))?);
         let lake = Self::open(client, &address).await?;
         let uuid = match lake.catalog.load().await {
@@ -69,6 +76,19 @@ impl<'a> Lake<'a> {
             false => Withdrawal::Cancelled,
         })
     }
+}
+
+/// Whether `output`, which is no open sort's, has a table's sort that lacks its outcome. A restore can leave a committed
+/// one so.
+async fn is_closed_early(client: &Client, output: &Location) -> bool {
+    let url = output.to_string();
+    url.trim_end_matches('/')
+        .rsplit('/')
+        .next()
+        .is_some_and(is_id)
+        && Box::pin(client.job(output).status()).await.is_ok_and(|it| {
+            it.outcome.is_none() && it.job.form.table().is_some_and(|it| it.target.is_some())
+        })
 }
 
 /// Withdraws `batch` from a table that only a catalog can show.

@@ -6,14 +6,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use skysort_core::formats::sealed::{seal, unseal};
+pub use skysort_core::names::CHECKSUMS;
 use skysort_engine::Result;
 use skysort_engine::result::{MANIFEST, Manifest};
 use skysort_engine::store::{END, Store, StoreError};
 use skysort_engine::taken::fingerprint;
 
 use crate::objects::create;
-
-pub const CHECKSUMS: &str = "_checksums.json";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checksums {

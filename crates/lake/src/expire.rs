@@ -4,10 +4,11 @@
 //! that commit, and the record is deleted last. A record condemns nothing: each file is judged against a version that was
 //! loaded after the record was read, and a snapshot that is still there keeps all its files.
 
+mod folders;
 mod garbage;
 mod retention;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,22 +16,24 @@ use iceberg::spec::TableMetadata;
 use serde::{Deserialize, Serialize};
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_engine::cost::Bill;
-use skysort_engine::store::{END, Object, Store, StoreError};
+use skysort_engine::store::{END, Store, StoreError};
 use skysort_engine::taken::fingerprint;
 use skysort_engine::{ErrorKind, Result};
 use uuid::Uuid;
 
+use self::folders::Listing;
 use self::garbage::{Evidence, Garbage, Kind};
 use self::retention::Retention;
-use crate::batch::{RECORDS, is_id};
+use crate::Lake;
+use crate::batch::{LostMark, RECORDS, is_id};
 use crate::catalog::Version;
 use crate::checksums::Checksums;
 use crate::objects::create;
 use crate::session::{LateOffers, Session};
 use crate::snapshot::Reach;
 use crate::taken::Taken;
-use crate::{Lake, settings};
 
+const OPEN: &str = "_skysort/open-";
 const EXPIRING: &str = "_skysort/expiring-";
 /// A table that shares its files with another has this property as `false`.
 const MAY_COLLECT: &str = "gc.enabled";
@@ -76,13 +79,17 @@ pub struct Expired {
 pub struct Kept {
     /// The branches and tags that hold a snapshot which is old enough.
     pub references: Vec<String>,
+    /// How many snapshots are too young to expire, apart from the current one.
+    pub young_snapshots: u64,
     /// How many files of bad rows.
     pub rejected_files: u64,
     /// How many files outside the table's folders that only expired snapshots listed.
     pub outside_files: u64,
     /// The OUTPUT of each sort that may yet be committed.
     pub open_jobs: Vec<String>,
-    /// Whether the bucket has refused to delete old versions of objects.
+    /// The OUTPUT of each sort in the table's folders that nothing in the table accounts for.
+    pub unknown_sorts: Vec<String>,
+    /// Whether the bucket keeps old versions of deleted files.
     pub old_versions: bool,
 }
 
@@ -117,6 +124,50 @@ impl Expiring {
             table: table.uuid(),
             snapshots: ids.into_iter().filter_map(files).collect(),
         }
+    }
+}
+
+/// What the snapshots of a table lead to.
+struct Survey {
+    kept: Reach,
+    expired: Reach,
+    /// How many of the expired snapshots still have their lists.
+    snapshots: usize,
+    /// The names of the records whose snapshots have all expired.
+    finished: Vec<String>,
+}
+
+impl Survey {
+    /// That of the table of `session`, with these `records` of expiries, once the `due` snapshots have gone too.
+    async fn of(
+        session: &Session<'_>,
+        records: &BTreeMap<String, Expiring>,
+        due: &BTreeSet<i64>,
+    ) -> Result<Self> {
+        let table = &session.version.metadata;
+        let ids = table.snapshots().map(|it| it.snapshot_id());
+        let staying = Expiring::of(table, ids.filter(|it| !due.contains(it))).snapshots;
+        let (mut gone, mut finished) = (
+            Expiring::of(table, due.iter().copied()).snapshots,
+            Vec::new(),
+        );
+        for (name, record) in records.iter().filter(|it| it.1.table == table.uuid()) {
+            let mut snapshots = record.snapshots.clone();
+            snapshots.retain(|id, _| !staying.contains_key(id));
+            finished.extend((snapshots.len() == record.snapshots.len()).then(|| name.clone()));
+            gone.extend(snapshots);
+        }
+        let (kept, expired) = tokio::try_join!(
+            Reach::of(&session.objects, staying.values(), false),
+            Reach::of(&session.objects, gone.values(), true)
+        )?;
+        let snapshots = gone.values().filter(|it| expired.lists.contains(&it[0]));
+        Ok(Self {
+            snapshots: snapshots.count(),
+            kept,
+            expired,
+            finished,
+        })
     }
 }
 
@@ -170,60 +221,47 @@ impl Lake<'_> {
             session.amend(remove).await?;
         }
 
-        let listings = list_folders(&session).await?;
-        let (records, open) = (
-            read_records(&store).await?,
-            session.batches.open_ids().await?,
-        );
-        if !how.is_preview {
-            session.refresh().await?;
-        }
+        let mut former = folders::noted(&session).await?;
+        let mut records = read_records(&store).await?;
+        // The listings must have the files of every record, and the version must lack no snapshot that has none.
+        let (listings, open, survey) = loop {
+            let listings = folders::list(&session, &former).await?;
+            let open = session.batches.open_ids().await?;
+            if !how.is_preview {
+                session.refresh().await?;
+            }
+            let earlier = std::mem::replace(&mut records, read_records(&store).await?);
+            if records.keys().any(|it| !earlier.contains_key(it)) {
+                continue;
+            }
+            let due = retention(&session.version.metadata)?.expired;
+            let due = if how.is_preview { due } else { BTreeSet::new() };
+            let survey = Survey::of(&session, &records, &due).await?;
+            let files = survey.kept.files.iter().chain(&survey.expired.files);
+            let found = &folders::of_files(&session, files) - &former;
+            if found.is_empty() {
+                break (listings, open, survey);
+            }
+            for url in found.iter().filter(|_| !how.is_preview) {
+                folders::note(&session, url).await?;
+            }
+            former.extend(found);
+        };
+        let Survey {
+            kept,
+            expired,
+            snapshots,
+            finished,
+        } = survey;
         let table = &session.version.metadata;
-        let Retention {
-            expired: due,
-            held_by,
-        } = retention(table)?;
-        let due = if how.is_preview { due } else { BTreeSet::new() };
-        let staying = table
-            .snapshots()
-            .map(|it| it.snapshot_id())
-            .filter(|it| !due.contains(it));
-        let staying = Expiring::of(table, staying).snapshots;
-        let (mut gone, mut finished) = (
-            Expiring::of(table, due.iter().copied()).snapshots,
-            Vec::new(),
-        );
-        for (name, record) in records.into_iter().filter(|it| it.1.table == table.uuid()) {
-            finished.extend(
-                record
-                    .snapshots
-                    .keys()
-                    .all(|it| !staying.contains_key(it))
-                    .then_some(name),
-            );
-            gone.extend(
-                record
-                    .snapshots
-                    .into_iter()
-                    .filter(|it| !staying.contains_key(&it.0)),
-            );
-        }
-        let (kept, expired) = tokio::try_join!(
-            Reach::of(&session.objects, staying.values(), false),
-            Reach::of(&session.objects, gone.values(), true)
-        )?;
-        let snapshots = gone
-            .values()
-            .filter(|it| expired.lists.contains(&it[0]))
-            .count();
-        let open_jobs = BTreeSet::from_iter(
-            open.iter()
-                .map(|id| session.batches.data.url(&format!("{id}/"))),
-        );
+        let Retention { held_by, young, .. } = retention(table)?;
+        let unsettled = open.iter().filter(|id| !session.has_won(id));
+        let open_jobs =
+            BTreeSet::from_iter(unsettled.map(|id| session.batches.data.url(&format!("{id}/"))));
         let evidence = Evidence {
             listings: &listings,
+            ended: ended_sorts(&session, &listings).await?,
             open,
-            appended: session.taken.list.batches.iter().map(|it| &**it).collect(),
             table,
             records: store.url(RECORDS),
             kept,
@@ -234,6 +272,10 @@ impl Lake<'_> {
             how.takes_rejected,
         );
         if !how.is_preview {
+            // The record of a closed batch has its condition, and its old versions may have been refused before.
+            let closed = store.hidden_objects(OPEN).await?;
+            let closed = Vec::from_iter(closed.into_iter().map(|it| it.path));
+            store.delete_hidden(&closed, |_| true).await?;
             collect(&session, &listings, &garbage).await?;
             store.delete(&finished).await?;
         }
@@ -255,55 +297,51 @@ impl Lake<'_> {
             bytes: of_kind(|_| true).map(|it| it.1).sum(),
             kept: Kept {
                 references: held_by,
+                young_snapshots: young,
                 rejected_files: garbage.rejected_files,
                 outside_files: garbage.outside_files,
                 open_jobs: open_jobs.into_iter().collect(),
-                old_versions: listings.iter().any(|it| it.0.leaves_versions()),
+                old_versions: garbage.leaves_hidden
+                    || store.leaves_versions()
+                    || listings.iter().any(|it| it.store.leaves_versions()),
+                unknown_sorts: garbage.unknown_sorts,
             },
             bill: summary.bill,
         })
     }
 }
 
-/// All that lies in the folders where the table keeps data and manifests, and first in the one for new data.
-async fn list_folders(session: &Session<'_>) -> Result<Vec<(Store, Vec<Object>)>> {
-    let table = &session.version.metadata;
-    let (mut listings, mut seen) = (Vec::new(), BTreeSet::new());
-    for url in [
-        settings::data_folder(table),
-        settings::metadata_folder(table),
-    ]
-    .into_iter()
-    .chain(settings::usual_folders(table))
-    {
-        let store = session.objects.folder(&url)?;
-        if seen.insert(store.url("")) {
-            let objects = store.objects("").await?;
-            listings.push((store, objects));
+/// The ids of those sorts in the `listings` that the table of `session` has committed or marked as lost.
+async fn ended_sorts(session: &Session<'_>, listings: &[Listing]) -> Result<HashSet<String>> {
+    let ids = listings.iter().flat_map(Listing::of_sorts);
+    let (ids, mut ended) = (HashSet::<_>::from_iter(ids.map(|it| it.0)), HashSet::new());
+    let is_own = |mark: LostMark| {
+        mark.table
+            .is_none_or(|it| it == session.version.metadata.uuid())
+    };
+    for id in ids.into_iter().map(str::to_owned) {
+        if session.has_won(&id) || session.batches.lost_mark(&id).await?.is_some_and(is_own) {
+            ended.insert(id);
         }
     }
-    Ok(listings)
+    Ok(ended)
 }
 
-/// The records of the expiries that have not deleted all their files, each with its name.
-async fn read_records(store: &Store) -> Result<Vec<(String, Expiring)>> {
-    let mut records = Vec::new();
+/// The records of the expiries that have not deleted all their files, by their names.
+async fn read_records(store: &Store) -> Result<BTreeMap<String, Expiring>> {
+    let mut records = BTreeMap::new();
     for object in store.objects(EXPIRING).await? {
         match store.fetch(&object.path, 0..END, unseal).await {
             Err(StoreError::Missing(_) | StoreError::Damaged(..)) => {}
-            record => records.push((object.path, record?)),
+            record => records.extend([(object.path, record?)]),
         }
     }
     Ok(records)
 }
 
-async fn collect(
-    session: &Session<'_>,
-    listings: &[(Store, Vec<Object>)],
-    garbage: &Garbage,
-) -> Result<()> {
-    let preserve = async |id: &String| {
-        Checksums::preserve(&session.objects.stores.open(&session.batches.output(id)?)).await
+async fn collect(session: &Session<'_>, listings: &[Listing], garbage: &Garbage) -> Result<()> {
+    let preserve = async |(listing, id): &(usize, String)| {
+        Checksums::preserve(&session.objects.folder(&listings[*listing].store.url(id))?).await
     };
     let preserved = stream::iter(&garbage.to_preserve).map(preserve);
     preserved
@@ -312,7 +350,7 @@ async fn collect(
         .await?;
     for ((_, listing), objects) in &garbage.objects {
         let names = Vec::from_iter(objects.iter().map(|it| it.0.clone()));
-        let store = &listings[*listing].0;
+        let store = &listings[*listing].store;
         store.delete(&names).await?;
         // A folder's name has the values of its partition. Nobody writes in that of a sort that has ended.
         let of_sorts = names

@@ -206,9 +206,9 @@ fn keep(stored: &mut Transform, kept: &[String]) -> Result<()> {
 
 /// The condition that holds where all these `conditions` do.
 fn all_of<'a>(conditions: impl Iterator<Item = &'a String>) -> Option<String> {
-    conditions
-        .cloned()
-        .reduce(|a, b| format!("({a}) AND ({b})"))
+    // A comment runs to the end of its line.
+    let enclosed = |it: &str| format!("({it}{})", if it.contains("--") { "\n" } else { "" });
+    (conditions.cloned()).reduce(|a, b| format!("{} AND {}", enclosed(&a), enclosed(&b)))
 }
 
 fn id_of(table: &TableMetadata, name: &str) -> Option<i32> {

@@ -107,7 +107,9 @@ impl<'a> Lake<'a> {
         match &self.catalog {
             Catalog::Folder(folder) => Ok(folder.objects.clone()),
             Catalog::Rest(_) => {
-                Objects::around(self.client, &objects::locate(version.metadata.location())?).await
+                let location = objects::locate(version.metadata.location())?;
+                let objects = Objects::around(self.client, &location).await?;
+                check_alone(&objects, version).await.map(|()| objects)
             }
         }
     }
@@ -131,6 +133,22 @@ impl<'a> Lake<'a> {
         is_preview: bool,
     ) -> Result<Session<'_>> {
         Session::begin(self, self.current(is_preview).await?, options).await
+    }
+}
+
+/// Fails if a catalog has made the empty table of this `version` in the folder of a table that has no catalog.
+async fn check_alone(objects: &Objects, version: &Version) -> Result<()> {
+    let table = &version.metadata;
+    let is_new = layout::is_blank(table) && !table.properties().contains_key(catalog::MOVED);
+    match &version.url {
+        Some(url) if is_new && catalog::is_table(&objects.folder(table.location())?).await? => {
+            Err(ErrorKind::Output.error(format!(
+                "the catalog has put its new, empty table in {}, which has a table already. Drop the new one from the \
+                 catalog, without purging it, and delete {url}. Then move the folder's table there with `skysort register`",
+                table.location()
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

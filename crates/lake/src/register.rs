@@ -12,6 +12,7 @@ use skysort_engine::{Error, ErrorKind, Result};
 use uuid::Uuid;
 
 use crate::catalog::{Catalog, MOVED, Rest, RestAddress, Version};
+use crate::objects::Objects;
 use crate::patience::Patience;
 use crate::{Lake, unfit};
 
@@ -36,18 +37,24 @@ impl Lake<'_> {
             return Err(ErrorKind::Usage.error("only a table in a folder can be registered"));
         };
         folder.opens_moved = true;
-        let location = folder.url();
+        let (location, objects) = (folder.url(), folder.objects.clone());
         self.client
-            .interruptible(Box::pin(self.move_to(address, &location)))
+            .interruptible(Box::pin(self.move_to(address, &location, &objects)))
             .await
     }
 
-    async fn move_to(&self, address: &RestAddress, location: &str) -> Result<Registered> {
+    async fn move_to(
+        &self,
+        address: &RestAddress,
+        location: &str,
+        objects: &Objects,
+    ) -> Result<Registered> {
         let rest = Rest::connect(self.client.settings(), address).await?;
         let (home, own_id) = (rest.home(), Uuid::new_v4().to_string());
         let judge = async |Version { metadata, url }, already| {
+            // Other writers spell a location in other ways.
             let is_here =
-                metadata.location().trim_end_matches('/') == location.trim_end_matches('/');
+                (objects.folder(metadata.location())).is_ok_and(|it| it.url("") == location);
             if is_here && property(&metadata, MOVED).is_some() {
                 return Ok(Registered {
                     location: metadata.location().to_owned(),
@@ -69,6 +76,7 @@ impl Lake<'_> {
         if let Some(found) = rest.load().await? {
             return judge(found, true).await;
         }
+        self.check_unchanged().await?;
         let last = self.close(&home, &own_id).await?;
         let mut patience = Patience::new(self.client.settings().patience);
         let mut are_all_answered = true;
@@ -93,6 +101,21 @@ impl Lake<'_> {
             are_all_answered = false;
             patience.after(error).await?;
         }
+    }
+
+    /// Fails if the folder is closed, and a catalog has since committed to the table.
+    async fn check_unchanged(&self) -> Result<()> {
+        let version = self.existing().await?;
+        if let Catalog::Folder(folder) = &self.catalog
+            && let Some(home) = property(&version.metadata, MOVED)
+            && let Some(stray) = folder.stray(&version).await?
+        {
+            return Err(ErrorKind::Output.error(format!(
+                "the table has moved to {home}, and has had commits there, as {stray} shows. Its folder lacks those, so \
+                 register that catalog's last metadata file with the catalog's own tools"
+            )));
+        }
+        Ok(())
     }
 
     /// Closes the folder for `home`, as the command with `own_id`, or else notes that a second command is at work.

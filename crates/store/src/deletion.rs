@@ -4,7 +4,7 @@
 //! objects are deleted version by version, which cannot be undone. Callers name only what their own
 //! job has made, and never a committed result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -106,6 +106,34 @@ impl Store {
             ));
         }
         Ok(deleted.map_or(0, |()| names.len() as u64))
+    }
+
+    /// The objects under `prefix` that have been deleted, and of which the bucket keeps old versions. It asks even a bucket
+    /// that has not been seen to keep any, so the deletions that follow take versions too.
+    pub async fn hidden_objects(&self, prefix: &str) -> Result<Vec<Object>> {
+        let (own, names) = (&self.stripes.own, None);
+        let versions = match self.list_versions(own, &Selection { prefix, names }).await {
+            Err(StoreError::Refused(..)) if !self.keeps_versions() => None,
+            listed => unless_refused(own, listed)?,
+        };
+        // The versions of a name are listed newest first.
+        let mut hidden = BTreeMap::new();
+        for version in versions.into_iter().flatten() {
+            let (is_hidden, old) =
+                (hidden.entry(version.name)).or_insert((version.is_marker, None));
+            if *is_hidden && !version.is_marker {
+                *old.get_or_insert(0) += version.bytes;
+            }
+        }
+        Ok(Vec::from_iter(hidden.into_iter().filter_map(
+            |(path, (_, bytes))| {
+                Some(Object {
+                    path,
+                    bytes: bytes?,
+                    ..Object::default()
+                })
+            },
+        )))
     }
 
     /// Tells the user that some objects under `prefix` could not be deleted, because of `error`.

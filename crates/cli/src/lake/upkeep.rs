@@ -81,7 +81,11 @@ fn parse_cutoff(text: &str) -> Result<SystemTime, String> {
             UNIX_EPOCH + Duration::from_nanos(time.nanoseconds.clamp(0, u64::MAX.into()) as u64)
         }
         // A lone `m` is minutes, and `M` months. The library's reading would expire half a year's snapshots for `6m`.
-        (Ok(_), _) if text.trim_end().ends_with('m') => {
+        (Ok(_), _)
+            if text
+                .split(|it: char| !it.is_alphabetic())
+                .any(|unit| unit == "m") =>
+        {
             return Err(format!(
                 "`{text}` could be minutes or months; write `min` or `months`"
             ));
@@ -161,6 +165,10 @@ fn print_expired(expired: &Expired, is_preview: bool) {
             human::printable(name)
         );
     }
+    if kept.young_snapshots > 0 {
+        let snapshots = human::count(kept.young_snapshots, "earlier snapshot");
+        println!("Dated after --older-than, and kept with all their rows: {snapshots}.");
+    }
     if kept.rejected_files > 0 {
         let files = human::count(kept.rejected_files, "file");
         println!("Bad rows stay in {files}. --rejected deletes those that are old enough.");
@@ -176,9 +184,15 @@ fn print_expired(expired: &Expired, is_preview: bool) {
             "The sort in {output} may yet be committed, so its rows stay. To end it, run `skysort cancel` on it, and expire again."
         );
     }
+    for output in &kept.unknown_sorts {
+        println!(
+            "Nothing in this table accounts for the sort in {}, so it stays, with any rows. It may be another table's, or of a commit that has yet to be restored. If it is neither, delete that folder.",
+            human::printable(output)
+        );
+    }
     if kept.old_versions {
         println!(
-            "The bucket keeps old versions of what was deleted, and has refused to remove them."
+            "The bucket keeps old versions of deleted files. It has refused to remove them, or they are another writer's."
         );
     }
 }

@@ -88,6 +88,13 @@ impl Errand<'_> {
     async fn was_published(&self, job: JobId) -> Result<bool> {
         let (store, generation) = (&self.output.store, self.stored.generation);
         let parts = self.stored.prefix(store, job).await?;
+        // A restore can bring back the records of a table's sort, from before it was committed.
+        let table = self.stored.job().ok().and_then(|it| it.form.table());
+        if table.is_some_and(|it| it.target.is_some())
+            && store.head(skysort_core::names::CHECKSUMS).await?.is_some()
+        {
+            return Ok(true);
+        }
         // The end of a job waits for no session.
         let seen = fate::was_seen_published(store, "", generation, job);
         let (is_swept, is_hidden, seen) = tokio::join!(

@@ -1,5 +1,7 @@
 //! A table with no catalog. Whoever creates `metadata/vN.metadata.json` has committed version N.
 
+mod strays;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -68,7 +70,8 @@ impl Folder {
     async fn read(&self, number: Option<u64>) -> Result<Version> {
         let Some(number) = number else {
             self.check_free().await?;
-            return blank(&self.store.url(""));
+            let version = blank(&self.store.url(""))?;
+            return self.check_whole(&version).await.map(|()| version);
         };
         let url = self.store.url(&name_of(number));
         let json = serde_json::from_slice(&self.objects.read(&url).await?);
@@ -100,6 +103,9 @@ impl Folder {
             };
             hadoop::fence(&self.store, latest).await?;
             let version = self.read(Some(latest)).await?;
+            if head.is_none() {
+                self.check_whole(&version).await?;
+            }
             if hint != Some(latest) {
                 let condition = head.map_or(Condition::Absent, |it| Condition::Matches(it.etag));
                 let payload = latest.to_string().into_bytes().into();
@@ -117,6 +123,28 @@ impl Folder {
                 patience.after(not_kept(&self.store.url(HINT))).await?;
             }
         }
+    }
+
+    /// The URL of an object that shows the table to have had commits after this `version`, if there is one.
+    pub async fn stray(&self, version: &Version) -> Result<Option<String>> {
+        strays::find(&self.objects, version).await
+    }
+
+    /// Fails if no hint vouches for this `version` as the last, and the folder shows later commits.
+    async fn check_whole(&self, version: &Version) -> Result<()> {
+        let Some(stray) = self.stray(version).await? else {
+            return Ok(());
+        };
+        // A rival may just have made those commits.
+        let (number, last) = (number_of(version), self.numbers(None).await?.pop());
+        if last.unwrap_or(0) != number || self.store.head(HINT).await?.is_some() {
+            return Ok(());
+        }
+        Err(ErrorKind::Damaged.error(format!(
+            "{stray} is of a commit that the metadata in {} lacks. If a catalog has the table, name it with --catalog. Otherwise finish restoring or moving it. {}",
+            self.url(),
+            way_to_give_up(number)
+        )))
     }
 
     async fn hint(&self) -> Result<Option<u64>> {
@@ -166,9 +194,11 @@ impl Folder {
             let written = write(&self.store, &name, &payload, &condition).await?;
             let is_own = AtomicBool::new(false);
             let may_stay = |found: &[u8]| {
-                let has_token = String::from_utf8_lossy(found).contains(&token);
-                is_own.store(has_token, Ordering::Relaxed);
-                found == json || !has_token
+                // The token itself may be damaged. No rival replaces a version that this write has stored.
+                let is_ours = String::from_utf8_lossy(found).contains(&token)
+                    || matches!(written, Written::Stored { .. }) && found.len() == json.len();
+                is_own.store(is_ours, Ordering::Relaxed);
+                found == json || !is_ours
             };
             if holds(&self.store, &name, may_stay).await? {
                 return Ok(());
@@ -207,9 +237,9 @@ impl Folder {
         numbers.sort_unstable();
         match hint.filter(|it| it > numbers.last().unwrap_or(&0)) {
             Some(lost) => Err(ErrorKind::Damaged.error(format!(
-                "{} is missing, though {HINT} names that version. Restore it. To give up the lost commits \
-                 instead, delete the hint",
-                self.store.url(&name_of(lost))
+                "{} is missing, though {HINT} names that version. Restore it. {}",
+                self.store.url(&name_of(lost)),
+                way_to_give_up(numbers.last().copied().unwrap_or(0))
             ))),
             None => Ok(numbers),
         }
@@ -253,6 +283,11 @@ pub async fn is_table(store: &Store) -> Result<bool> {
             .iter()
             .any(|it| it.path == HINT || number_in(&it.path).is_some())),
     }
+}
+
+/// How a table goes on from the version with this `number`, when later ones are lost.
+fn way_to_give_up(number: u64) -> String {
+    format!("To give up the lost commits instead, write {number} in {HINT}")
 }
 
 fn deletes_versions(table: &TableMetadata) -> bool {

@@ -1,17 +1,20 @@
 //! Which of the objects in a table's folders may be deleted.
 //!
 //! An object goes only if the table's own metadata names it, or it is left by one of the table's own ended sorts or
-//! offers, and no kept snapshot lists it. Whatever else lies there may be another table's, or a commit's that is on its way.
+//! offers, and no kept snapshot lists it. Whatever else lies there may be another table's, or a commit's that is on its
+//! way or has yet to be restored.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use iceberg::spec::TableMetadata;
 use skysort_core::input::is_part;
+use skysort_core::names::{MANIFEST_INDEX, RECORDS, SUCCESS, WORK};
 use skysort_engine::result::{MANIFEST, REJECTED};
-use skysort_engine::store::{Object, Store};
+use skysort_engine::store::Object;
 use skysort_engine::taken::plain_url;
 
+use super::folders::Listing;
 use crate::batch;
 use crate::checksums::CHECKSUMS;
 use crate::objects::with_single_slashes;
@@ -57,12 +60,12 @@ pub fn identity(url: &str) -> String {
 /// What is known of a table's objects. The listings must be older than `open`, and that older than the version which
 /// gave `kept`, since a batch is opened before it writes and committed before it is closed.
 pub struct Evidence<'a> {
-    /// The table's folders, each with all that it holds, and first the folder for data.
-    pub listings: &'a [(Store, Vec<Object>)],
+    /// The table's folders.
+    pub listings: &'a [Listing],
     /// The ids of the open batches.
     pub open: HashSet<String>,
-    /// Those of the committed appends.
-    pub appended: HashSet<&'a str>,
+    /// Those of the batches that the table has committed, or has marked as lost.
+    pub ended: HashSet<String>,
     pub table: &'a TableMetadata,
     /// The URL of the folder with the list of taken files, which no expired snapshot takes with it.
     pub records: String,
@@ -75,8 +78,12 @@ pub struct Evidence<'a> {
 pub struct Garbage {
     /// The names and sizes of the objects of each kind, by the index of their listing.
     pub objects: BTreeMap<(Kind, usize), Vec<(String, u64)>>,
-    /// The sorts whose manifests go while some of their rows stay.
-    pub to_preserve: Vec<String>,
+    /// The sorts whose manifests go while some of their rows stay, each with the index of its listing.
+    pub to_preserve: Vec<(usize, String)>,
+    /// The folders of the sorts that nothing accounts for.
+    pub unknown_sorts: Vec<String>,
+    /// Whether old versions of deleted files stay that may hold rows.
+    pub leaves_hidden: bool,
     /// How many files of bad rows stay.
     pub rejected_files: u64,
     /// How many files only expired snapshots list, and lie outside the table's folders.
@@ -107,11 +114,15 @@ impl Evidence<'_> {
         }
         let is_old = |it: &Object| it.age.unwrap_or_default() + AGE_STEP >= least_age;
         // The manifests of offers that have lost hold bounds too.
-        for (store, objects) in self.listings {
-            for draft in objects
-                .iter()
-                .filter(|it| is_old(it) && is_past_draft(self.table, &it.path))
-            {
+        for Listing {
+            store,
+            objects,
+            hidden,
+        } in self.listings
+        {
+            for draft in objects.iter().filter(|it| {
+                (is_old(it) || hidden.contains(&it.path)) && is_own_draft(self.table, &it.path)
+            }) {
                 dead.entry(identity(&store.url(&draft.path)))
                     .or_insert(Kind::Draft);
             }
@@ -124,37 +135,55 @@ impl Evidence<'_> {
             !live.contains(url) && !url.starts_with(records.trim_end_matches('/'))
         });
 
-        let (data, in_data) = &self.listings[0];
         let mut folders = BTreeMap::<_, Vec<_>>::new();
-        for object in in_data {
-            if let Some((id, name)) = object.path.split_once('/').filter(|it| batch::is_id(it.0)) {
-                folders.entry(id).or_default().push((
+        for (index, listing) in self.listings.iter().enumerate() {
+            for (id, name, object) in listing.of_sorts().filter(|it| !self.open.contains(it.0)) {
+                folders.entry((index, id)).or_default().push(Left {
                     name,
-                    identity(&data.url(&object.path)),
-                    object,
-                ));
+                    url: identity(&listing.store.url(&object.path)),
+                    is_hidden: listing.hidden.contains(&object.path),
+                    is_old: is_old(object),
+                });
             }
         }
+        let any_mark = &mark[..mark.find(&self.table.uuid().to_string()).unwrap_or(0)];
         let mut garbage = Garbage::default();
-        for (id, objects) in folders.iter().filter(|it| !self.open.contains(*it.0)) {
-            let is_own = |(name, url, _): &(&str, String, _)| {
-                *name == mark || live.contains(url) || dead.contains_key(url)
-            };
-            if !self.appended.contains(id) && !objects.iter().any(is_own) {
+        for (&(index, id), objects) in &folders {
+            let is_named = |it: &Left| live.contains(&it.url) || dead.contains_key(&it.url);
+            // A mark says whose a rewrite is, but not that its commit is among those which the metadata has.
+            let is_spent = objects.iter().any(|it| it.name == mark)
+                && !objects.iter().any(|it| is_sorted_file(it.name));
+            if !self.ended.contains(id) && !is_spent && !objects.iter().any(is_named) {
+                let url = self.listings[index].store.url(&format!("{id}/"));
+                let is_anothers = |it: &Left| it.name != mark && it.name.starts_with(any_mark);
+                if objects
+                    .iter()
+                    .any(|it| it.is_made_by_sort() && !it.is_hidden)
+                    && !objects.iter().any(is_anothers)
+                {
+                    garbage.unknown_sorts.push(url);
+                }
                 continue;
             }
-            let is_old = (objects.iter().filter(|it| it.0 != CHECKSUMS)).all(|it| is_old(it.2));
+            let is_old =
+                (objects.iter()).all(|it| it.is_old || it.is_hidden || it.name == CHECKSUMS);
             let mut kinds = Vec::new();
             let mut has_rows = false;
-            for (name, url, _) in objects {
+            for Left {
+                name,
+                url,
+                is_hidden,
+                ..
+            } in objects
+            {
                 let kind = match *name {
                     _ if live.contains(url) => None,
                     _ if name.starts_with(REJECTED) => {
-                        (is_old && takes_rejected).then_some(Kind::BadRows)
+                        (*is_hidden || is_old && takes_rejected).then_some(Kind::BadRows)
                     }
-                    _ if name.rsplit('/').next().is_some_and(is_part) => Some(Kind::Rows),
+                    _ if is_sorted_file(name) => Some(Kind::Rows),
                     _ if *name == CHECKSUMS || *name == mark => Some(Kind::Remnant),
-                    _ if !name.starts_with('_') || !is_old => continue,
+                    _ if !is_record(name) || !(is_old || *is_hidden) => continue,
                     _ if name.ends_with(".job.json") => Some(Kind::Job),
                     _ => Some(Kind::Record),
                 };
@@ -162,8 +191,13 @@ impl Evidence<'_> {
                 garbage.rejected_files += u64::from(kind.is_none() && name.starts_with(REJECTED));
                 kinds.extend(kind.map(|kind| (url.clone(), kind)));
             }
-            if is_old && has_rows && objects.iter().any(|it| it.0 == MANIFEST) {
-                garbage.to_preserve.push((*id).to_owned());
+            if is_old
+                && has_rows
+                && objects
+                    .iter()
+                    .any(|it| it.name == MANIFEST && !it.is_hidden)
+            {
+                garbage.to_preserve.push((index, id.to_owned()));
             }
             dead.extend(
                 kinds
@@ -172,23 +206,83 @@ impl Evidence<'_> {
             );
         }
 
-        for (index, (store, objects)) in self.listings.iter().enumerate() {
-            for object in objects {
-                if let Some(kind) = dead.remove(&identity(&store.url(&object.path))) {
-                    garbage
-                        .objects
-                        .entry((kind, index))
-                        .or_default()
-                        .push((object.path.clone(), object.bytes));
+        let condemned = HashSet::<_>::from_iter(dead.keys().cloned());
+        for (index, listing) in self.listings.iter().enumerate() {
+            for Object { path, bytes, .. } in &listing.objects {
+                let url = identity(&listing.store.url(path));
+                if let Some(kind) = dead.remove(&url) {
+                    let objects = garbage.objects.entry((kind, index)).or_default();
+                    objects.push((path.clone(), *bytes));
+                } else if listing.hidden.contains(path) && !condemned.contains(&url) {
+                    let is_open = path
+                        .split('/')
+                        .next()
+                        .is_some_and(|it| self.open.contains(it));
+                    garbage.leaves_hidden |= !is_open && may_hold_rows(path);
                 }
             }
         }
-        let roots = Vec::from_iter(self.listings.iter().map(|it| identity(&it.0.url(""))));
-        let listed = BTreeSet::from_iter(expired.files.iter().map(|it| identity(it)));
-        let outside = listed
-            .iter()
-            .filter(|url| dead.contains_key(*url) && !roots.iter().any(|it| url.starts_with(it)));
-        garbage.outside_files = outside.count() as u64;
+        let roots = Vec::from_iter(self.listings.iter().map(|it| identity(&it.store.url(""))));
+        // In S3, a name with a doubled slash lies in no folder that has been listed.
+        let is_inside = |url: &str| {
+            let is_doubled =
+                url.starts_with("s3") && with_single_slashes(&plain_url(url)).is_some();
+            !is_doubled && roots.iter().any(|it| identity(url).starts_with(it))
+        };
+        let outside = (expired.files.iter()).filter(|url| !is_inside(url));
+        let outside = BTreeSet::from_iter(outside.map(|it| identity(it)));
+        garbage.outside_files = outside.iter().filter(|it| dead.contains_key(*it)).count() as u64;
         garbage
     }
+}
+
+/// An object in a sort's folder.
+struct Left<'a> {
+    /// Its name in there.
+    name: &'a str,
+    /// Its [`identity`].
+    url: String,
+    is_hidden: bool,
+    is_old: bool,
+}
+
+impl Left<'_> {
+    fn is_made_by_sort(&self) -> bool {
+        is_sorted_file(self.name) || is_record(self.name) || self.name.starts_with(REJECTED)
+    }
+}
+
+/// Whether `name`, in a sort's folder, is that of a part in the folders of its partition.
+fn is_sorted_file(name: &str) -> bool {
+    let mut levels = name.rsplit('/');
+    levels.next().is_some_and(is_part) && levels.all(|it| it.contains('='))
+}
+
+/// Whether `name`, in a sort's folder, is that of a record or an intermediate.
+fn is_record(name: &str) -> bool {
+    [MANIFEST, SUCCESS, RECORDS, WORK, MANIFEST_INDEX]
+        .iter()
+        .any(|it| match it.ends_with('/') {
+            true => name.starts_with(it),
+            false => name == *it,
+        })
+}
+
+/// Whether `name` is that of a past draft of `table`, and not of a copy of one.
+fn is_own_draft(table: &TableMetadata, name: &str) -> bool {
+    let rest = (name.strip_prefix("snap-")).and_then(|it| {
+        it.trim_start_matches(|it: char| it.is_ascii_digit())
+            .strip_prefix('-')
+    });
+    rest.unwrap_or(name).starts_with(&table.uuid().to_string())
+        && !name.contains('/')
+        && is_past_draft(table, name)
+}
+
+/// Whether the object at `path` in a table's folder may hold rows, or their bounds.
+fn may_hold_rows(path: &str) -> bool {
+    path.split('/').next().is_some_and(batch::is_id)
+        || [".parquet", ".orc", ".avro"]
+            .iter()
+            .any(|it| path.ends_with(it))
 }

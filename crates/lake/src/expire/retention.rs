@@ -17,6 +17,8 @@ pub struct Retention {
     pub expired: BTreeSet<i64>,
     /// The branches and tags that hold one of the others, apart from the current snapshot.
     pub held_by: Vec<String>,
+    /// How many snapshots are from after that time, apart from the current one and those of the list of taken files.
+    pub young: u64,
 }
 
 impl Retention {
@@ -64,7 +66,12 @@ impl Retention {
             .iter()
             .filter(|(name, ids)| *name != tag::NAME && ids.iter().any(is_past));
         let kept = HashSet::from_iter(held.values().flatten().copied());
+        let lists = held.get(tag::NAME).map_or(&[][..], |it| it);
+        let young = table.snapshots().map(|it| it.snapshot_id()).filter(|id| {
+            !old.contains(id) && Some(*id) != table.current_snapshot_id() && !lists.contains(id)
+        });
         Ok(Self {
+            young: young.count() as u64,
             held_by: holders.map(|it| it.0.clone()).collect(),
             expired: old.difference(&kept).copied().collect(),
         })

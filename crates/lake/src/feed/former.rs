@@ -18,6 +18,16 @@ pub fn present_name(table: &TableMetadata, ids: &Ids, name: &str) -> Option<Stri
     })
 }
 
+/// Every column that `table` has or has had, for its `list` of taken files to keep: other engines remove old schemas.
+pub fn columns(table: &TableMetadata, list: &List) -> BTreeMap<i32, String> {
+    let mut all = BTreeMap::new();
+    for ids in moments(table, list) {
+        let present = |name: &String| present_name(table, &ids, name).unwrap_or(name.clone());
+        all.extend(ids.iter().map(|(name, &id)| (id, present(name))));
+    }
+    all
+}
+
 /// The names, then and now, of the columns that `table` has dropped or been fed without.
 pub fn dropped(table: &TableMetadata, list: &List) -> impl Iterator<Item = String> {
     moments(table, list).flat_map(|ids| {

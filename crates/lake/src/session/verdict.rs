@@ -45,7 +45,7 @@ impl Session<'_> {
     }
 
     /// Whether an offer of the batch with this `id` has ever won. A rollback may have undone that since.
-    pub(super) fn has_won(&self, id: &String) -> bool {
+    pub fn has_won(&self, id: &String) -> bool {
         self.taken.list.batches.contains(id) || commits::has_batch(&self.version.metadata, id)
     }
 

@@ -127,6 +127,9 @@ impl S3 {
                 version(it.key(), it.version_id(), None).map(mark),
             )
         });
+        // A bucket whose versioning is suspended shows its old versions in no other reply.
+        (reply.versions().iter()).for_each(|it| self.note_version(it.version_id()));
+        self.note_version(reply.delete_markers().first().map(|_| "marker"));
         // The SDK parts versions from markers, although the latest of a name may be either.
         let (latest, older): (Vec<_>, Vec<_>) =
             (objects.chain(markers)).partition(|(is_latest, _)| *is_latest == Some(true));
