@@ -3,6 +3,7 @@
 import io
 import re
 import threading
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -158,3 +159,16 @@ def test_an_expiry_that_another_overtakes_leaves_it_no_file_that_nothing_leads_t
 @pytest.mark.parametrize("age", ["3m15d", "1y 6m 2d"])
 def test_a_unit_that_may_be_minutes_or_months_is_refused_anywhere(isolated, skysort, tmp_path, age):
     assert "minutes or months" in skysort(isolated, "expire", tmp_path, f"--older-than={age}", status=2).stderr
+
+
+def test_the_way_on_from_an_expired_snapshots_damaged_list_finishes_the_erasure(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    weeks(lake)
+    damaged = Path(lake.load().current_snapshot().manifest_list)
+    lake.delete(ERASE)
+    damaged.write_bytes(damaged.read_bytes()[:100])
+    said = lake.expire(fails=True)
+    assert damaged.name in said and "delete it and expire again" in said
+    damaged.unlink()
+    assert_erased(lake)
+    assert lake.ids() == [1]

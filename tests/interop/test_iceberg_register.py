@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import subprocess
 import threading
 import uuid
 from pathlib import Path
@@ -158,6 +160,21 @@ def test_a_table_that_a_catalog_has_changed_and_lost_is_not_registered_as_it_was
         Path(catalog.tables.pop("clicks")).unlink()
         assert "has had commits there" in register(lake, catalog.url, fails=True)
         assert not catalog.tables
+
+
+def test_a_sort_from_before_the_first_commit_can_be_ended_in_the_catalog(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("0.csv", "id,user\n1,a\n" + "2,b,x\n" * 2)
+    lake.refusal("--max-bad-rows=1")
+    Path(lake.raw, "0.csv").unlink()
+    lake.put("1.jsonl", clicks(0, 3))
+    lake.append()
+    with serving(Catalog(lake).answer) as url:
+        register(lake, url)
+        lake.table = [NAME, "--catalog", url]
+        (stopped,) = lake.expire()["kept"]["open_jobs"]
+        subprocess.run([os.environ["SKYSORT"], "cancel", stopped], env=isolated, capture_output=True)
+        assert lake.expire()["kept"]["open_jobs"] == []
 
 
 def test_a_name_that_is_taken_is_refused(isolated, tmp_path):

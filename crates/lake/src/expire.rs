@@ -11,14 +11,14 @@ mod retention;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use iceberg::spec::TableMetadata;
 use serde::{Deserialize, Serialize};
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_engine::cost::Bill;
 use skysort_engine::store::{END, Store, StoreError};
 use skysort_engine::taken::fingerprint;
-use skysort_engine::{ErrorKind, Result};
+use skysort_engine::{Error, ErrorKind, Result};
 use uuid::Uuid;
 
 use self::folders::Listing;
@@ -159,7 +159,7 @@ impl Survey {
         }
         let (kept, expired) = tokio::try_join!(
             Reach::of(&session.objects, staying.values(), false),
-            Reach::of(&session.objects, gone.values(), true)
+            Reach::of(&session.objects, gone.values(), true).map_err(of_expired)
         )?;
         let snapshots = gone.values().filter(|it| expired.lists.contains(&it[0]));
         Ok(Self {
@@ -308,6 +308,17 @@ impl Lake<'_> {
             },
             bill: summary.bill,
         })
+    }
+}
+
+/// `error`, which the manifests of an expired snapshot have given, with the way on.
+fn of_expired(error: Error) -> Error {
+    match error.kind() {
+        ErrorKind::Damaged => ErrorKind::Damaged.error(format!(
+            "{error}. Its snapshot has expired. Restore the file, or delete it and expire again, which leaves any \
+             files of other writers that only it lists"
+        )),
+        _ => error,
     }
 }
 

@@ -179,9 +179,10 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// The table's open batches. Only one with no catalog has any from before its creation.
+    /// The table's open batches. Only one that began in a folder has any from before its creation.
     async fn open_batches(&self) -> Result<Vec<Batch>> {
-        let is_folder = matches!(self.catalog, Catalog::Folder(_));
+        let is_folder = matches!(self.catalog, Catalog::Folder(_))
+            || (self.version.metadata.properties()).contains_key(crate::catalog::MOVED);
         let mut batches = self.batches.open().await?;
         batches.retain(|it| {
             it.table
