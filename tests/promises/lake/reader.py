@@ -82,6 +82,7 @@ def contents_by_row(table: Table, snapshot: Snapshot, inputs: list[list[Json]], 
     """The `ids` of a snapshot's rows, and those that are `wrong`, and its `files` that are not yet `described`."""
     scan = table.scan(snapshot_id=snapshot.snapshot_id)
     found: Json = {"id": snapshot.snapshot_id, "parent": snapshot.parent_snapshot_id}
+    found["field_id"] = scan.projection().find_field("value").field_id
     found |= {"sequence": snapshot.sequence_number, "type": str(table.schema().find_field("value").field_type)}
     try:
         rows = scan.to_arrow().to_pylist()

@@ -130,7 +130,7 @@ class Upkeep(Feed):
             view["harmed"] = [key for key, tag in self.protected.items() if objects.get(key) != tag]
             table = self._newest(list(objects))
             listed = {it.snapshot_id: it for it in table.snapshots()} if table else {}
-            line = {it.snapshot_id for it in ancestors_of(table.current_snapshot(), table.metadata)} if table else set()
+            line = _main_line(table) if table else set()
             due = listed.keys() & (line | self._seen) if moment in ("calm", "erased") else line - self._seen
             ordered = sorted((listed[it] for it in due), key=lambda it: it.sequence_number or 0)
             view["snapshots"] = [contents_by_row(table, it, self.inputs, self._described) for it in ordered if table]
@@ -166,3 +166,17 @@ class Upkeep(Feed):
             assert table.metadata.current_snapshot_id
             table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, TAG).commit()
         self.look()
+
+
+def _main_line(table: Table) -> set[int]:
+    """The current snapshot and those before it. One that has no parent follows the newest older one."""
+    line, last = set(), table.current_snapshot()
+    aside = {it.snapshot_id for name, it in table.refs().items() if name == "skysort-taken"}
+    while last:
+        ancestors = list(ancestors_of(last, table.metadata))
+        line |= {it.snapshot_id for it in ancestors}
+        end = ancestors[-1].sequence_number if ancestors[-1].parent_snapshot_id is None else 0
+        older = (it for it in table.snapshots() if (it.sequence_number or 0) < (end or 0))
+        of_main = (it for it in older if it.snapshot_id not in aside)
+        last = max(of_main, key=lambda it: it.sequence_number or 0, default=None)
+    return line

@@ -102,7 +102,10 @@ def commits_form_one_line(record: Record, history: History) -> Iterator[str]:
     """Neither the table nor what engines are shown of it goes back."""
     line = _line(record)
     for parent, child in itertools.pairwise(line):
-        if child["parent"] != parent["id"]:
+        if child["field_id"] > parent["field_id"]:
+            if child["parent"] is not None:
+                yield f"snapshot {child['id']} has a new field id, and a parent that engines would roll back to"
+        elif child["parent"] != parent["id"]:
             yield f"snapshot {child['id']} follows {parent['id']}, and is not its child"
     places = {None: -1} | {it["id"]: place for place, it in enumerate(line)}
     for ids in ([it["current"] for it in record.views], [(it["shown"] or {}).get("id") for it in record.views]):
