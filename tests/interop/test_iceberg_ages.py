@@ -12,7 +12,7 @@ from other_writer import add_deletes, other
 from pyiceberg.table.sorting import NullOrder
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import Record
-from support import START_SECONDS
+from support import START_SECONDS, expect, known_issue
 
 
 class Feed:
@@ -44,7 +44,7 @@ def ids(lake, *options):
 
 
 @contextlib.contextmanager
-def held(lake, verb):
+def held(lake, verb, *options):
     """Starts a command, and yields at its first commit what lets it end. Otherwise it is killed there."""
     arrived, verdict = threading.Event(), queue.Queue()
 
@@ -59,7 +59,7 @@ def held(lake, verb):
 
     direct = lake.table
     with before_first_commit(lake, hold):
-        process, lake.table = lake.start(verb, *lake.table), direct
+        process, lake.table = lake.start(verb, *lake.table, *options), direct
         try:
             assert arrived.wait(START_SECONDS)
             yield end
@@ -236,6 +236,18 @@ def test_duplicates_by_another_column_go_in_one_commit_that_moves_no_row(isolate
     assert sum(it.endswith(".parquet") for it in lake.stored()) == status["files"]
 
 
+def test_the_drafts_of_a_killed_search_for_duplicates_go_with_its_files(stand_in, tmp_path):
+    feed = Feed(lake := Lake(stand_in, tmp_path, has_catalog=True))
+    feed.append(range(6), event=lambda id: id % 3)
+    with held(lake, "compact", "--unique-by=event"):
+        pass
+    lake.delete("id = 0")
+    lake.expire()
+    status = outcome(lake.start("status", *lake.table))
+    assert (status["open_jobs"], sum(it.endswith(".parquet") for it in lake.stored())) == ([], status["files"])
+    feed.check(lambda it: it["id"] != 0)
+
+
 @pytest.mark.parametrize("case", ["strings as times", "no value at first"])
 def test_duplicates_are_chosen_by_the_keys_that_the_tables_order_lacks(isolated, tmp_path, case):
     lake, has_strings = Lake(isolated, tmp_path), case == "strings as times"
@@ -258,3 +270,15 @@ def test_a_nested_key_may_have_a_dot_in_its_own_name(isolated, tmp_path):
     for _ in range(2):
         assert [ids(lake), ids(lake, "--key=200"), ids(lake, "--from=404")] == [[2, 5, 4, 3, 1], [2, 5], [3, 1]]
         lake.compact()
+
+
+@known_issue
+def test_rows_of_compacted_partitions_keep_their_age_once_those_are_joined(isolated, tmp_path):
+    feed = Feed(lake := Lake(isolated, tmp_path), "--partition-by=p")
+    for k, partition in [(2, "a"), (1, "b"), (1, "a")]:
+        feed.append([k], p=lambda _, partition=partition: partition)
+    lake.compact()
+    other(lake).update_spec().remove_field("p").commit()
+    lake.compact()
+    assert lake.ids() == [0, 1, 2]
+    expect(ids(lake) == [1, 2, 0])

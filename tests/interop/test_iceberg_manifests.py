@@ -160,3 +160,15 @@ def test_full_metrics_have_no_bounds_that_are_cut(lake):
     lake.append()
     (task,) = lake.load().scan("id = 2").plan_files()
     assert task.file.lower_bounds == task.file.upper_bounds == {1: (2).to_bytes(8, "little"), 2: b"y" * 200}
+
+
+def test_pyiceberg_may_write_two_partitions_of_one_decimal_type(lake):
+    def rows(id):
+        return pa.table({"id": [id], **{it: pa.array([id], pa.decimal128(4, 2)) for it in "ab"}})
+
+    lake.put("1.parquet", rows(1))
+    lake.append("--partition-by=a,b")
+    other(lake).append(pa.concat_tables([rows(2), rows(3)]))
+    assert [it["id"] for it in lake.cat()] == [1, 2, 3]
+    assert lake.delete("id = 2")["removed"] == 1
+    assert lake.ids() == [1, 3]

@@ -3,7 +3,7 @@
 //! Writers spell a field's name in their own ways, some of which Avro forbids, and the library misreads a
 //! UUID. So it is given a *plain* schema, which has the ids for names, and no logical types.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Read;
 
 use apache_avro::types::Value;
@@ -75,13 +75,25 @@ impl Header {
 }
 
 fn plain(schema: &Json) -> Json {
+    plain_among(schema, &mut HashSet::new())
+}
+
+/// The plain form of `schema`, which follows the types with these `names`. pyiceberg defines a decimal anew for each field.
+fn plain_among(schema: &Json, names: &mut HashSet<String>) -> Json {
     match schema {
-        Json::Array(all) => all.iter().map(plain).collect(),
+        Json::Array(all) => all.iter().map(|it| plain_among(it, names)).collect(),
         Json::Object(members) => (members.iter())
             .filter(|(key, _)| !["logicalType", "default", "aliases"].contains(&key.as_str()))
-            .map(|(key, value)| match members.get("field-id") {
-                Some(id) if key == "name" => (key.clone(), format!("_{id}").into()),
-                _ => (key.clone(), plain(value)),
+            .map(|(key, value)| match (members.get("field-id"), value) {
+                (Some(id), _) if key == "name" => (key.clone(), format!("_{id}").into()),
+                (None, Json::String(name)) if key == "name" && schema["type"] == "fixed" => {
+                    let mut name = name.clone();
+                    while !names.insert(name.clone()) {
+                        name.push('_');
+                    }
+                    (key.clone(), name.into())
+                }
+                _ => (key.clone(), plain_among(value, names)),
             })
             .collect(),
         other => other.clone(),

@@ -109,7 +109,7 @@ impl Search {
         let mut second = session.batch_of(input, &self.table, &asked, |job| {
             (job.sink.partition_by, job.sink.keeps_partition_columns) = (Vec::new(), false);
         })?;
-        // Its files are none of the table's, so nothing but a mark or its age ends it.
+        // Its files are none of the table's, so it ends with the first draft, and not by a change to the table.
         second.is_probe = true;
         session.batches.revive(&mut second).await?;
         let second = &*self.second.insert(second);

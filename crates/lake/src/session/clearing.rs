@@ -28,7 +28,17 @@ impl Session<'_> {
         for folder in [RECORDS, METADATA] {
             delete_temporaries(&self.batches.table, folder).await?;
         }
-        for batch in self.open_batches().await? {
+        let mut open = self.open_batches().await?;
+        // A draft that reads the result of another ends with that one, and so comes after it.
+        let reads_draft = |it: &Batch| it.is_probe && it.is_rewrite();
+        open.sort_by_key(reads_draft);
+        for batch in open {
+            if reads_draft(&batch) {
+                let ids = self.batches.open_ids().await?;
+                if !batch.roster.folder.split('/').any(|it| ids.contains(it)) {
+                    self.batches.mark_lost(&batch, self.lost_mark()).await?;
+                }
+            }
             // Only the list of taken files tells what has become of an append.
             if batch.is_rewrite() || self.taken.reads_list || late == LateOffers::Outrun {
                 self.settle(&batch, late).await?;
