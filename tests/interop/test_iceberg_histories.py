@@ -1,14 +1,19 @@
-"""Seeded histories of a table that pyiceberg writes to, evolves, rolls back and expires between skysort's commands."""
+"""Seeded histories of a table that pyiceberg writes to, evolves, rolls back and expires between skysort's commands.
 
+HISTORIES=100-200 plays the seeds from 100 up to 200 instead.
+"""
+
+import os
 from datetime import UTC, datetime, timedelta
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from lakes import Lake
-from other_writer import delete_row, other
+from other_writer import add_deletes, delete_row, other
 from pyiceberg.expressions import EqualTo, IsNull
 from pyiceberg.transforms import DayTransform, IdentityTransform
+from pyiceberg.typedef import Record
 from pyiceberg.types import IcebergType
 from table_model import History
 
@@ -30,13 +35,49 @@ class Writer:
     def ids_where(self, column, value):
         return self.lake.ids(IsNull(column.name) if value is None else EqualTo(column.name, value))
 
+    def ids_in(self, reference):
+        return self.lake.ids(snapshot_id=self.table.refs()[reference].snapshot_id)
+
+    def order(self):
+        table = self.table
+        (key,) = table.sort_order().fields
+        return table.schema().find_column_name(key.source_id) + ":desc" * (key.direction.value == "desc")
+
+    def spec(self):
+        return self.table.spec().spec_id
+
+    def homes(self):
+        return {id: (file.spec_id, repr(file.partition)) for file, ids in self.ids_by_file() for id in ids}
+
+    def ids_by_file(self):
+        table = self.table
+        for task in table.scan().plan_files():
+            with table.io.new_input(task.file.file_path).open() as stream:
+                yield task.file, pq.ParquetFile(stream).read(["id"])["id"].to_pylist()
+
     def insert(self, _, rows):
         self.table.append(pa.Table.from_pylist(rows, self.table.schema().as_arrow()))
 
     def delete_by_position(self, id):
-        for file in self.lake.files():
-            if id in (ids := pq.ParquetFile(file.file_path).read(["id"])["id"].to_pylist()):
+        for file, ids in self.ids_by_file():
+            if id in ids:
                 delete_row(self.table, file, ids.index(id))
+
+    def delete_nulls(self, column, key):
+        """Deletes by equality the rows that have `key` in `k`, and a null in `column`."""
+        fields = [self.table.schema().find_field(it) for it in ("k", column.name)]
+        columns = [(it.name, pa.int64(), str(it.field_id)) for it in fields]
+        add_deletes(self.table, columns, [key, None], 0, Record(), [it.field_id for it in fields])
+
+    def refer(self, name, is_branch):
+        snapshots = self.table.manage_snapshots()
+        (snapshots.create_branch if is_branch else snapshots.create_tag)(self.snapshot(), name).commit()
+
+    def reorder(self, order):
+        name, _, direction = order.partition(":")
+        if order != self.order():
+            with self.table.update_sort_order() as update:
+                (update.desc if direction else update.asc)(name, IdentityTransform())
 
     def rewrite(self):
         self.table.overwrite(self.table.scan().to_arrow())
@@ -69,7 +110,8 @@ class Writer:
                 spec.remove_field(name)
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_scans_agree_with_a_model_throughout(isolated, tmp_path, seed):
-    lake = Lake(isolated, tmp_path)
-    History(seed, Writer(lake), lake.location, tmp_path, isolated).play(40)
+@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("HISTORIES", "0-12").split("-"))))
+def test_scans_agree_with_a_model_throughout(request, tmp_path, seed):
+    has_catalog = seed % 2 == 1
+    lake = Lake(request.getfixturevalue("stand_in" if has_catalog else "isolated"), tmp_path, has_catalog)
+    History(seed, Writer(lake), lake).play(30)

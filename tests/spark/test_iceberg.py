@@ -11,7 +11,7 @@ from datetime import date, timedelta
 import pytest
 from lakes import Lake
 from pyspark.sql import SparkSession
-from table_model import History
+from table_model import FIXED, History
 from year_model import Year
 
 
@@ -132,8 +132,8 @@ def literal(column, value):
 
 
 class Writer:
-    def __init__(self, spark, name):
-        self.spark, self.name = spark, name
+    def __init__(self, spark, name, lake):
+        self.spark, self.name, self.lake = spark, name, lake
 
     def call(self, procedure, arguments):
         self.spark(f"CALL lake.system.{procedure}(table => '{self.name}', {arguments})")
@@ -151,8 +151,36 @@ class Writer:
         condition = "IS NULL" if value is None else f"= {literal(column, value)}"
         return [it for (it,) in self.spark(f"SELECT id FROM {self.name} WHERE `{column.name}` {condition}")]
 
+    def ids_in(self, reference):
+        return [it for (it,) in self.spark(f"SELECT id FROM {self.name} VERSION AS OF '{reference}'")]
+
+    def order(self):
+        ((order,),) = (it[1:] for it in self.spark(f"SHOW TBLPROPERTIES {self.name} ('sort-order')"))
+        return order.split()[0] + ":desc" * ("DESC" in order)
+
+    def spec(self):
+        return self.lake.load().spec().spec_id
+
+    def homes(self):
+        rows = self.spark(f"SELECT id, _spec_id, _file FROM {self.name}")
+        files = {it[0]: repr(it[1:]) for it in self.spark(self.partitions())}
+        return {id: (spec, files[file]) for id, spec, file in rows}
+
+    def partitions(self):
+        is_partitioned = any(it.fields for it in self.lake.load().specs().values())
+        return f"SELECT file_path{', partition' * is_partitioned} FROM {self.name}.data_files"
+
+    def refer(self, name, is_branch):
+        self.alter(f"CREATE {'BRANCH' if is_branch else 'TAG'} {name}")
+
+    def reorder(self, order):
+        self.alter(f"WRITE LOCALLY ORDERED BY {order.replace(':', ' ')} NULLS LAST")
+
     def insert(self, columns, rows):
-        values = (", ".join([str(row["id"]), *(literal(it, row[it.name]) for it in columns)]) for row in rows)
+        values = (
+            ", ".join([*(str(row[it]) for it in ("id", *FIXED)), *(literal(it, row[it.name]) for it in columns)])
+            for row in rows
+        )
         self.spark(f"INSERT INTO {self.name} VALUES ({'), ('.join(values)})")
 
     def delete_by_position(self, id):
@@ -167,6 +195,7 @@ class Writer:
         self.call("rollback_to_snapshot", f"snapshot_id => {snapshot}")
 
     def expire(self):
+        self.call("rewrite_manifests", "use_caching => false")
         self.call("expire_snapshots", "older_than => TIMESTAMP '2100-01-01'")
 
     def add(self, column):
@@ -188,7 +217,8 @@ class Writer:
 
 @pytest.mark.parametrize("seed", range(6))
 def test_scans_agree_with_a_model_throughout(spark, warehouse, tmp_path, seed):
-    History(seed, Writer(spark, f"lake.web.t{seed}"), warehouse / f"web/t{seed}", tmp_path).play(40)
+    lake = Lake({"PATH": os.environ["PATH"]}, warehouse / f"t{seed}")
+    History(seed, Writer(spark, f"lake.t{seed}.web.clicks", lake), lake).play(40)
 
 
 def test_spark_reads_a_year_that_skysort_and_pyiceberg_have_written(spark, warehouse):
