@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from lakes import Lake
+from support import expect, known_issue
 
 TYPED = "--by id --to parquet --type"
 
@@ -134,3 +135,38 @@ def test_text_joins_a_tables_times_of_day(lake, name):
     lake.append("--max-bad-rows=2")
     wanted = [time(8), time(9, 30), time(23, 59, 59, 250_000), time(7, 5), None, None]
     assert [it["opens"] for it in lake.rows()] == wanted
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_the_least_int_joins_a_tables_ints(lake, kind):
+    lake.put("1.parquet", pa.table({"id": [1], "n": pa.array([0], pa.int32())}))
+    lake.append()
+    rows = {"id": [2, 3, 4], "n": [-(2**31), -(2**31) - 1, 2**31]}
+    as_csv = "id,n\n" + "".join(f"{id},{n}\n" for id, n in zip(*rows.values(), strict=True))
+    lake.put(f"2.{kind}", as_csv if kind == "csv" else pa.table(rows))
+    lake.append("--max-bad-rows=2")
+    assert lake.rows() == [{"id": 1, "n": 0}, {"id": 2, "n": -(2**31)}]
+
+
+def twins(lake):
+    lake.put("0.jsonl", [{"id": 0, "fee": 1, "Fee": 2}])
+    lake.append("--type=fee=int64", "--type=Fee=int64")
+
+
+def test_a_week_may_have_one_of_two_typed_spellings(lake):
+    twins(lake)
+    lake.put("1.jsonl", [{"id": 1, "fee": 3}])
+    lake.append()
+    assert [list(it.values()) for it in lake.rows()] == [[0, 1, 2], [1, 3, None]]
+
+
+@known_issue
+def test_it_may_have_only_the_one_that_the_table_has_numbered(lake):
+    twins(lake)
+    lake.put("1.jsonl", [{"id": 1, "Fee": 4}])
+    try:
+        lake.append()
+    except AssertionError as refusal:
+        assert "others have it as `Fee_3`" in str(refusal)
+        expect(False)
+    assert [list(it.values()) for it in lake.rows()] == [[0, 1, 2], [1, None, 4]]

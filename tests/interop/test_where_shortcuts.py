@@ -153,3 +153,10 @@ def test_so_is_one_that_is_appended(lake):
     lake.put("dt=2/a.csv", "id,dt\n3,2\n")
     lake.append("--where=dt = 2")
     expect(lake.ids() == [2, 3])
+
+
+def test_a_dropped_name_may_have_any_of_its_dots_in_a_members_name(place):
+    forms = [{"a": {"b": {"c": "x"}}}, {"a": {"b.c": "x", "n": 1}}, {"a.b": {"c": "x", "n": 1}}, {"a.b.c": "x"}]
+    place.put("a.jsonl", [{"id": id} | it for id, it in enumerate(forms)])
+    left = [{"a": {"b": {}}}, {"a": {"n": 1}}, {"a.b": {"n": 1}}, {}]
+    assert place.rows("--by id --drop a.b.c") == [{"id": id} | it for id, it in enumerate(left)]

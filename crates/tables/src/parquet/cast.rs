@@ -178,13 +178,14 @@ pub(super) enum Cast {
         from: Meaning,
         size: Option<usize>,
     },
-    /// An integer or a decimal is multiplied by `factor`, and must then be below `limit`. A negative
+    /// An integer or a decimal is multiplied by `factor`, and must then lie from `least` to below `limit`. A negative
     /// factor divides it by that much, which must leave no remainder.
     Exact {
         from: Meaning,
         to: Meaning,
         factor: i128,
-        limit: u128,
+        least: i128,
+        limit: i128,
         size: usize,
     },
     Double {
@@ -238,9 +239,13 @@ impl Cast {
                 let places = scale - own.digits()?.1;
                 let factor =
                     10i128.checked_pow(places.unsigned_abs())? * if places < 0 { -1 } else { 1 };
-                let limit = match wide {
-                    Numbers::Integers { bits, .. } => 1 << bits,
-                    _ => 10u128.checked_pow((whole + scale) as u32)?,
+                let (least, limit) = match wide {
+                    Numbers::Integers { bits, is_signed } => {
+                        ((-i128::from(is_signed)) << bits, 1 << bits)
+                    }
+                    _ => 10i128
+                        .checked_pow((whole + scale) as u32)
+                        .map(|it| (1 - it, it))?,
                 };
                 let size = Some(size.unwrap_or(size_of::<i128>()))
                     .filter(|&it| it <= size_of::<i128>())?;
@@ -248,6 +253,7 @@ impl Cast {
                     from,
                     to,
                     factor,
+                    least,
                     limit,
                     size,
                 }
@@ -280,16 +286,16 @@ impl Cast {
                 from,
                 to,
                 factor,
+                least,
                 limit,
                 size,
             } => {
                 let own = unscaled(from, value).ok_or("a decimal of over 38 digits")?;
-                let keeps_sign = own >= 0 || to != Meaning::Unsigned;
                 let scaled = match factor {
                     ..0 => (own % -factor == 0).then(|| own / -factor),
                     _ => own.checked_mul(factor),
                 };
-                let scaled = scaled.filter(|it| keeps_sign && it.unsigned_abs() < limit);
+                let scaled = scaled.filter(|it| (least..limit).contains(it));
                 let scaled = scaled.ok_or_else(|| format!("the number with the digits {own}"))?;
                 match to {
                     Meaning::Decimal { .. } => {

@@ -237,7 +237,11 @@ pub fn name_types(
     let mut types: Vec<GivenType> = Vec::new();
     for given in &request.types {
         // A member of JSON may be too rare for a sample, or missing from this input altogether.
-        let name = match known.find(&unnumbered(table, &given.name)?)? {
+        // Where a table keeps two spellings apart, a week may have only one.
+        let is_twin = |it: &GivenType| it.name != given.name && is_same_name(&it.name, &given.name);
+        let is_exact = request.target.is_some() && request.types.iter().any(is_twin);
+        let found = known.find(&unnumbered(table, &given.name)?)?;
+        let name = match found.filter(|it| !is_exact || it.join(".") == given.name) {
             Some(path) => path.join("."),
             None if table.format == Format::Jsonl => given.name.clone(),
             None if request

@@ -15,6 +15,26 @@ pub struct Projection {
 
 static WHOLE: Projection = Projection::new(true);
 
+/// The paths that `name` can stand for. Each dot may lead into an object, or be part of a member's name, and rows may
+/// differ in that.
+fn paths_of(name: &str) -> impl Iterator<Item = Vec<String>> {
+    /// Each dot doubles the paths, so any further ones are all read as the last of these is.
+    const MAX_FREE_DOTS: usize = 10;
+    let dots = name.matches('.').count().min(MAX_FREE_DOTS);
+    (0..1u32 << dots).map(move |leading_dots| {
+        let mut parts = name.split('.');
+        let mut path = Vec::from_iter(parts.next().map(str::to_owned));
+        for (dot, part) in parts.enumerate() {
+            let leads_in = leading_dots & (1 << dot.min(dots - 1)) != 0;
+            match path.last_mut().filter(|_| !leads_in) {
+                Some(last) => last.extend([".", part]),
+                None => path.push(part.to_owned()),
+            }
+        }
+        path
+    })
+}
+
 impl Projection {
     const fn new(keeps_others: bool) -> Self {
         Self {
@@ -28,11 +48,8 @@ impl Projection {
         let mut root = Self::new(table.edits.select.is_empty());
         (table.edits.select.iter()).for_each(|name| root.select(table.path(name)));
         for name in &table.edits.drop {
-            // One row may have `context.ip` nested and the next by that very name, and neither is to be kept.
-            let nested = Vec::from_iter(name.split('.').map(str::to_owned));
-            for path in [table.path(name), std::slice::from_ref(name), &nested] {
-                root.leave_out(path);
-            }
+            root.leave_out(table.path(name));
+            paths_of(name).for_each(|path| root.leave_out(&path));
         }
         root
     }
