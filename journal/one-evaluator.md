@@ -32,7 +32,7 @@ Sort keys keep their shortest digits, so every earlier result is still in order.
 Shortcuts are turned off by the form of the input: row groups of one row, with no statistics or dictionary. The other forms are Parquet with bounds, folders, results, a table's `sort` and `delete`, CSV and JSON.
 All must give DuckDB's rows. Each seed also tries one pair that cannot be compared, which must be refused. CI runs 14 seeds, which have every comparable pair.
 
-340 fresh seeds passed, from 1000 and from 2000 (measured). In the last 200, no job asked for a type. The aim of 5,000 was not reached: a seed takes about 30 jobs.
+540 fresh seeds passed, from 1000, 2000 and 3000 (measured). In the last 400, 0 jobs asked for a type. The aim of 5,000 was not reached: a seed takes about 30 jobs.
 
 - A job may ask for a type that was not told, if it then gives DuckDB's rows.
 - The law tells the type of a folder of doubles. Untold, `x=4.611686018427388e+18/` is a string beside JSON, and so unequal to 4611686018427387904, which its double equals. That was the law's one disagreement. It is a bug in the types of folders, and not in a shortcut.
