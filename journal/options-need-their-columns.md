@@ -17,7 +17,7 @@ All are measured, against 0e7f4d76.
 | feeds | newly refused |
 | --- | --- |
 | `benches/table_feeds.py`, 120 | none |
-| `benches/merge_feeds.py`, 120 | 3 by a first try at the check of guesses, which also doubted stored strings |
+| `benches/merge_feeds.py`, 120 | 1, whose `version >= '4.10'` compared numbers in one week and text in the next. A first try refused 3, two of them for `<>`. |
 | `test_random_feeds.py`, 300 | 68 or more, and at most 86 |
 
 Four of five files in a random feed lack some column. In those 68, that is a key of `--unique-by`, and the old answer dropped the file's rows as duplicates of a null. The test now expects the refusal, and compares the rows without those files. No other random feed is refused.
@@ -25,6 +25,8 @@ Four of five files in a random feed lack some column. In those 68, that is a key
 ## The law
 
 `tests/interop/test_weekly_law.py` merges three weeks under random options, and compares them with one sort. One week may lack a column, or have only nulls or one odd value in it. A merge of even weeks may ask only two named questions.
+
+On the seeds 200 to 1100, with no odd values, and 2000 to 3200, no chain gave other rows (measured). Five were refused without need, and fail the law: `--where` ruled out the whole new week by its folder, so options for its text met only the old Parquet. **This is open.**
 
 With a different odd value in each week, 15 of 700 chains differed (measured):
 

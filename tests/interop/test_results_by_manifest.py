@@ -81,6 +81,15 @@ def test_a_weekly_condition_does_not_change_its_guess(place, first):
     assert merged == place.ids(options, output="all") and merged[-1] == 4 and 3 not in merged
 
 
+def test_nor_does_it_change_its_order_for_stored_versions(place):
+    for week in (0, 1):
+        place.put(f"{week}/a.csv", f"id,k\n{2 * week},4.9\n{2 * week + 1},4.10\n")
+    options = f"{CONVERT} --where k>='4.10'"
+    place.sort(options, inputs=["in/0"], output="old")
+    assert "k=text" in place.refusal(options, inputs=["old", "in/1"])
+    assert place.ids(f"{options} --type k=text") == [0, 1, 2, 3]
+
+
 @known_issue
 @pytest.mark.parametrize("odd", [("NA", ""), ("3.1", "3.10")], ids=str)
 def test_a_converted_column_has_the_type_that_a_sort_of_everything_gives(place, odd):
@@ -96,6 +105,20 @@ def test_a_word_for_null_is_one_whether_or_not_a_conversion_came_first(place):
     place.sort(CONVERT, output="converted")
     condition = "--where=k IS NULL"
     expect(place.ids(CONVERT, condition, inputs=["converted"]) == place.ids(CONVERT, condition, output="raw"))
+
+
+@known_issue
+def test_a_merge_goes_on_though_its_condition_rules_out_the_whole_new_week(place):
+    for week in (0, 1):
+        place.put(f"week={week}/a.csv", f"id,ip\n{week},a\n")
+    options = "--by id --where week<>1 --drop ip --to parquet"
+    place.sort(options, inputs=["in/week=0"], output="old")
+    try:
+        ids = place.ids(options, inputs=["old", "in/week=1"])
+    except AssertionError as refusal:
+        assert "`ip`" in str(refusal)
+        ids = []
+    expect(ids == [0])
 
 
 def test_a_period_does_not_hide_a_folder_with_another_value(place):

@@ -155,19 +155,19 @@ def test_doubles_that_never_were_text_need_none(place):
     assert place.ids(UNIQUE, inputs=["old"]) == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="known issue")
+@pytest.mark.parametrize("by", ["id", "k"])
 @pytest.mark.parametrize("is_folder", [False, True], ids=["field", "folder"])
-def test_a_tables_doubles_need_a_type_before_one_is_dropped(place, isolated, tmp_path, is_folder):
+def test_a_tables_doubles_need_a_type_before_one_is_dropped(place, isolated, tmp_path, is_folder, by):
     lake = Lake(isolated, tmp_path)
     for n, value in enumerate(["4.1", "4.10"]):
         lake.put(*((f"k={value}/a.csv", f"id\n{n}\n") if is_folder else (f"{n}.csv", f"id,k\n{n},{value}\n")))
-        lake.append()
+        lake.append(by=by)
     assert "k=double" in place.refusal(UNIQUE, inputs=[lake.location])
     place.run("sort", lake.location, "told", *UNIQUE.split(), "--type=k=double")
     assert place.run("cat", "told") == '{"id":0,"k":4.1}\n'
     assert "k=double" in lake.compact("--unique-by=k", fails=True)
     assert lake.ids() == [0, 1]
-    lake.compact("--unique-by=k", "--type=k=double", "--restart")
+    lake.compact("--unique-by=k", "--type=k=double")
     assert lake.ids() == [0]
 
 

@@ -134,7 +134,7 @@ impl Lake<'_> {
 
 impl Compaction {
     fn due(&self, table: &TableMetadata) -> Result<Due> {
-        if self.condition.is_some() && !self.types.is_empty() {
+        if self.condition.is_some() && !Retyping::all(table, &self.types)?.is_empty() {
             return Err(
                 ErrorKind::Usage.error("--type changes the whole table, so it takes no --where")
             );
@@ -229,6 +229,14 @@ impl Compaction {
         }
         asked.order.unique_by = asked.order.by.iter().map(|it| it.name.clone()).collect();
         asked.order.by.extend(others);
+        // To name the type that a column has says that its equal values are duplicates, however they were written.
+        let changing = Retyping::all(table, &self.types)?;
+        let is_told = |given: &&GivenType| {
+            let is_it = |name: &String| is_same_name(name, &given.name);
+            self.unique_by.iter().any(is_it) && !changing.iter().any(|it| is_it(&it.given.name))
+        };
+        asked.transform.types = self.types.iter().filter(is_told).cloned().collect();
+        asked.sink.to_parquet = !asked.transform.types.is_empty();
         layout::order_id_of(table, &asked.order.by).map(drop)
     }
 
@@ -326,8 +334,8 @@ async fn next_work(session: &Session<'_>, how: &Compaction, due: &Due) -> Result
     }
     let mut retypings = Retyping::all(table, &how.types)?;
     retypings.retain(Retyping::rewrites);
-    asked.transform.types = retypings.iter().map(|it| it.given.clone()).collect();
-    asked.sink.to_parquet = !retypings.is_empty();
+    (asked.transform.types).extend(retypings.iter().map(|it| it.given.clone()));
+    asked.sink.to_parquet = !asked.transform.types.is_empty();
     let retyped = match retypings.is_empty() {
         true => None,
         false => Some(

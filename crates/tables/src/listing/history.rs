@@ -26,7 +26,7 @@ impl Listing {
         schema.root_folders = wanted.collect();
     }
 
-    /// Refuses a `table` whose condition guesses another type for a column than it did when it made an earlier result. The
+    /// Refuses a `table` whose condition takes a column for another type than it guessed when it made an earlier result. The
     /// rows that it left out then cannot be judged again.
     pub(crate) fn check_earlier_guesses(&self, table: &Table) -> Result<(), Error> {
         let Some(condition) = Condition::of(table).map_err(Error::Input)? else {
@@ -34,17 +34,22 @@ impl Listing {
         };
         let all = self.results.iter().map(|it| &it.table).chain(&self.empty);
         for earlier in all.filter(|it| it.edits.condition == table.edits.condition) {
-            for (name, _) in condition.usages().filter(|it| it.1.needs_type()) {
+            for (name, usage) in condition.usages().filter(|it| it.1.needs_type()) {
                 let Some((then, now)) = earlier.pin(name).zip(table.pin(name)) else {
                     continue;
                 };
                 let [was, is] = [then, now].map(|it| Kind::of(it.column_type).family());
-                let are_guessed = [then, now].iter().all(|it| it.source == Source::Sample);
-                if are_guessed && was != is {
+                // Figures such as `4.9` and `4.10` are stored as strings, which are equal as they were, but in another order.
+                let is_open = match now.source {
+                    Source::Stored | Source::Converted => usage.is_ordered,
+                    source => source == Source::Sample,
+                };
+                if then.source == Source::Sample && is_open && was != is {
                     return Err(Error::Input(format!(
                         "--where took `{name}` for {was} in an earlier result, and would take it for {is} now. Pass \
-                         --type {} to go on as before. For another type, sort all the raw files again with that",
-                        word!("{name}={}", then.column_type)
+                         --type {} to go on as before. For --type {}, sort all the raw files again",
+                        word!("{name}={}", then.column_type),
+                        word!("{name}={}", now.column_type)
                     )));
                 }
             }

@@ -206,7 +206,13 @@ fn has_lost_spelling(table: &Table, key: &Key, stored: &[Column]) -> bool {
     let mut own = stored.iter().filter(|it| it.name == key.name);
     match table.target.as_ref().is_some_and(|it| it.is_source) {
         _ if is_told || table.format != Format::Parquet && !table.has_parquet => false,
-        true => false,
+        // A table does not say what its rows came from, and the only fractions that it guesses are doubles. No option
+        // could give a type to its partitions or its nested fields.
+        true => {
+            table.sort_keys().contains(key)
+                && table.path(&key.name).len() == 1
+                && own.any(|it| it.column_type == "Float64")
+        }
         false => {
             let has_places = |it: &str| it.starts_with("Decimal") && !it.ends_with(" 0)");
             !table.schema.is_declared

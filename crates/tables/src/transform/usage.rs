@@ -25,6 +25,8 @@ pub struct Usage {
     /// Whether it is compared with a literal that a double may not keep.
     pub(super) meets_long_literal: bool,
     pub is_asked_for_null: bool,
+    /// Whether it is compared for more than equality.
+    pub is_ordered: bool,
     /// Whether it is only held to patterns, which need no type.
     pub(super) is_only_matched: bool,
 }
@@ -47,6 +49,7 @@ impl Usage {
         let is_asked_for_null = condition.asks_for_null(cell);
         let mut usage = Self {
             is_asked_for_null,
+            is_ordered: comparisons.iter().any(|it| it.keeps_equal.is_none()),
             is_only_matched: comparisons.is_empty() && !is_asked_for_null,
             ..Self::default()
         };
