@@ -12,26 +12,40 @@ Path: TypeAlias = str | os.PathLike[str]
 """A local path, or an `s3://` URL."""
 
 KEY_OPTIONS = {"key", "from", "through"}
-LISTS_WITH_COMMAS = {"by", "unique-by", "partition-by", "select", "drop", "names"}
+LISTS_WITH_COMMAS = {"by", "unique-by", "partition-by", "select", "drop", "names", "keep"}
 REPEATED = {"include", "exclude", "input", "output", "null", "type", "kms-key", "tag", "also", "tune"}
 """The options that are given once for each of their values."""
 NEVER_EMPTY = {"include", "input", "output"}
 """Those of them for which no values would not mean what no option means."""
 FLAGS_WITH_NO = {"header", "folder-columns"}
 """The flags that are turned off by `--no-…`, and not by leaving them out."""
+INHERITED_SWITCHES = {"unique", "keep-together", "join-spellings", "allow-cut-files"}
+"""The switches that a table may have stored, so that `append` does not turn them off by leaving them out."""
 MISSING_VALUES = {"nan", "NaN", "NaT", "<NA>"}
 """How pandas and NumPy print what they put in the place of a null."""
 
 
 def words(
-    command: str, paths: Sequence[Path], options: Mapping[str, object], is_switch: Callable[[str], bool]
+    command: str,
+    paths: Sequence[Path],
+    options: Mapping[str, object],
+    is_switch: Callable[[str], bool],
+    is_option: Callable[[str], bool],
 ) -> list[str]:
     """No value can be taken for a flag: each follows a `=`, and the paths follow `--`.
 
-    A switch that is off has no word for the program to judge, so `is_switch` is asked about its name.
+    `False` and `None` have no word for the program to judge, so `is_switch` and `is_option` are asked about their names.
     """
-    named = {name.removesuffix("_").replace("_", "-"): value for name, value in options.items() if value is not None}
-    for name, value in named.items():
+    given = [(name.removesuffix("_").replace("_", "-"), value) for name, value in options.items()]
+    named = {name: value for name, value in given if value is not None}
+    for name, value in given:
+        if value is None and not is_option(name) and not (name in FLAGS_WITH_NO and is_option(f"no-{name}")):
+            raise UsageError(f"{command} has no option --{name}")
+        if value is False and command == "append" and name in INHERITED_SWITCHES and not named.get("no-inherit"):
+            raise UsageError(
+                f"the table may have stored --{name}, which False does not turn off; pass None to inherit it, or "
+                "no_inherit=True with all the options that you want"
+            )
         if value is False and name not in FLAGS_WITH_NO | KEY_OPTIONS and not is_switch(name):
             raise UsageError(f"{command} has no option --{name} that can be turned off; to leave one out, pass None")
     flags = [flag for name, value in named.items() for flag in _flags(name, value)]

@@ -32,7 +32,8 @@ def run(
 ) -> bytes:
     """Runs a command to its end, and returns its standard output."""
     program = os.environ.get("SKYSORT_PROGRAM") or _installed()
-    words = arguments.words(command, paths, options, lambda name: name in _switches(program, command))
+    is_option = functools.partial(_is_option, program, command)
+    words = arguments.words(command, paths, options, lambda name: name in _switches(program, command), is_option)
     line = [program, "--events", *words]
     with tempfile.TemporaryFile() as out, subprocess.Popen(line, stdout=out, stderr=subprocess.PIPE) as process:
         assert process.stderr
@@ -74,6 +75,16 @@ def _switches(program: str, command: str) -> set[str]:
     plain = os.environ | {"NO_COLOR": "1"}
     usage = subprocess.run([program, command, "--help"], capture_output=True, check=True, env=plain).stdout.decode()
     return set(re.findall(r"^ +(?:-\w, )?--([\w-]+)(?:$|  )", usage, re.MULTILINE))
+
+
+@functools.cache
+def _is_option(program: str, command: str, name: str) -> bool:
+    """Whether `command` knows that option, which its help may hide. With `--help` it does nothing."""
+    plain = os.environ | {"NO_COLOR": "1"}
+    said = subprocess.run(
+        [program, command, f"--{name}=", "--help"], capture_output=True, check=False, env=plain
+    ).stderr
+    return b"unexpected argument" not in said
 
 
 def _events(lines: Iterable[bytes]) -> Iterator[Json]:

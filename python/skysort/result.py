@@ -20,6 +20,8 @@ ACCESS_OPTIONS = {"profile", "region", "endpoint_url", "patience"}
 class Result:
     """The result in `output`. The `options` say how to reach it: `profile`, `region`, `endpoint_url`, `patience`.
 
+    With `catalog`, it is the table NAMESPACE.NAME.
+
     A key is the value of the first column that the result is sorted by, or a tuple for the first few; `None` is null.
     `from_` and `through` are the ends of a range in the result's order, and an end that is `None` is open.
     """
@@ -27,7 +29,8 @@ class Result:
     def __init__(self, output: Path, **options: object) -> None:
         output = os.fspath(output)
         # A notebook may change its folder before it reads.
-        self.output = output if output.startswith("s3://") else os.path.join(os.getcwd(), output)
+        is_remote = output.startswith("s3://") or options.get("catalog") is not None
+        self.output = output if is_remote else os.path.join(os.getcwd(), output)
         self._options = options
 
     def __repr__(self) -> str:
