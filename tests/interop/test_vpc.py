@@ -14,12 +14,20 @@ SORT = ["sort", "s3://data/raw/", "s3://data/sorted/", "--record-size", 100, "--
 
 
 @pytest.fixture
-def network(moto):
+def published():
+    """The VPC that the function had as each of its versions was published."""
+    return []
+
+
+@pytest.fixture
+def network(moto, published):
     """moto with a quota, and a function whose VPC the test chooses."""
     vpc = {}
 
     def answer(exchange):
         resource = exchange.path.rstrip("/").split("/")[-1]
+        if (exchange.command, resource) == ("POST", "versions") and "/skysort/" in exchange.path:
+            published.append(dict(vpc))
         if resource == "account-settings":
             return exchange.reply(200, {"AccountLimit": {"UnreservedConcurrentExecutions": 100}})
         if exchange.command != "GET" or resource not in ("skysort", "configuration") or not vpc:
@@ -32,6 +40,28 @@ def network(moto):
 
     with serving(answer) as url:
         yield moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, vpc
+
+
+def test_the_smaller_sizes_follow_the_function_from_network_to_network(deploy, skysort, moto, network, published):
+    env, vpc = network
+    deploy(*LOCATIONS, "--memory", "512MiB", "--scratch-buckets", 1)
+    client("s3", moto).put_object(Bucket="data", Key="raw/a.dat", Body=bytes(range(100)) * 50)
+
+    def is_small():
+        return "384 MiB" in (done := skysort(env, *SORT)).stdout + done.stderr
+
+    assert is_small()
+    vpc.update(VpcId="vpc-1", SubnetIds=["subnet-1"])
+    deploy("--vpc-has-s3-endpoint", env=env)
+    assert published == [vpc] and is_small()
+    for move in [{"SubnetIds": ["subnet-2"]}, {"SecurityGroupIds": ["sg-1"]}, {"VpcId": "", "SubnetIds": []}]:
+        published.clear()
+        vpc.update(move)
+        assert not is_small()
+        deploy(env=env)
+        assert published == [vpc] and is_small()
+    deploy(env=env)
+    assert published == [vpc]
 
 
 def test_no_job_starts_in_a_vpc_until_a_deploy_says_that_it_has_an_endpoint(deploy, skysort, moto, network):

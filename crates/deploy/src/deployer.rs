@@ -134,6 +134,7 @@ impl Deployer {
                 && plan.role_arn.as_ref() == Some(&function.role_arn)
                 && only_adds_access(request, function)
                 && !loses_company
+                && !function.has_moved()
                 && !(is_vpc_in_doubt && request.vpc_has_s3_endpoint)
         });
         if kept.is_some() {
@@ -531,7 +532,11 @@ impl Deployer {
         };
         let mut settings = Settings {
             memory_mib,
-            offer: Offer { sizes, ..offer },
+            offer: Offer {
+                sizes,
+                network: deployed.and_then(|it| it.network.clone()),
+                ..offer
+            },
             other_variables: earlier
                 .map(|it| it.other_variables.clone())
                 .unwrap_or_default(),

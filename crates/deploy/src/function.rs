@@ -17,7 +17,7 @@ use aws_sdk_lambda::types::{
 use skysort_core::names::Scratch;
 use skysort_engine::aws::config_for;
 pub(crate) use skysort_engine::invoker::offer::TIMEOUT_SECONDS;
-use skysort_engine::invoker::offer::{Offer, vpc_id};
+use skysort_engine::invoker::offer::{Offer, network, vpc_id};
 use tokio::time::{Instant, sleep};
 
 use crate::error::if_exists;
@@ -97,6 +97,8 @@ pub(crate) struct Existing {
     pub tags: Tags,
     /// The id of the VPC that someone has put it in.
     pub vpc: Option<String>,
+    /// Its [`network`] there.
+    pub network: Option<String>,
     companion_of: Option<String>,
     arn: String,
     /// Lambda changes it with every update, and again as that finishes.
@@ -159,6 +161,7 @@ impl Existing {
             },
             companion_of,
             vpc: vpc_id(function.vpc_config()).map(str::to_owned),
+            network: network(function.vpc_config()),
             is_current: meant_mib.is_none() && function.description() == Some(DESCRIPTION),
             has_runtime_and_timeout: function.runtime == Some(RUNTIME)
                 && function.timeout == Some(TIMEOUT_SECONDS),
@@ -173,6 +176,11 @@ impl Existing {
             memo: Memo::from_tags(tags),
             tags: Tags::among(tags.iter().map(|(key, it)| (key.as_str(), it.as_str()))),
         }
+    }
+
+    /// Whether its network is no longer that of its sizes.
+    pub fn has_moved(&self) -> bool {
+        self.network != self.settings.offer.network
     }
 
     /// Whether it has this role, and the runtime and time limit that every deployment has.

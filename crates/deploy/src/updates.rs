@@ -44,7 +44,7 @@ impl Wanted<'_> {
                     settings: settings.clone(),
                 });
             }
-            Some(function) if function.runs_as(self.role_arn) => {
+            Some(function) if function.runs_as(self.role_arn) && !function.has_moved() => {
                 // A size is offered only while its version is as the function is.
                 up_to_date = &mib(function.settings.offer.sizes) & published;
                 has_settings = function.is_current && function.settings == *settings;

@@ -11,7 +11,7 @@ use skysort_core::measured::Measured;
 use skysort_core::platform::{MemorySizes, Platform};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::offer::{Offer, VPC_WITH_S3_ENDPOINT, vpc_id};
+use super::offer::{Offer, VPC_WITH_S3_ENDPOINT, network, vpc_id};
 use crate::error::{Error, ErrorKind, Remedy, Result, describe};
 
 /// The variable that holds a function's speeds. `deploy` keeps it, as it does any other's.
@@ -92,8 +92,9 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Offe
         )));
     }
     let mut offer = Offer::from_variables(&variables);
-    // The sizes and the other functions hold the latest code, which a named version need not.
-    if unqualified(function) != function {
+    // The sizes and the other functions hold the latest code, which a named version need not. They have the network
+    // of the last `deploy`, which the function may have left.
+    if unqualified(function) != function || offer.network != network(settings.vpc_config()) {
         offer = Offer {
             scratch: offer.scratch,
             ..Offer::default()

@@ -17,6 +17,7 @@ pub const TIMEOUT_SECONDS: i32 = 900;
 pub const VPC_WITH_S3_ENDPOINT: &str = "SKYSORT_VPC_WITH_S3_ENDPOINT";
 
 const SIZES: &str = "SKYSORT_SIZES";
+const NETWORK: &str = "SKYSORT_NETWORK";
 const SCRATCH: &str = "SKYSORT_SCRATCH";
 const EXTRA_FUNCTIONS: &str = "SKYSORT_EXTRA_FUNCTIONS";
 const DRIVER_FUNCTION: &str = "SKYSORT_DRIVER_FUNCTION";
@@ -33,12 +34,24 @@ pub struct Offer {
     pub extra_functions: u32,
     /// The name of the function that runs drivers.
     pub driver: Option<String>,
+    /// The [`network`] that the sizes were published in. A version keeps its own when the function moves.
+    pub network: Option<String>,
 }
 
 /// The id of the VPC that a function with this `config` is in. One that has left its VPC has no subnets.
 pub fn vpc_id(config: Option<&VpcConfigResponse>) -> Option<&str> {
     let vpc = config?;
     (!vpc.subnet_ids().is_empty()).then(|| vpc.vpc_id().unwrap_or_default())
+}
+
+/// What tells the VPC, the subnets and the security groups of a function with this `config` from others, if it has any.
+pub fn network(config: Option<&VpcConfigResponse>) -> Option<String> {
+    let (id, vpc) = vpc_id(config).zip(config)?;
+    let mut names = [vpc.subnet_ids(), vpc.security_group_ids()].concat();
+    names.sort();
+    let dual_stack = vpc.ipv6_allowed_for_dual_stack() == Some(true);
+    let crc32 = crc32fast::hash(format!("{} {dual_stack}", names.join(",")).as_bytes());
+    Some(format!("{id}-{crc32:08x}"))
 }
 
 /// The alias of the version that has `memory_bytes`.
@@ -73,6 +86,7 @@ impl Offer {
         Self {
             extra_functions: extras.filter(|&it| it < MOST_WORKER_FUNCTIONS).unwrap_or(0),
             driver: variables.get(DRIVER_FUNCTION).cloned(),
+            network: variables.get(NETWORK).cloned(),
             sizes: MemorySizes::of(&sizes),
             scratch: scratch().unwrap_or_default(),
         }
@@ -91,6 +105,7 @@ impl Offer {
             (SCRATCH, listed(&self.scratch)),
             (EXTRA_FUNCTIONS, Vec::from_iter(extras)),
             (DRIVER_FUNCTION, Vec::from_iter(self.driver.clone())),
+            (NETWORK, Vec::from_iter(self.network.clone())),
         ];
         (lists.into_iter())
             .filter(|(_, list)| !list.is_empty())
@@ -123,6 +138,7 @@ mod tests {
             },
             extra_functions: 3,
             driver: Some("a-driver".to_owned()),
+            network: Some("vpc-1-0123abcd".to_owned()),
         };
         let variables = offer.variables();
         assert_eq!(variables[SIZES], "384,512,576");
