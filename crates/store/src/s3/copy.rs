@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use aws_sdk_s3::config::http::HttpRequest;
 use aws_sdk_s3::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_s3::types::{
-    ChecksumAlgorithm, ChecksumType, CompletedMultipartUpload, CompletedPart, EncodingType,
-    RequestPayer,
+    ChecksumAlgorithm, ChecksumType, CompletedMultipartUpload, CompletedPart, CopyPartResult,
+    EncodingType, RequestPayer,
 };
 use aws_smithy_http::label::{self, EncodingStrategy};
 
@@ -145,9 +145,16 @@ impl S3 {
             .request_payer(RequestPayer::Requester)
             .set_expected_bucket_owner(self.owner())
             .send()
-            .await
-            .map_err(fault("s3:GetObject on the source, or s3:PutObject"))?;
-        let copy = reply.copy_part_result.ok_or_else(incomplete)?;
+            .await;
+        let copy = match reply {
+            Ok(reply) => reply.copy_part_result.ok_or_else(incomplete)?,
+            Err(error) if let Some(etag) = unparsed(&error, "ETag") => CopyPartResult::builder()
+                .e_tag(etag)
+                .set_checksum_crc64_nvme(unparsed(&error, "ChecksumCRC64NVME"))
+                .set_checksum_crc32(unparsed(&error, "ChecksumCRC32"))
+                .build(),
+            Err(error) => return Err(fault("s3:GetObject on the source, or s3:PutObject")(error)),
+        };
         Ok(Copied {
             crc: checksum::parse([copy.checksum_crc64_nvme(), copy.checksum_crc32(), None]),
             etag: copy.e_tag,
@@ -214,15 +221,18 @@ impl S3 {
     }
 }
 
-/// The `field` of a reply, even if the SDK has refused that. It repeats the key, which XML may be unable to carry.
+/// The `field` of a reply, even if the SDK has refused that.
 #[expect(clippy::result_large_err, reason = "it is the SDK's")]
 fn or_unparsed<E>(
     reply: Result<Option<String>, SdkError<E>>,
     field: &str,
 ) -> Result<Option<String>, SdkError<E>> {
-    reply.or_else(|error| {
-        let served = error.raw_response().filter(|it| it.status().is_success());
-        let text = served.and_then(|it| crate::aws::xml::field(it.body().bytes()?, field));
-        text.map(Some).ok_or(error)
-    })
+    reply.or_else(|error| unparsed(&error, field).map(Some).ok_or(error))
+}
+
+/// The `field` of a reply that the SDK has refused. It may repeat a key that XML cannot carry, or start with the white
+/// space that keeps a slow answer alive.
+fn unparsed<E>(error: &SdkError<E>, field: &str) -> Option<String> {
+    let served = error.raw_response().filter(|it| it.status().is_success())?;
+    crate::aws::xml::field(served.body().bytes()?, field)
 }
