@@ -121,6 +121,19 @@ impl NextStep {
             sentences.reduce(|first, second| format!("{first} {second}"))
         };
         let table_verb = spec.as_ref().and_then(table_command);
+        // The job has its table's snapshot, which may no longer be the current one, and does not know any catalog.
+        if table_verb == Some("sort") && !is_afresh {
+            let caution = recorded.and_then(|it| it.max_dollars).map(|dollars| {
+                format!(
+                    "The last run had --max-cost {dollars}. So has this, unless you give another."
+                )
+            });
+            return Some(Self {
+                purpose,
+                words: vec!["resume".to_owned(), output.to_string()],
+                caution: with_release(caution),
+            });
+        }
         let Some(spec) = spec.filter(|_| table_verb.is_none()) else {
             let (verb, cause) = match table_verb {
                 Some(verb) => (verb, "This job is for an Iceberg table"),
@@ -161,10 +174,10 @@ impl NextStep {
     }
 }
 
-/// The command that asks for `spec`, if that writes into an Iceberg table.
+/// The command that asks for `spec`, if that reads or writes an Iceberg table.
 fn table_command(spec: &JobSpec) -> Option<&'static str> {
     match spec.sink.target.as_ref()?.is_source {
-        true => skysort_lake::rewriting_command(spec),
+        true => skysort_lake::rewriting_command(spec).or(Some("sort")),
         false => Some("append"),
     }
 }

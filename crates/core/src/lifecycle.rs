@@ -141,11 +141,19 @@ impl Inquiry<'_> {
         Ok(match self.has_result(manifest_crc32)? {
             true => (State::Committed, outcome),
             false => match self.loss()? {
-                Some(loss) => ended(loss),
-                None if is_led => (State::Running, outcome),
-                None => (State::Publishing, outcome),
+                Some(loss) if !self.awaits_own_release()? => ended(loss),
+                _ if is_led => (State::Running, outcome),
+                _ => (State::Publishing, outcome),
             },
         })
+    }
+
+    /// Whether the job's own release has yet to store its manifest. What another has recorded as a loss then only lets
+    /// `clean` give the job up.
+    fn awaits_own_release(&mut self) -> Next<bool> {
+        Ok(!self.facts.is_runnable
+            && !self.holds(Question::HasManifest)?
+            && !self.holds(Question::HasMark)?)
     }
 
     fn resume(&mut self, may_work: bool, was_checked: bool) -> Next<Verdict> {
