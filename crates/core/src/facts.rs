@@ -193,15 +193,16 @@ impl SplitFacts {
             bytes.extend(postcard::to_stdvec(keys).expect("keys serialize"));
         }
         let mut text = hex::encode(bytes);
-        if self.sifted.presence != Presence::default() {
-            let presence = postcard::to_stdvec(&self.sifted.presence).expect("numbers serialize");
-            text = format!("{text}.{}", hex::encode(presence));
+        let found = (self.sifted.presence, self.sifted.missed);
+        if found != Default::default() {
+            let found = postcard::to_stdvec(&found).expect("numbers serialize");
+            text = format!("{text}.{}", hex::encode(found));
         }
         text
     }
 
     fn decode(text: &str) -> Result<Self, Damage> {
-        let (text, presence) = text.split_once('.').unwrap_or((text, ""));
+        let (text, found) = text.split_once('.').unwrap_or((text, ""));
         let bytes = hex::decode(text).map_err(Damage::new)?;
         let mut deserializer = postcard::Deserializer::from_bytes(&bytes);
         let mut facts = Self::deserialize(&mut deserializer).map_err(Damage::new)?;
@@ -232,9 +233,10 @@ impl SplitFacts {
                 }
             }
         }
-        if !presence.is_empty() {
-            let bytes = hex::decode(presence).map_err(Damage::new)?;
-            facts.sifted.presence = postcard::from_bytes(&bytes).map_err(Damage::new)?;
+        if !found.is_empty() {
+            let bytes = hex::decode(found).map_err(Damage::new)?;
+            (facts.sifted.presence, facts.sifted.missed) =
+                postcard::from_bytes(&bytes).map_err(Damage::new)?;
         }
         Ok(facts)
     }

@@ -104,6 +104,11 @@ impl Decoder {
             Some(partitioner) => partitioner.pass(file.as_ref(), rows, decode),
             None => decode(rows),
         }?;
+        if let Some(listed) = file.proof().and_then(|it| it.listed_rows(&self.table)) {
+            let sifted = &mut self.account.sifted;
+            let found = rows.count - count + sifted.records() - before.records();
+            sifted.missed += (listed * u64::from(stretch.start == 0)) as i64 - found as i64;
+        }
         let is_json = self.table.format == Format::Jsonl && !self.was_parquet;
         let stretch = (file.as_ref(), stretch, is_json);
         (self.account).end_stretch(&self.table, stretch, (rows.count - count, before));

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use skysort_core::input::Proof;
 use skysort_core::records::{Pen, Row};
 
 /// One input file, for the reads that are out of order: a header, a footer, the bytes around a
@@ -19,6 +20,11 @@ pub trait File: Send + Sync {
 
     /// Its size.
     fn bytes(&self) -> u64;
+
+    /// What its manifest says of it, if it is a part of an earlier result.
+    fn proof(&self) -> Option<Proof> {
+        None
+    }
 
     /// The bytes in `range`, which must lie inside the file. They can be trusted, which costs a
     /// second read.

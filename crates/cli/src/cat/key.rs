@@ -105,7 +105,12 @@ fn of_table(
             Some(written) => {
                 let column_type = column.map_or("", |it| &it.column_type);
                 let calendar = Calendar::of_key(table, dataset.profile.as_ref(), key);
-                append(key, (column_type, calendar), &written, &mut encoded)?
+                let mut own = Vec::new();
+                append(key, (column_type, calendar), &written, &mut own)?;
+                // Rows are sorted by the start of their period, so any time in that stands for it.
+                let period = table.partitions.get(at).and_then(|it| it.period);
+                let keys = period.and_then(|it| it.keys_around(&own));
+                encoded.extend(keys.map_or(own, |it| it.start));
             }
         }
     }

@@ -24,6 +24,10 @@ pub struct Sifted {
     /// Which of the keys and the condition's columns their files have.
     #[serde(default)]
     pub presence: Presence,
+    /// How many more rows the manifests of earlier results list than were found in their parts. A part's count goes to
+    /// the split that has its start, so only the sum of all splits must be 0.
+    #[serde(default)]
+    pub missed: i64,
 }
 
 /// Rows that were set aside, and the files in [`REJECTED`] that have them. A split has at most one.
@@ -45,6 +49,20 @@ impl Sifted {
     /// Whether there is nothing to say.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Fails if these are all of a job's, and the parts of results have not given the rows that their manifests list.
+    pub fn check_missed(&self) -> Result<(), String> {
+        let more = match self.missed {
+            0 => return Ok(()),
+            1.. => "fewer",
+            _ => "more",
+        };
+        Err(format!(
+            "the earlier results in the input gave {} rows {more} than their manifests list. Sort their own inputs \
+             in their place",
+            self.missed.unsigned_abs()
+        ))
     }
 
     /// How many rows were left out.
@@ -96,6 +114,7 @@ impl Sum for Sifted {
                 },
                 found: all.found | more.found,
                 presence: all.presence + more.presence,
+                missed: all.missed.wrapping_add(more.missed),
             }
         })
     }

@@ -77,7 +77,7 @@ impl InputFile {
         let is_renamed = split_name(&self.path).1 != split_name(&listed.path).1;
         let job = JobId::of_part(&listed.path).filter(|_| is_renamed && !own.is_fixed());
         let linked = (listed.crc32.zip(job)).map(|(crc32, (job, _))| Proof::Linked(crc32, job));
-        self.proof = linked.or(Proof::of(manifest, listed)).map(Box::new);
+        self.proof = linked.or(Proof::of_input(manifest, listed)).map(Box::new);
         if own.is_fixed() && layout.is_fixed() {
             self.expand(manifest, listed);
         }

@@ -115,7 +115,10 @@ pub fn difference(folder: &str, pinned: &[InputFile], files: &[InputFile]) -> Op
     let is_same = |(then, now): &(&InputFile, &InputFile)| {
         let proofs = then.proof.as_ref().zip(now.proof.as_ref());
         (&then.path, then.bytes, &then.etag) == (&now.path, now.bytes, &now.etag)
-            && proofs.is_none_or(|(then, now)| then == now)
+            && proofs.is_none_or(|(then, now)| match then.listed_crc32() {
+                Some(crc32) => now.listed_crc32() == Some(crc32),
+                None => then == now,
+            })
     };
     let same = pinned.iter().zip(files).take_while(is_same).count();
     let then = pinned.get(same);

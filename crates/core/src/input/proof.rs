@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::formats::manifest::{File, Manifest};
 use crate::names::JobId;
 use crate::records::Totals;
+use crate::table::{Description, Format, Table};
 
 /// What all the stored bytes of a file must give. Unlike the store's checksum, it does not follow
 /// the file when that is overwritten.
@@ -19,9 +20,46 @@ pub enum Proof {
     Surveyed(u32),
     /// This CRC-32, which the manifest of this job lists for the part that it is a link to.
     Linked(u32, JobId),
+    /// This CRC-32, which its manifest lists, and so many rows if its text is [divided](division) so.
+    Rows(u32, u64, u32),
+}
+
+/// What tells whether two tables find the same rows in a text.
+fn division(table: &Description) -> u32 {
+    let dialect = table.dialect.as_ref();
+    u32::from_be_bytes([
+        table.format as u8,
+        table.quote() as u8,
+        dialect.map_or(0, |it| it.separator as u8),
+        dialect.is_some_and(|it| it.header.is_some()).into(),
+    ])
 }
 
 impl Proof {
+    /// The same as [`of`](Self::of), with the count of rows of a part that is text.
+    pub(super) fn of_input(manifest: &Manifest, listed: &File) -> Option<Self> {
+        let text = (manifest.form.table()).filter(|it| it.output != Format::Parquet);
+        let rows = |(crc32, table): (_, &Table)| Self::Rows(crc32, listed.records, division(table));
+        let rows = listed.crc32.zip(text).map(rows);
+        rows.or_else(|| Self::of(manifest, listed))
+    }
+
+    /// The CRC-32 that a manifest lists under the file's own name.
+    pub fn listed_crc32(self) -> Option<u32> {
+        match self {
+            Self::Crc32(crc32) | Self::Rows(crc32, ..) => Some(crc32),
+            _ => None,
+        }
+    }
+
+    /// How many rows `table` must find in the file, if it divides text as the job did that wrote it.
+    pub fn listed_rows(self, table: &Description) -> Option<u64> {
+        match self {
+            Self::Rows(_, rows, divided) if divided == division(table) => Some(rows),
+            _ => None,
+        }
+    }
+
     /// That of the `listed` file of a `manifest`.
     pub fn of(manifest: &Manifest, listed: &File) -> Option<Self> {
         let totals = listed.summary().totals;
@@ -68,9 +106,10 @@ impl Prover {
     /// Whether the bytes, which have this `crc32`, are the file's.
     pub fn accepts(&self, crc32: u64) -> bool {
         match self.proof {
-            Proof::Crc32(known) | Proof::Surveyed(known) | Proof::Linked(known, _) => {
-                u64::from(known) == crc32
-            }
+            Proof::Crc32(known)
+            | Proof::Surveyed(known)
+            | Proof::Linked(known, _)
+            | Proof::Rows(known, ..) => u64::from(known) == crc32,
             Proof::Records(_, totals) => totals == self.totals && self.begun.is_empty(),
         }
     }

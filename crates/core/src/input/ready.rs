@@ -234,7 +234,7 @@ impl FoundResult {
             (
                 !matches!(
                     file.proof.as_deref(),
-                    Some(Proof::Crc32(_) | Proof::Linked(..))
+                    Some(Proof::Crc32(_) | Proof::Linked(..) | Proof::Rows(..))
                 ),
                 Unready::OldRelease,
             ),

@@ -382,6 +382,7 @@ impl<'a> Stages<'a> {
                 .await;
                 let counted = settled.and(add_census(&store, job, &mut stage).await);
                 if let Some(account) = account.filter(|_| counted.is_ok()) {
+                    account.1.check_missed().map_err(Stop::Abort)?;
                     sifting::judge(&store, account, limit)?;
                     table.schema.check_unseen(&account.1).map_err(Stop::Abort)?;
                     (account.1.presence.check(&table, is_unique)).map_err(Stop::Abort)?;

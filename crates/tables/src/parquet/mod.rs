@@ -28,7 +28,7 @@ mod old_clocks;
 mod old_lists;
 mod presence;
 mod profile;
-mod projection;
+pub(crate) mod projection;
 mod read;
 mod result_hints;
 mod schema;

@@ -3,6 +3,7 @@
 use parquet::basic::LogicalType;
 use parquet::schema::types::TypePtr;
 use skysort_core::table::{Description, Format, Table};
+use skysort_core::word;
 
 use super::by_id::is_dropped;
 use super::fault::{Fault, Result};
@@ -13,6 +14,7 @@ use super::profile::{Seen, of_input};
 use super::schema::{Schema, leaf_count, members, repetition};
 use super::union::rebuild;
 use crate::listing::Earlier;
+use crate::text::json::may_be_object;
 use crate::transform::Projection;
 use crate::{Error, Listing};
 
@@ -76,32 +78,40 @@ pub(super) fn arranged(fields: &[TypePtr], projection: &Projection) -> Result<Ve
 /// Refuses a file if an option of `table` names a field inside what its `schema` has as a map, a list, JSON or strings. A file
 /// may lack a field that others have, but this one may be there, and out of reach. If it is a part of an `earlier`
 /// result, that may have dropped the field already. There is none where its `hints` show only nulls and `{}`.
+///
+/// It returns the strings that only their values can clear, since a table's dropped name may have been a column of its own.
 pub(super) fn check_parents(
     table: &Table,
     (schema, hints): (&Schema, &Hints),
     earlier: Option<(&str, &Description)>,
     is_sample: bool,
-) -> Result<()> {
+) -> Result<Vec<Outer>> {
+    let mut outers = Vec::new();
     if table.paths.is_empty() {
-        return Ok(());
+        return Ok(outers);
     }
     let schema = Schema::new(hints.hollow(schema)?.get_fields().to_vec(), Vec::new())?;
     let is_settled = |name: &String| earlier.is_some_and(|it| it.1.edits.drop.contains(name));
     let dropped = earlier.and_then(|it| table.schema.dropped_from_strings.get(it.0));
     for (name, path) in &table.paths {
         let is_unseen = table.schema.unseen.contains(name);
+        let is_dropped = dropped.is_some_and(|it| it.contains(name));
+        let is_excused = is_unseen && table.schema.excused.contains(name);
         let spares_strings = match is_sample {
             // An unseen name may yet be a column of the text beside the file.
             true => is_unseen || is_settled(name),
-            false => {
-                is_unseen && table.schema.excused.contains(name)
-                    || dropped.is_some_and(|it| it.contains(name))
-            }
+            false => is_excused || is_dropped,
         };
         for parent in (1..path.len()).map(|depth| &path[..depth]) {
             if let Some(field) = schema.find(parent).map(|it| it.field)
                 && match logical(field) {
-                    Some(LogicalType::String) => !spares_strings,
+                    Some(LogicalType::String) => {
+                        outers.extend((is_excused && !is_dropped).then(|| Outer {
+                            name: name.clone(),
+                            path: parent.to_vec(),
+                        }));
+                        !spares_strings
+                    }
                     _ if is_settled(name) => false,
                     Some(LogicalType::Json) => true,
                     _ => field.is_group() && members(field).is_none(),
@@ -122,7 +132,30 @@ pub(super) fn check_parents(
             }
         }
     }
-    Ok(())
+    Ok(outers)
+}
+
+/// Strings that would hold a dropped field if they were objects.
+pub struct Outer {
+    /// The field.
+    pub name: String,
+    pub path: Vec<String>,
+}
+
+impl Outer {
+    /// Refuses a `value` of theirs that may be an object.
+    pub(super) fn check(&self, value: &[u8]) -> Result<()> {
+        if !may_be_object(value) {
+            return Ok(());
+        }
+        let own = self.path.join(".");
+        Err(Fault::Refused(format!(
+            "`{own}` is JSON in one field, so no option can reach `{}`. Write the file again with a struct, or pass \
+             --drop {}",
+            self.name,
+            word!("{own}")
+        )))
+    }
 }
 
 /// Notes in `table` which of its fields to drop each result in `listing` has dropped from what it has as strings.

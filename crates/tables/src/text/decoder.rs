@@ -167,7 +167,7 @@ impl Decoder {
             }
             if let Some((own, start)) = top(table, path, window.text(), window.is_last)? {
                 *notes = title::notes(&own, window.text(), window.is_last);
-                notes.retain(|note| !table.notes.contains(note));
+                notes.retain(|note| !table.notes.contains(note) && !has_no_title(table, path));
                 second_line::check(
                     table,
                     (path, &own),
@@ -357,8 +357,13 @@ impl Aside<'_> {
     }
 }
 
-/// Where the rows begin in a file that starts with `text`, or nothing if more is needed to tell.
-pub fn rows_start(table: &Table, text: &[u8], is_last: bool) -> Result<Option<usize>, Stop> {
+/// Where the rows begin in the file at `path`, which starts with `text`, or nothing if more is needed to tell.
+pub fn rows_start(
+    table: &Table,
+    path: &str,
+    text: &[u8],
+    is_last: bool,
+) -> Result<Option<usize>, Stop> {
     if let Some(what) = source::refusal(text) {
         return Err(Stop::fault(0, what));
     }
@@ -372,9 +377,17 @@ pub fn rows_start(table: &Table, text: &[u8], is_last: bool) -> Result<Option<us
     let Some((syntax, dialect)) = Syntax::of(table).zip(table.dialect.as_ref()) else {
         return Ok(Some(start));
     };
+    if dialect.header.is_none() && has_no_title(table, path) {
+        return Ok(Some(start));
+    }
     let rows_start = header::skip(text, start, is_last, syntax, dialect)?;
     directive::check_top(dialect, &text[..rows_start.unwrap_or(0)])?;
     Ok(rows_start)
+}
+
+/// Whether the file at `path` is a part of a result, which starts with its header or its rows, whatever those look like.
+pub fn has_no_title(table: &Table, path: &str) -> bool {
+    table.is_result || job_of(path).is_some()
 }
 
 /// Refuses to leave out all the `text` of a file, unless that can be the title of no rows.

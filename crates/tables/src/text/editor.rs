@@ -502,8 +502,7 @@ impl Editor {
     #[inline]
     fn check_outers(&self, record: &[u8]) -> Result<(), String> {
         for (name, place) in &self.outers {
-            // It may be printed as JSON, or as Python, DuckDB or Trino do.
-            let has_object = |it: Written<'_>| matches!(it.text().trim_ascii(), text @ [b'{' | b'[', ..] if text.contains(&b'{'));
+            let has_object = |it: Written<'_>| json::may_be_object(it.text());
             if place.read(&self.table, place.find(&self.table, record)?, has_object) {
                 return Err(format!(
                     "`{}` is JSON in one field, so no option can reach `{name}`. Write the file again as JSON Lines, or \

@@ -95,11 +95,13 @@ pub fn with_columns(
     Ok(table)
 }
 
-/// Whether `values` are all JSON's booleans, or all its numbers without an exponent, no two of which
-/// are equal.
+/// Whether `values` are all JSON's booleans, or all its numbers, no two of which are equal and none of which
+/// may be a code such as `12E3`.
 fn are_literals(values: &BTreeSet<String>) -> bool {
-    let is_number =
-        |value: &String| !value.contains(['e', 'E']) && value.parse::<serde_json::Number>().is_ok();
+    let is_number = |text: &String| {
+        let is_code = value::Printed::parse(text.as_bytes()).is_some_and(|it| it.may_be_code());
+        !is_code && text.parse::<serde_json::Number>().is_ok()
+    };
     let by_value = |value: &String| {
         let mut encoded = Vec::new();
         key::number(value.as_bytes(), false, &mut encoded).then_some(encoded)
@@ -258,7 +260,7 @@ pub fn own_table<'a>(table: &'a Table, path: &str, text: &[u8], is_last: bool) -
     if table.input_dialect.is_some() {
         return Cow::Owned(own_table(&table.as_read(), path, text, is_last).into_owned());
     }
-    let fits = |own: &Table| matches!(rows_start(own, text, is_last), Ok(Some(_)));
+    let fits = |own: &Table| matches!(rows_start(own, path, text, is_last), Ok(Some(_)));
     let has_same_header = || !has_header(table) || fits(table);
     let fewest = *widths(table).start();
     // As with a header, most of the columns tell a file of this table.
@@ -311,7 +313,7 @@ pub fn top<'a>(
     let foreign = source::foreign(path, text).filter(|_| !table.is_result);
     match foreign {
         Some(what) => Err(Stop::fault(0, what)),
-        None => Ok(rows_start(&own, text, is_last)?.map(|start| (own, start))),
+        None => Ok(rows_start(&own, path, text, is_last)?.map(|start| (own, start))),
     }
 }
 

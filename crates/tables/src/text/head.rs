@@ -5,8 +5,9 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use skysort_core::table::{Compression, Format, Request, Table};
 
+use super::csv::header::line_starts;
 use super::csv::{directive, title};
-use super::decoder::{after_bom, rows_start};
+use super::decoder::{after_bom, has_no_title, rows_start};
 use super::fault::{Stop, count_lines};
 use super::folders::own_table;
 use super::lines;
@@ -99,7 +100,12 @@ impl<'a> Head<'a> {
 
     /// The names in its `#Fields` line, even if that is left out.
     pub fn directive(&self) -> Option<Vec<String>> {
-        directive::first(&self.unskipped)
+        let skipped = self.unskipped.len() - self.text.len();
+        let left_out = line_starts(&self.unskipped[..skipped], 0);
+        let mut starts = left_out
+            .chain([skipped])
+            .filter(|_| job_of(self.path).is_none());
+        starts.find_map(|at| directive::first(&self.unskipped[at..]))
     }
 
     /// The number of the line that has the byte `at` in the [whole text](Self::whole_text).
@@ -147,13 +153,16 @@ impl<'a> Head<'a> {
 
     /// A note on each line that `table` leaves out as its title.
     pub fn title_notes(&self, table: &Table) -> Vec<String> {
-        title::notes(&self.own_table(table), &self.text, self.is_last)
+        match has_no_title(table, self.path) {
+            true => Vec::new(),
+            false => title::notes(&self.own_table(table), &self.text, self.is_last),
+        }
     }
 
     /// Visits its whole records as those of `table`, and returns where the last one ends.
     pub fn scan(&self, table: &Table, visit: impl Visit) -> Result<usize, Error> {
         let own = self.own_table(table);
-        let scanned = match rows_start(&own, &self.text, self.is_last) {
+        let scanned = match rows_start(&own, self.path, &self.text, self.is_last) {
             Ok(Some(start)) => Scanner::of_sample(table, &own, self.path)
                 .and_then(|mut scanner| scanner.scan(&self.text, start, self.is_last, visit)),
             other => other.map(|_| 0),

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use skysort_core::table::{Dialect, Format, Table};
 
+use super::csv::header::check_order;
 use super::csv::{directive, first_line};
 use super::editor::Editor;
 use super::fault::{Stop, excerpt};
@@ -81,6 +82,8 @@ pub struct Scanner {
     syntax: Option<csv::Syntax>,
     /// The dialect, if the text has no header.
     by_position: Option<Box<Dialect>>,
+    /// The names in its header, if it is new and has one.
+    header_names: Option<Vec<String>>,
     /// Whether it is a log, whose [directives](directive::is_one) are no rows.
     skips_directives: bool,
     /// The records that the last scan has set aside.
@@ -135,6 +138,9 @@ impl Scanner {
                 .clone()
                 .filter(|it| it.header.is_none())
                 .map(Box::new),
+            header_names: (table.dialect.as_ref())
+                .filter(|it| is_new && it.header.is_some())
+                .map(|it| it.names.clone()),
             skips_directives: is_new && table.dialect.iter().any(|it| !it.directive.is_empty()),
             sets_aside: table.edits.sets_aside,
             bad: Vec::new(),
@@ -226,6 +232,13 @@ impl Scanner {
             (self.bad.iter())
                 .try_for_each(|bad| directive::check(dialect, text, bad.range.start))?;
         }
+        for bad in &self.bad {
+            check_order(
+                self.syntax.zip(self.header_names.as_deref()),
+                lines::without_ending(&text[bad.range.clone()]),
+                bad.range.start,
+            )?;
+        }
         if self.skips_directives {
             self.bad
                 .retain(|it| !directive::is_one(&text[it.range.clone()]));
@@ -295,6 +308,7 @@ impl Scanner {
         let fault_at = (not_utf8.map(|at| start + at)).or(joined.as_ref().map(|&(at, _)| at));
         let end = fault_at.unwrap_or(text.len());
         let (valid, is_last) = (&text[..end], is_last && fault_at.is_none());
+        let header = self.syntax.zip(self.header_names.as_deref());
         let visit = &mut |record: Record<'_>| {
             if record.range.len() > MAX_RECORD_BYTES {
                 return Err(Stop::too_long(text, record.start()));
@@ -315,6 +329,7 @@ impl Scanner {
                 }
                 _ => record,
             };
+            check_order(header, record.bytes(), at)?;
             if self.format == Format::Jsonl {
                 account.meet(|path| json::find(record.bytes(), path).is_some());
             }

@@ -7,6 +7,7 @@ use serde::Serialize;
 use skysort_core::facts::Sifted;
 use skysort_core::table::Table;
 
+use crate::parquet::projection::Outer;
 use crate::{DeletedRows, Error};
 
 /// The way on from a bad row.
@@ -43,6 +44,8 @@ pub struct Account {
     pub sifted: Sifted,
     /// The rows of the file in hand that are to be left out as deleted.
     pub deleted: DeletedRows,
+    /// The kept strings of the Parquet file in hand that must be no objects, with their leaves.
+    pub(crate) outers: Vec<(usize, Outer)>,
     /// The paths of the keys and the condition's columns that the stretch in hand has yet to show.
     unmet: Vec<Vec<String>>,
     /// A line of JSON for each bad row.

@@ -81,7 +81,13 @@ impl OldFile {
         let head = self.store.head(&self.name).await?;
         let crc = (head.filter(|it| it.etag == self.pin.etag)).and_then(|it| it.crc);
         let crc = crc.filter(|it| it.kind == CrcKind::Crc32);
-        Ok(crc.is_some_and(|it| self.pin.proof.as_deref() == Some(&Proof::Crc32(it.value as u32))))
+        let listed = self
+            .pin
+            .proof
+            .as_deref()
+            .copied()
+            .and_then(Proof::listed_crc32);
+        Ok(crc.is_some_and(|it| listed == Some(it.value as u32)))
     }
 
     /// Its size in the store.

@@ -156,7 +156,7 @@ impl Check {
         let against = match (proof, checksums.crc) {
             _ if piece.range.start > 0 => Reference::FirstPiece,
             // That takes no further read, but cannot tell a misread from damage.
-            (Proof::Crc32(listed), Some(crc))
+            (Proof::Crc32(listed) | Proof::Rows(listed, ..), Some(crc))
                 if !source.is_doubted && crc.kind == kind && crc.value == u64::from(listed) =>
             {
                 Reference::File(crc.value)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
-use skysort_core::input::Piece;
+use skysort_core::input::{Piece, Proof};
 use skysort_core::task::Stop;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -86,6 +86,10 @@ impl skysort_tables::File for StoredFile {
 
     fn bytes(&self) -> u64 {
         self.piece.file_bytes
+    }
+
+    fn proof(&self) -> Option<Proof> {
+        self.piece.proof.as_deref().copied()
     }
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {

@@ -20,7 +20,7 @@ use super::values::{Pieces, Span};
 use crate::Rows;
 use crate::census::Counter;
 use crate::parquet::convert::AMONG_TEXT;
-use crate::parquet::datum::{Leaf, NULL_DATUM, number};
+use crate::parquet::datum::{Entry, Leaf, NULL_DATUM, number};
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
 use crate::transform::{Account, BadRow, Filter, SET_ASIDE};
@@ -335,6 +335,14 @@ impl GroupReader<'_> {
         }
         for (leaf, spans, bytes) in &retyped {
             batches[*leaf] = Batch { bytes, spans };
+        }
+        for (leaf, outer) in &account.outers {
+            let own = Leaf::of(&self.layout.own.descriptor.column(*leaf));
+            for index in 0..count {
+                if let Entry::Value(value) = own.take_entry(&mut batches[*leaf].datum(index).0) {
+                    outer.check(value)?;
+                }
+            }
         }
         let mut room = Vec::new();
         let datum_of = |column: &KeyColumn, index| {

@@ -64,7 +64,8 @@ pub fn profile_of_result(table: &Table, path: &str, manifest: &Manifest) -> Opti
         job_of(path).zip(Some(&old.description)),
         false,
     )
-    .ok()?;
+    .ok()
+    .filter(Vec::is_empty)?;
     let leaves = 0..layout.own.descriptor.num_columns();
     let mut keys = (layout.keys.iter()).zip(KeyColumn::all(&old.of_result(), &whole));
     let is_kept = layout.retyped.is_empty()

@@ -7,6 +7,7 @@ use skysort_core::table::Dialect;
 use super::header::line_starts;
 use crate::text::decoder::after_bom;
 use crate::text::fault::{Stop, list};
+use crate::types::value;
 
 /// How the directives start that W3C's format and Zeek's define.
 const STARTS: [&str; 14] = [
@@ -49,9 +50,25 @@ fn names(line: &[u8]) -> Option<Vec<String>> {
     )
 }
 
-/// The names in the first such line near the start of `text`, if any.
+/// The names in the `#Fields` line of the log that `text` starts with, if it is one. That line has only comments and
+/// directives above it, and cannot be a row itself, as the counts of a hashtag could.
 pub fn first(text: &[u8]) -> Option<Vec<String>> {
-    line_starts(text, after_bom(text)).find_map(|at| names(&text[at..]))
+    let line = |at: usize| text[at..].split(|&byte| byte == b'\n').next();
+    let lines = || line_starts(text, after_bom(text)).filter_map(line);
+    let is_comment =
+        |line: &[u8]| line.starts_with(b"#") && !line.iter().any(|it| b",;|\t".contains(it));
+    let mut top = lines().take_while(|it| is_one(it) || is_comment(it));
+    let (own, names) = top.find_map(|it| Some((it, names(it)?)))?;
+    // Zeek's word takes a field of its own, so that its line is wider than a row.
+    let tabs = |line: &[u8]| memchr::memchr_iter(b'\t', line).count();
+    let mut others = lines().filter(|it| !it.starts_with(b"#") || it.starts_with(b"#separator "));
+    let is_no_row = match own.starts_with(b"#fields\t") {
+        true => others.next().is_some_and(|it| tabs(it) < tabs(own)),
+        false => !names
+            .iter()
+            .any(|it| value::integer(it.as_bytes()).is_some()),
+    };
+    is_no_row.then_some(names)
 }
 
 /// Refuses the `top` of a file, which stands above its rows, if a line there contradicts `dialect`.

@@ -12,7 +12,7 @@ use crate::text::source::BOM;
 use crate::types::value;
 
 /// How many lines that are not blank are searched for a header. Reports seldom put ten above it.
-const SEARCHED_LINES: usize = 64;
+pub const SEARCHED_LINES: usize = 64;
 
 /// A record near the start of a file. Nothing in it has been checked.
 pub struct Candidate<'a> {
@@ -125,6 +125,46 @@ pub fn repeats_header(table: &Table, record: &[u8]) -> bool {
                 .eq_ignore_ascii_case(name.as_bytes())
         })
         && !is_row_of_numbers(dialect, syntax, record)
+}
+
+/// Refuses the `record` `at` this byte if it has the names of its file's `header` in another order. It cannot be set aside, since the rows
+/// below it would have their columns swapped. Numbers, which pandas names columns by, are a row in any other order.
+#[inline]
+pub fn check_order(
+    header: Option<(Syntax, &[String])>,
+    record: &[u8],
+    at: usize,
+) -> Result<(), Stop> {
+    let Some((syntax, names)) = header else {
+        return Ok(());
+    };
+    let record = record.strip_prefix(BOM).unwrap_or(record);
+    let first = Field::new(&record[..syntax.field_bytes(record)], syntax.quote);
+    let first = first.text.trim_ascii();
+    if !names
+        .iter()
+        .any(|it| first.eq_ignore_ascii_case(it.as_bytes()))
+    {
+        return Ok(());
+    }
+    let fields = syntax.fields(record);
+    let mut found = Vec::from_iter(fields.map(|it| it.text.trim_ascii().to_ascii_lowercase()));
+    let mut wanted = Vec::from_iter(names.iter().map(|it| it.as_bytes().to_ascii_lowercase()));
+    let is_word = |name: &Vec<u8>| !name.is_empty() && value::integer(name).is_none();
+    let may_be_reordered = found != wanted && found.iter().any(is_word);
+    found.sort();
+    wanted.sort();
+    if !may_be_reordered || found != wanted {
+        return Ok(());
+    }
+    Err(Stop::fault(
+        at,
+        format!(
+            "{} is the header in another order, so the rows below it would have their columns swapped. Make a file of \
+         its own from there on. If it is a row, pass --skip-lines 1 and name the columns with --names",
+            excerpt(record)
+        ),
+    ))
 }
 
 /// Whether `record` has only bare numbers, and the header of `dialect` starts with a quote.

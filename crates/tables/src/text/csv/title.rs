@@ -2,7 +2,7 @@
 
 use skysort_core::table::{Quote, Table};
 
-use super::header::{self, Candidate, line_starts};
+use super::header::{self, Candidate, SEARCHED_LINES, line_starts};
 use super::{Syntax, directive};
 use crate::text::decoder::after_bom;
 use crate::text::fault::{Stop, excerpt};
@@ -93,20 +93,19 @@ fn is_remark(line: &Candidate<'_>, header: &Candidate<'_>) -> bool {
         || is_spaced(line) && !is_spaced(header)
 }
 
-/// Where the comments end that `text` has from `start`, or nothing if more is needed to tell. A
-/// comment starts with `#`, and is a directive or has no separator, so it is no row of several columns.
+/// Where the comments end that `text` has from `start`, or nothing if more is needed to tell. A comment starts with
+/// `#`, and is a log's directive or has no separator, so it is no row of several columns.
 pub fn comments_end(text: &[u8], start: usize, is_last: bool, syntax: Syntax) -> Option<usize> {
+    let is_log = directive::first(&text[start..]).is_some();
     let mut end = start;
     for at in line_starts(text, start).take_while(|&at| text[at] == b'#') {
-        match line(text, at, is_last, syntax)? {
-            comment
-                if comment.bytes.contains(&syntax.separator)
-                    && !directive::is_one(comment.bytes) =>
-            {
-                return Some(end);
-            }
-            comment => end = comment.next,
+        let comment = line(text, at, is_last, syntax)?;
+        let is_directive = directive::is_one(comment.bytes);
+        if comment.bytes.contains(&syntax.separator) && !(is_log && is_directive) {
+            let may_be_log = is_directive && line_starts(text, start).count() < SEARCHED_LINES;
+            return (is_last || !may_be_log).then_some(end);
         }
+        end = comment.next;
     }
     (is_last || !text[end..].trim_ascii_start().is_empty()).then_some(end)
 }

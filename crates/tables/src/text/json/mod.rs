@@ -190,3 +190,8 @@ fn unescape_all(written: &[u8]) -> serde_json::Result<Vec<u8>> {
         Bytes,
     )
 }
+
+/// Whether a string's `text` may be or hold an object, printed as JSON or as Python, DuckDB or Trino do.
+pub fn may_be_object(text: &[u8]) -> bool {
+    matches!(text.trim_ascii(), text @ [b'{' | b'[', ..] if text.contains(&b'{'))
+}

@@ -1,0 +1,8 @@
+# A second header in another order swaps columns
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** `sender,receiver,memo` and, further down, `receiver,sender,memo` gave exit 0, with that line as a row and the later rows swapped.
+- **Cause:** A repeated header was known only by position.
+- **Fix:** A row of a new file that has its header's names in any other order stops the job. `--max-bad-rows` cannot set it aside, since the rows below would still be swapped. Names that are all numbers are exempt, as `1,0` is a likely row under pandas's `0,1`.
+- **Test:** `tests/interop/test_odd_lines.py`, which also takes both ways on.
+- **Cost:** Each row's first field is compared with the names, which differ from most by their length. It was not timed. A second header that also renames a column is still a row.
