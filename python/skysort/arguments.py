@@ -34,7 +34,7 @@ def words(
 ) -> list[str]:
     """No value can be taken for a flag: each follows a `=`, and the paths follow `--`.
 
-    `False` and `None` have no word for the program to judge, so `is_switch` and `is_option` are asked about their names.
+    `False` and `None` have no word for the program to judge, so `is_switch` and `is_option` are asked instead.
     """
     given = [(name.removesuffix("_").replace("_", "-"), value) for name, value in options.items()]
     named = {name: value for name, value in given if value is not None}
