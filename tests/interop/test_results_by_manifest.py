@@ -111,12 +111,12 @@ def test_a_word_for_null_is_one_whether_or_not_a_conversion_came_first(place):
 def test_a_merge_goes_on_though_its_condition_rules_out_the_whole_new_week(place):
     for week in (0, 1):
         place.put(f"week={week}/a.csv", f"id,ip\n{week},a\n")
-    options = "--by id --where week<>1 --drop ip --to parquet"
+    options = "--by id --where week<>1 --null NA --to parquet"
     place.sort(options, inputs=["in/week=0"], output="old")
     try:
         ids = place.ids(options, inputs=["old", "in/week=1"])
     except AssertionError as refusal:
-        assert "`ip`" in str(refusal)
+        assert "--null is for text" in str(refusal)
         ids = []
     expect(ids == [0])
 
