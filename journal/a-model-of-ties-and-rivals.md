@@ -19,6 +19,7 @@ Half of the histories are in the stand-in's catalog. A server between holds a co
 | 0.11.0 | the 12 of CI | 12, all on the order of rows |
 | with the fixes | the 12 of CI, and 2 beside Spark | 0 |
 | with the fixes | 60 fresh ones | 4, all for [one new bug](bugs/two-decimal-partitions-were-called-damaged.md) |
+| with that one fixed too | those 4, and 36 more fresh ones | 0 |
 
 The aim was 2,000 fresh histories, and each bug put back in turn. Neither has been done.
 It holds commands only at their commits, and only in a catalog. It has no `cancel`, no `--remember`, no rival for `--replace`, and no `--type` that rewrites files.
