@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::formats::Damage;
 use crate::formats::manifest::{Expected, Hashed, Subtotal};
-use crate::names::{edition_of, first_edition, next_edition};
+use crate::names::{JobId, edition_of, first_edition, next_edition};
 use crate::records::Summary;
 
 /// The files that one cell of the last pass has stored, in the order of their records. A result is
@@ -85,9 +85,15 @@ impl LaterEditions {
         (!later.is_empty()).then(|| Self(later.join(" ")))
     }
 
-    /// Each of them.
+    /// Each of them. A folder's name may have spaces too, so only one that follows a part's name divides two.
     pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.0.split(' ')
+        let mut start = 0;
+        let spaces = self.0.match_indices(' ').map(|(at, _)| at);
+        spaces.chain([self.0.len()]).filter_map(move |end| {
+            let name = Some(&self.0[start..end]).filter(|it| JobId::of_part(it).is_some())?;
+            start = end + 1;
+            Some(name)
+        })
     }
 }
 
@@ -357,6 +363,14 @@ mod tests {
         for text in ["", "2-1f-00-ff/7", "2-1f-00-ff/7/x", "2-1f-00-ff/7/0/0"] {
             assert!(text.parse::<Label>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn later_editions_keep_the_spaces_in_their_folders() {
+        let names = ["", "a=1/", "home city=x/", " a  b =1/c d=2/"]
+            .map(|folder| format!("{folder}part-0123456789ab-00000007-1.csv.gz"));
+        let later = LaterEditions::among(names.iter()).unwrap();
+        assert_eq!(Vec::from_iter(later.names()), names);
     }
 
     #[test]

@@ -52,7 +52,8 @@ pub struct Encoded {
     pub bytes: u64,
     /// The CRC-32 of its bytes.
     pub crc32: u32,
-    /// The records that it accounts for, as they were read from the input.
+    /// The records that it accounts for, as they were read from the input. In a merge of ready runs that drops
+    /// duplicates, the checksum has further terms, which cancel out over all the files.
     pub taken: Totals,
     /// Those of them that it leaves out, in the form that the others have in it.
     pub dropped: Totals,

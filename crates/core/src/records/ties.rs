@@ -177,6 +177,12 @@ impl<'a> Divider<'a> {
         Ok(())
     }
 
+    /// What tells a duplicate of the last record that was taken, if that came after the cut of the last cell. The
+    /// workers on both sides of that cut have the same, unless one has misread it.
+    pub fn shared_key(&self) -> Option<&[u8]> {
+        (self.next > 0 && self.passed.len() >= self.next).then_some(&self.key)
+    }
+
     /// Counts `record`, which comes after `cut`, if it belongs to the cell before that.
     fn admit(&mut self, cut: usize, record: &[u8], prefixes: impl Fn(&[u8]) -> [&[u8]; 2]) -> bool {
         let [first_column, key] = prefixes(self.layout.key(record));

@@ -46,7 +46,7 @@ use super::stages::Stages;
 use super::workflow::Workflow;
 use super::{Client, Fleet};
 use crate::commit::bad_rows::Counted;
-use crate::commit::{Draft, Parts, store_index};
+use crate::commit::{Draft, Parts};
 use crate::error::{ErrorKind, Result};
 use crate::fate;
 
@@ -345,7 +345,7 @@ impl<'a> Committer<'a> {
             Finding::Unread(_) => return self.stop_unread().await,
             Finding::Unfit(objection) => return self.fail(Cause::Input, objection).await,
             Finding::Disproved(damage) => {
-                if let Some(lost) = self.unproved_parts() {
+                if let Some(lost) = Box::pin(self.unproved_parts()).await? {
                     return Ok(Phase::Work(Start::Stored(self.repair(lost, &damage)?)));
                 }
                 return self
@@ -413,6 +413,8 @@ impl<'a> Committer<'a> {
             Err(error) if error.kind() != ErrorKind::Damaged => return Err(error),
             _ => return Ok(None),
         };
+        // Its writer may have died since. Workers need the index too, having the memory for only some of a long manifest.
+        self.output.restore_index(&manifest).await?;
         self.parts.fix_editions(manifest.renamed());
         if self.parts.count_receipts() < manifest.files.len() {
             self.load_earlier_receipts().await?;
@@ -422,10 +424,6 @@ impl<'a> Committer<'a> {
         if let Some(checked) = self.parts.are_as_listed(&manifest, earlier.await?).await? {
             self.output.store.delete(&checked.superseded).await?;
             return Ok(Some(Whole { manifest, checked }));
-        }
-        // Workers have the memory for only some of a long manifest.
-        if let Some(index) = self.output.lacking_index(&manifest).await? {
-            store_index(&self.output.store, &index).await?;
         }
         self.parts.listed = Some(manifest);
         Ok(None)

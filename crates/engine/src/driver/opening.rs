@@ -20,7 +20,7 @@ use super::input::{Comparison, Listing, Pinning};
 use super::lease::LAPSE;
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::limit::filters;
-use super::output::{Output, StoredJob, is_harmless, not_empty};
+use super::output::{MOST_OFFERS, Output, StoredJob, is_harmless, not_empty};
 use super::queue::Queue;
 use super::relay::Relay;
 use super::sweeping::Sweep;
@@ -595,23 +595,40 @@ async fn any_occupant(output: &Output, restart: bool) -> Result<Option<StoredJob
 }
 
 /// Takes back the record of a job that has just been `claimed`, unless `output` is still as
-/// [`occupant`] found it. The claim may have been held up while whole jobs came and went.
+/// [`occupant`] found it. The claim may have been held up while whole jobs came and went. One that is lost is made again.
 async fn check_claim(
     output: &Output,
     claimed: &StoredJob,
     previous: Option<&StoredJob>,
 ) -> Result<()> {
-    let confirm = async {
+    let confirm = async || {
         Ok(match previous {
             Some(previous) => output.confirm(previous).await,
             None => Ok(()),
         })
     };
-    let refusal = match tokio::try_join!(confirm, output.make_room(claimed))? {
-        (Err(error), _) if error == output.removed() => error,
-        (Err(error), _) => return Err(error),
-        (_, Some(stranger)) => not_empty(output, &stranger),
-        (_, None) => return Ok(()),
+    let mut offers = 1;
+    let refusal = loop {
+        let (confirmed, contents) = tokio::try_join!(confirm(), output.make_room(claimed))?;
+        match (confirmed, contents.stranger) {
+            (Err(error), _) if error == output.removed() => break error,
+            (Err(error), _) => return Err(error),
+            (_, Some(stranger)) => break not_empty(output, &stranger),
+            (_, None) if contents.has_record => return Ok(()),
+            (_, None) => {}
+        }
+        // The store may have lost it. Nobody could resume or cancel a job that went on without its record.
+        let name = claimed.generation.job();
+        if output.file(&name).await?.is_some() {
+            return output.confirm(claimed).await;
+        } else if offers == MOST_OFFERS {
+            return Err(output.not_kept(&name));
+        }
+        offers += 1;
+        let job = claimed.job()?.clone();
+        if Box::pin(output.claim(claimed.generation, job)).await?.id() != claimed.id() {
+            return Err(output.removed());
+        }
     };
     // Another driver may be at work on the job, or have ended or replaced it, and made what was found.
     if output.has_session(claimed.generation, claimed.id()).await?

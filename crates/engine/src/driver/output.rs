@@ -36,20 +36,29 @@ use super::stages::Stages;
 use crate::doctor::FOLDER_STEM;
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::fate;
-use crate::store::{Condition, Payload, Store, StoreError, optional};
+use crate::store::{Condition, Payload, Query, Store, StoreError, optional};
 
 /// So few intermediates are listed all at once, since a listing of each step would ask every
 /// scratch bucket again.
 const FEW_CELLS: u32 = 2000;
 /// More are, too, if that spares a request for each so many. On a laptop's link the two take equally long.
 const CELLS_PER_REQUEST: u32 = 10;
-/// How often an outcome is written to a store that loses it.
-const MOST_OFFERS: u32 = 10;
+/// How often a record, or [`SUCCESS`], is written to a store that loses it.
+pub(super) const MOST_OFFERS: u32 = 10;
 
 /// A job's OUTPUT.
 #[derive(Clone)]
 pub(super) struct Output {
     pub store: Store,
+}
+
+/// What a listing of OUTPUT has shown.
+pub(super) struct Contents {
+    /// The first [`stranger`](Output::stranger).
+    pub stranger: Option<InputFile>,
+    /// Whether [`SUCCESS`] was seen before it, and whether the latest job's record was.
+    has_success: bool,
+    pub has_record: bool,
 }
 
 /// One generation, as the store has it.
@@ -194,8 +203,13 @@ impl Output {
                 None => return Err(self.removed()),
             }
         }
-        let url = self.store.url(&stored.generation.outcome());
-        Err(ErrorKind::Outage.error(format!("the store accepts {url}, but does not keep it")))
+        Err(self.not_kept(&stored.generation.outcome()))
+    }
+
+    /// The error of a store that has lost the object `name` after each of [`MOST_OFFERS`].
+    pub fn not_kept(&self, name: &str) -> Error {
+        let url = self.store.url(name);
+        ErrorKind::Outage.error(format!("the store accepts {url}, but does not keep it"))
     }
 
     /// One try at that. Gives nothing if the record is gone when it is read back.
@@ -260,31 +274,43 @@ impl Output {
     /// The first file that none of the jobs up to the `latest` has made, none of which has
     /// committed.
     pub async fn stranger(&self, latest: &StoredJob) -> Result<Option<InputFile>> {
-        Ok(self.look_through(latest).await?.0)
+        Ok(self.look_through(latest).await?.stranger)
     }
 
-    /// The same, for a job that has just been `claimed`. If there is none, it deletes the [`SUCCESS`] of a result that is gone.
-    pub async fn make_room(&self, claimed: &StoredJob) -> Result<Option<InputFile>> {
+    /// Looks for one beside a job that has just been `claimed`. If there is none, it deletes the [`SUCCESS`] of a result
+    /// that is gone.
+    pub async fn make_room(&self, claimed: &StoredJob) -> Result<Contents> {
         // A file that lands between the two is found before the commit.
         let revoke = fate::revoke_others(&self.store, claimed.job()?.id).err_into();
-        let ((), (stranger, has_success)) = tokio::try_join!(revoke, self.look_through(claimed))?;
-        if has_success && stranger.is_none() {
+        let ((), contents) = tokio::try_join!(revoke, self.look_through(claimed))?;
+        if contents.has_success && contents.stranger.is_none() {
             self.withdraw_success().await?;
         }
-        Ok(stranger)
+        Ok(contents)
     }
 
     /// Stores [`SUCCESS`], for a result that has passed its last check.
     pub async fn declare_success(&self) -> Result<()> {
-        match self
-            .store
-            .put(SUCCESS, &Vec::new().into(), &Condition::Absent)
-            .await?
-        {
-            // OUTPUT may have been emptied while that was on its way.
-            true => self.withdraw_success().await,
-            false => Ok(()),
+        let payload = Vec::new().into();
+        let query = Query {
+            prefix: "_".to_owned(),
+            delimited: true,
+            ..Query::default()
+        };
+        for _ in 0..MOST_OFFERS {
+            if !(self.store.put(SUCCESS, &payload, &Condition::Absent)).await? {
+                return Ok(());
+            }
+            // The store may have lost it, or OUTPUT been emptied while it was on its way. One listing rules out both.
+            let listed = self.store.list_page(&query, None).await?.objects;
+            let is_listed = |name: &str| listed.iter().any(|it| it.path == name);
+            if is_listed(SUCCESS) && is_listed(MANIFEST) {
+                return Ok(());
+            } else if self.manifest_file().await?.is_none() {
+                return Ok(self.store.delete(&[SUCCESS.to_owned()]).await?);
+            }
         }
+        Err(self.not_kept(SUCCESS))
     }
 
     /// Deletes [`SUCCESS`], unless there is a manifest.
@@ -295,8 +321,8 @@ impl Output {
         Ok(())
     }
 
-    /// The first [`stranger`](Self::stranger), and whether [`SUCCESS`] was seen before it.
-    async fn look_through(&self, latest: &StoredJob) -> Result<(Option<InputFile>, bool)> {
+    /// Lists the folder of the `latest` job, up to its first stranger.
+    async fn look_through(&self, latest: &StoredJob) -> Result<Contents> {
         let mut jobs = vec![latest.id()];
         for number in 1..latest.generation.0 {
             jobs.push(self.generation(Generation(number)).await?.id());
@@ -318,14 +344,21 @@ impl Output {
                             .iter()
                             .any(|job| job.is_none_or(|job| fate::is_file_of(job, name))))
         };
-        let success = OnceLock::new();
+        let (success, record) = (OnceLock::new(), OnceLock::new());
+        let record_name = latest.generation.job();
         let is_strange = |file: &InputFile| {
             if file.path == SUCCESS {
                 success.get_or_init(|| ());
+            } else if file.path == record_name {
+                record.get_or_init(|| ());
             }
             !is_harmless(file) && !is_own(&file.path)
         };
-        Ok((self.store.find(is_strange).await?, success.get().is_some()))
+        Ok(Contents {
+            stranger: self.store.find(is_strange).await?,
+            has_success: success.get().is_some(),
+            has_record: record.get().is_some(),
+        })
     }
 
     /// The cells of `steps` that are in the store.

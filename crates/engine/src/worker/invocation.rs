@@ -206,7 +206,7 @@ impl Invocation {
                 let (elapsed, mut usage) = (self.started.elapsed(), self.stores.usage());
                 // The bill needs this write too, and the look at the outcome that follows it.
                 usage.requests.put += 1;
-                usage.requests.get += 1 + u64::from(self.has_written_parts());
+                usage.requests.get += 1 + u64::from(self.checks_record());
                 Report {
                     elapsed,
                     usage,

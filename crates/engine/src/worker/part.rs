@@ -35,6 +35,8 @@ pub(super) struct PartWriter {
     makes_pieces: bool,
     /// See [`have_checksums`].
     have_checksums: bool,
+    /// See [`Self::seam`].
+    proves_seams: bool,
     job: JobId,
     layout: Layout,
     form: Form,
@@ -73,6 +75,7 @@ impl PartWriter {
         (group.is_last() && !is_plain).then(|| Self {
             makes_pieces: group.pieces.is_some(),
             have_checksums: have_checksums(group),
+            proves_seams: group.ties.unique && group.has_ready_runs(),
             job: invocation.task.context.job,
             layout: invocation.layout,
             form: form.clone(),
@@ -131,7 +134,7 @@ impl PartWriter {
                 let name = Series::Parts.file_name(self.job, number, &self.form);
                 Folders::new(table, &self.outbox, number, name)
             });
-            let mut spills = 0;
+            let (mut spills, seam_before) = (0, self.seam(&divider));
             let take = |record: &[u8]| {
                 let key = layout.key(record);
                 let is_dropped = ties.unique && last_key.starts_with(self.form.identity(key));
@@ -195,7 +198,9 @@ impl PartWriter {
                 |key| [self.form.first_column(key), self.form.identity(key)],
                 take,
             )?;
-            let (summary, pages, body) = open.expect("a file is open").finish()?;
+            let mut last = open.expect("a file is open");
+            last.encoded.taken += self.seam(&divider).without(seam_before);
+            let (summary, pages, body) = last.finish()?;
             let has_records = summary.totals.records > 0;
             if has_records {
                 last_key.clone_from(&summary.last_key);
@@ -215,6 +220,18 @@ impl PartWriter {
             }
         }
         Ok(())
+    }
+
+    /// A checksum of the key by which the next cell of `divider` tells its first duplicates. The first cell of a span has
+    /// that from a row which another worker accounts for, and which may have been misread from a ready run. So each cell
+    /// adds to the proof the checksum that it ends with, and takes away the one that it began with. They cancel out if
+    /// all neighbours agree.
+    fn seam(&self, divider: &Divider<'_>) -> Totals {
+        let key = divider.shared_key().filter(|_| self.proves_seams);
+        Totals {
+            records: 0,
+            ..key.map(Totals::of).unwrap_or_default()
+        }
     }
 
     /// The payload of `record`, and what that adds to the job's proof.
@@ -374,6 +391,7 @@ mod tests {
         let writer = PartWriter {
             makes_pieces: false,
             have_checksums: false,
+            proves_seams: false,
             job: JobId([0; 6]),
             layout,
             form: Form::default(),

@@ -4,33 +4,59 @@
 //! all the parts are made again. A repair proves each old file first, and so names a damaged one, or gets past a
 //! misreading.
 
+use std::collections::BTreeMap;
+
 use skysort_core::commit::{Destination, chosen_edition};
-use skysort_core::names::Series;
+use skysort_core::names::{Series, edition_of, first_edition};
 use skysort_core::step::Step;
 
 use super::{Committer, Lost};
+use crate::error::Result;
 
 /// A part can still be wrong after one round, if a first try has stored its later edition or one of its pieces late.
 const MOST_REREADINGS: u32 = 3;
 
 impl Committer<'_> {
     /// The parts to make again, unless there are no ready runs or that has been done often enough.
-    pub(super) fn unproved_parts(&mut self) -> Option<Lost> {
+    pub(super) async fn unproved_parts(&mut self) -> Result<Option<Lost>> {
         if self.job.plan.ready.runs.is_empty() || self.rereadings == MOST_REREADINGS {
-            return None;
+            return Ok(None);
         }
         self.rereadings += 1;
+        let mut in_folders = self.files_in_folders().await?;
         let (expected, renamed) = (&self.parts.expected, &self.parts.editions.renamed);
-        let next_edition = |cell| {
-            let name = chosen_edition(renamed, cell, &expected.name(cell)).to_owned();
-            // No object has this ETag, so the repair takes the next edition's name.
-            let occupant = Some("unproved".to_owned());
-            (cell, Destination { name, occupant })
+        let next_editions = |cell| {
+            let chosen = || vec![chosen_edition(renamed, cell, &expected.name(cell)).to_owned()];
+            let names = in_folders.remove(&cell).unwrap_or_else(chosen);
+            names.into_iter().map(move |name| {
+                // No object has this ETag, so the repair takes the next edition's name.
+                let occupant = Some("unproved".to_owned());
+                (cell, Destination { name, occupant })
+            })
         };
         // An earlier driver may have got halfway.
         let goes_on = self.rereadings == 1 && renamed.len() < expected.parts as usize;
         let cells = (0..expected.parts).filter(|cell| !(goes_on && renamed.contains_key(cell)));
-        Some(cells.map(next_edition).collect())
+        Ok(Some(cells.flat_map(next_editions).collect()))
+    }
+
+    /// The last edition of each file in a partition's folder, by cell. A worker that was killed may have stored
+    /// some that no receipt lists.
+    async fn files_in_folders(&self) -> Result<BTreeMap<u32, Vec<String>>> {
+        let (job, form) = (self.job.id, &self.job.form);
+        let mut cells = BTreeMap::<u32, Vec<String>>::new();
+        if form.partitioned().is_some() {
+            let mut objects = self.output.store.objects(&form.prefix(Some(job))).await?;
+            objects.sort_by_cached_key(|it| edition_of(&it.path));
+            let names = objects.into_iter().map(|it| it.path);
+            let last = BTreeMap::from_iter(names.map(|it| (first_edition(&it), it)));
+            for name in last.into_values() {
+                if let Some(cell) = Series::Parts.cell(job, &name) {
+                    cells.entry(cell).or_default().push(name);
+                }
+            }
+        }
+        Ok(cells)
     }
 
     /// The pieces that must be merged again for the `lost` parts, in a job that has these `steps`.

@@ -16,7 +16,7 @@ use skysort_core::word;
 use super::{Output, StoredJob, load};
 use crate::commit::{
     Checked, Draft, Indexed, Inspector, Keep, MOST_DOWNLOAD_BYTES, Parts, Proof, bad_rows,
-    check_manifest,
+    check_manifest, store_index,
 };
 use crate::driver::input::result_files;
 use crate::driver::sessions::{Purpose, Sessions};
@@ -35,7 +35,8 @@ impl Output {
     /// The result of a job that has committed. Its manifest is stored, and the other editions of its
     /// parts are deleted, if that is still to do.
     pub async fn result(&self, stored: &StoredJob, crc32: u32) -> Result<Whole> {
-        if !self.is_swept(stored).await? {
+        let is_swept = self.is_swept(stored).await?;
+        if !is_swept {
             stored.revoke_uploads(&self.store).await?;
         }
         let whole = match self.whole(stored, crc32).await? {
@@ -48,6 +49,9 @@ impl Output {
                 published => published?,
             },
         };
+        if !is_swept {
+            self.restore_index(&whole.manifest).await?;
+        }
         self.store.delete(&whole.checked.superseded).await?;
         Box::pin(self.remove_late_files(stored, &whole.manifest)).await?;
         // Once the job has ended, the files of bad rows are the user's to take away.
@@ -257,6 +261,14 @@ impl Output {
         }
         // An earlier version may have stored this manifest as other bytes.
         Ok((Indexed::open_by(&self.store, index).await?).map(|it| it.index))
+    }
+
+    /// Stores the index of the stored `manifest`, if that [lacks](Self::lacking_index) it.
+    pub async fn restore_index(&self, manifest: &Manifest) -> Result<()> {
+        if let Some(index) = Box::pin(self.lacking_index(manifest)).await? {
+            store_index(&self.store, &index).await?;
+        }
+        Ok(())
     }
 
     /// The error of a job that has committed to parts that are not all there.

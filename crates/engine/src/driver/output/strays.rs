@@ -4,15 +4,14 @@
 use std::collections::BTreeSet;
 
 use skysort_core::facts::{REJECTED, Rejected};
-use skysort_core::formats::job::Job;
+use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::InputFile;
 use skysort_core::lifecycle::Command;
-use skysort_core::names::{Generation, JobId, Series};
+use skysort_core::names::{Generation, JobId, Series, first_edition, split_partition};
 
 use super::{Output, StoredJob};
 use crate::commit::bad_rows::{self, Counted};
-use crate::commit::store_index;
 use crate::driver::stages::Stages;
 use crate::error::{ErrorKind, Result};
 use crate::fate;
@@ -29,7 +28,45 @@ impl Output {
         if let Some(rejected) = manifest.rejected {
             deleted += self.remove_uncounted(stored, rejected).await?;
         }
-        Ok(deleted)
+        Ok(deleted + Box::pin(self.remove_misreadings(stored, manifest)).await?)
+    }
+
+    /// Deletes the files that a misreading of a ready run has put where their cells have none: in another partition's
+    /// folder, or in the place of a blank. It spares those of a cell that lacks a listed file, which may have been moved.
+    async fn remove_misreadings(&self, stored: &StoredJob, head: &Manifest) -> Result<u64> {
+        let may_have_any = |job: &&Job| {
+            !job.plan.ready.runs.is_empty()
+                && (job.form.partitioned().is_some() || !job.plan.ties.are_ignored())
+        };
+        let Some(Job { id, form, .. }) = stored.job().ok().filter(may_have_any) else {
+            return Ok(0);
+        };
+        let cell_of = |name: &str| {
+            let first = first_edition(split_partition(name).1);
+            (Series::Parts.cell(*id, name))
+                .filter(|&cell| first == Series::Parts.file_name(*id, cell, form))
+        };
+        let mut found = self.store.objects(&form.prefix(Some(*id))).await?;
+        found.retain(|it| cell_of(&it.path).is_some());
+        if found.iter().map(|it| it.bytes).sum::<u64>() == head.bytes {
+            return Ok(0);
+        }
+        let Some(Outcome::Committed { manifest_crc32 }) = self.outcome(stored).await? else {
+            return Ok(0);
+        };
+        let Some(manifest) = self.published(*id, manifest_crc32).await? else {
+            return Ok(0);
+        };
+        let names = BTreeSet::from_iter(found.into_iter().map(|it| it.path));
+        let is_unlisted = |name: &&String| {
+            cell_of(name).is_some_and(|cell| {
+                let mut listed = manifest.files_of(cell).iter();
+                manifest.file(name).is_none() && listed.all(|it| names.contains(&it.path))
+            })
+        };
+        let unlisted = Vec::from_iter(names.iter().filter(is_unlisted).cloned());
+        self.store.delete(&unlisted).await?;
+        Ok(unlisted.len() as u64)
     }
 
     /// A part of another job that would lie among those of `stored`, and is not this OUTPUT's to delete.
@@ -155,9 +192,7 @@ impl Output {
         let found = self.store.list_surely(&manifest.form.prefix(None)).await?;
         let superseded = manifest.superseded(found.iter().map(|it| &it.path));
         self.store.delete(&superseded).await?;
-        if let Some(index) = self.lacking_index(&manifest).await? {
-            store_index(&self.store, &index).await?;
-        }
+        self.restore_index(&manifest).await?;
         let is_stray = |name: &String| {
             JobId::of_part(name).is_some()
                 && manifest.file(name).is_none()

@@ -39,9 +39,18 @@ impl Invocation {
     }
 
     /// Whether it may have written files of a job's result.
-    pub(super) fn has_written_parts(&self) -> bool {
+    fn has_written_parts(&self) -> bool {
         self.task.context.generation.is_some()
             && self.written().iter().any(|name| !name.starts_with(WORK))
+    }
+
+    /// Whether it must find its job's record after its last write. Parts that come after OUTPUT has been emptied would
+    /// lie beside the next job's. A table deletes the folder of a job that is over, with the outcome, and then nothing
+    /// leads to that job's intermediates, which may hold rows that have been erased.
+    pub(super) fn checks_record(&self) -> bool {
+        let context = &self.task.context;
+        let is_of_table = context.form.table().is_some_and(|it| it.target.is_some());
+        self.has_written_parts() || is_of_table && context.generation.is_some()
     }
 
     /// Whether the job had an outcome that ends this work, when the invocation began.
@@ -150,9 +159,8 @@ impl Invocation {
             return;
         };
         let has_parts = self.has_written_parts();
-        // Parts that come after OUTPUT has been emptied would lie beside the next job's.
         let record = async {
-            match has_parts {
+            match self.checks_record() {
                 true => fate::record(store, generation, context.job).await.ok(),
                 false => None,
             }

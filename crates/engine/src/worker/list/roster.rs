@@ -208,6 +208,11 @@ impl Inputs {
         neighbours::check_hive(stores, urls.collect()).await?;
         apart.extend(targets);
         neighbours::check_markers(stores, &apart).await?;
+        // A job that filters merges nothing, and its records must not keep the key of a row that it leaves out.
+        if (self.table.as_ref()).is_some_and(|it| it.edits.condition.is_some()) {
+            let files = rosters.iter_mut().flat_map(|it| &mut it.files);
+            files.for_each(|it| it.marks = Box::default());
+        }
         Ok(Some(Chosen {
             rosters,
             doubts,
