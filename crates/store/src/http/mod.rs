@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod connector;
+mod departure;
 mod dns;
 mod proxy;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use aws_smithy_runtime_api::client::result::ConnectorError;
 use aws_smithy_runtime_api::client::runtime_components::RuntimeComponents;
 use aws_smithy_types::body::SdkBody;
 use connector::{CONNECT_TIMEOUT, Connector, tcp_connector};
+pub(crate) use departure::Departure;
 use dns::Resolver;
 pub(crate) use dns::is_localhost;
 use http::uri::Scheme;
@@ -143,6 +145,7 @@ impl Client {
             .filter(|_| request.uri().scheme() == Some(&Scheme::HTTPS));
         let Some(turnstile) = turnstile else {
             let connection = capture_connection(&mut request);
+            Departure::note(&connection);
             let mut response = pin!(self.pool.request(request));
             return tokio::select! {
                 biased;

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::{Op, lock};
 use crate::Fault;
-use crate::http::Link;
+use crate::http::{Departure, Link};
 
 /// So many tries in a row whose connections broke show that the store was down, and served none.
 const OUTAGE_TRIES: usize = 8;
@@ -70,11 +70,12 @@ struct Counts {
 }
 
 /// A try that is under way. One that is dropped unanswered is billed, since the store most likely
-/// served it.
+/// served it, unless it was still waiting for a connection.
 pub(super) struct Try<'a> {
     meter: &'a Meter,
     op: Op,
     is_billed: bool,
+    pub departure: Departure,
 }
 
 /// A request that the store is holding up, until this is dropped.
@@ -166,6 +167,7 @@ impl Meter {
             meter: self,
             op,
             is_billed: true,
+            departure: Departure::default(),
         })
     }
 
@@ -227,7 +229,7 @@ impl Counts {
 impl Drop for Try<'_> {
     fn drop(&mut self) {
         let mut counts = lock(&self.meter.counts);
-        match self.is_billed {
+        match self.is_billed && !self.departure.is_pending() {
             true => tally(&mut counts.usage.requests, self.op, u64::saturating_add),
             false => tally(&mut counts.committed, self.op, u64::saturating_sub),
         }

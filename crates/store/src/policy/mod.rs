@@ -385,7 +385,7 @@ impl Policy {
         attempt: impl Future<Output = Result<T, Fault>>,
     ) -> Result<T, Fault> {
         let counted = self.meter.start(op)?;
-        let result = attempt.await;
+        let result = counted.departure.watch(attempt).await;
         self.hedging
             .note_try(op, matches!(result, Err(Fault::Throttled)));
         counted.end(result.as_ref().err());

@@ -13,6 +13,7 @@ use tokio::task::JoinHandle;
 
 use super::*;
 use crate::END;
+use crate::policy::{Op, Policy};
 
 /// A folder whose requests get these statuses and error codes in turn, and the requests' heads.
 async fn folder(answers: &[(u16, &str)]) -> (S3, JoinHandle<Vec<String>>) {
@@ -229,4 +230,27 @@ async fn a_throttled_key_service_is_a_busy_store() {
         let answer = folder.get("a", 0..END, None).await;
         assert!(matches!(answer, Err(Fault::Throttled)));
     }
+}
+
+#[tokio::test]
+async fn a_try_that_is_dropped_is_billed_only_if_it_had_a_connection() {
+    let policy = Policy::new(Duration::ZERO, Box::new(drop), 0);
+    let counts = || [policy.meter.usage().requests, policy.meter.committed()].map(|it| it.get);
+
+    let (s3, _) = folder(&[(404, "NoSuchKey"); 2]).await;
+    let _ = policy.counted(Op::Get, s3.head("a")).await;
+    // No connection is made without a turn of the runtime.
+    let mut unsent = Box::pin(policy.counted(Op::Get, s3.head("a")));
+    assert!(futures::poll!(&mut unsent).is_pending());
+    assert_eq!(counts(), [1, 2]);
+    drop(unsent);
+    assert_eq!(counts(), [1, 1]);
+
+    let (s3, served) = folder(&[(404, "NoSuchKey")]).await;
+    tokio::select! {
+        biased;
+        _ = served => {}
+        _ = policy.counted(Op::Get, s3.head("a")) => panic!("it was to be dropped unanswered"),
+    }
+    assert_eq!(counts(), [2, 2]);
 }
