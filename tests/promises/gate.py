@@ -4,14 +4,17 @@ Holding a request turns a race into a sequence: the driver stands exactly before
 scenario kills it, cancels its job or damages the store.
 """
 
+import _thread
 import contextlib
 import http.client
 import json
+import socket
 import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 from urllib.parse import unquote, urlsplit
 
 from .record import Json
@@ -70,7 +73,7 @@ class Trap:
 
 
 class Gate(ThreadingHTTPServer):
-    request_queue_size = 256
+    request_queue_size = socket.SOMAXCONN
 
     def __init__(self, endpoint: str, tasks: list[Json], trap: Trap | None, rewrite: Rewrite | None) -> None:
         """The payload of each invocation is added to `tasks`.
@@ -88,6 +91,10 @@ class Gate(ThreadingHTTPServer):
         if self.rewrite:
             self.rewrite(exchange)
         return self.trap is None or self.trap.lets_through(when, exchange)
+
+    def process_request(self, request: Any, client_address: Any) -> None:
+        # `Thread.start` waits for its thread to run, so on a busy machine a burst would get in one turn at a time.
+        _thread.start_new_thread(self.process_request_thread, (request, client_address))
 
     def close(self) -> None:
         self.shutdown()
