@@ -553,7 +553,8 @@ impl Cloud {
 }
 
 /// Lowers the priority of this test's thread, and so of its processes, unless the test judges jobs
-/// by the clock (journal/ci-in-minutes.md). Only Linux has a priority for each thread.
+/// by the clock (journal/ci-in-minutes.md), or has thousands of files to make before it counts as
+/// hung. Only Linux has a priority for each thread.
 #[cfg(target_os = "linux")]
 fn give_way_unless_timed() {
     use rustix::process::{getpriority_process, setpriority_process};
@@ -568,12 +569,14 @@ fn give_way_unless_timed() {
         "report",
         "undivided",
     ];
+    const MANY_FILES: [&str; 3] = ["manifest_index::", "memory::thousands_of_files", "ranges::"];
     /// The most that leaves the stand-in room to put its workers below itself.
     const NICENESS: i32 = 9;
     // The harness names each test's thread after the test.
     let thread = std::thread::current();
-    let module = thread.name().and_then(|test| test.split("::").next());
-    if !TIMED_MODULES.contains(&module.unwrap_or_default()) {
+    let test = thread.name().unwrap_or_default();
+    let module = test.split("::").next().unwrap_or_default();
+    if !TIMED_MODULES.contains(&module) && !MANY_FILES.iter().any(|it| test.starts_with(it)) {
         setpriority_process(None, NICENESS.max(getpriority_process(None).unwrap())).unwrap();
     }
 }
