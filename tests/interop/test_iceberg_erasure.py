@@ -379,11 +379,13 @@ def test_an_expiry_in_a_folder_writes_over_no_rivals_version(stand_in, tmp_path)
         lake.s3.put_object(Bucket=BUCKET, Key="web/clicks/metadata/v3.metadata.json", Body=json.dumps(version))
 
     def answer(exchange):
-        if exchange.command == "PUT" and "v3.metadata" in exchange.path and acts:
-            acts.pop()()
+        # A second try of the request must wait too.
+        with turn:
+            if exchange.command == "PUT" and "v3.metadata" in exchange.path and acts:
+                acts.pop()()
         exchange.forward(stand_in["AWS_ENDPOINT_URL"])
 
-    acts = [mark]
+    acts, turn = [mark], threading.Lock()
     with serving(answer) as url:
         lake.env = stand_in | {"AWS_ENDPOINT_URL": url}
         assert lake.expire()["snapshots"] == 1
