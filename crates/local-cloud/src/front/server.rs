@@ -2,6 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use hyper::service::service_fn;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -85,7 +86,17 @@ async fn connection(
 
     let line = Arc::new(Line::new(tls.is_some()));
     let socket = Socket::new(stream, line.clone(), idle_timeout);
-    let service = service_fn(|request| front.clone().handle(line.clone(), request));
+    let service = service_fn(|request| {
+        // hyper drops a request unpolled if its client has left already, and the log would lack it.
+        let mut handling = Box::pin(front.clone().handle(line.clone(), request));
+        let early = (&mut handling).now_or_never();
+        async move {
+            match early {
+                Some(response) => response,
+                None => handling.await,
+            }
+        }
+    });
     let serving = async {
         match tls {
             Some(tls) => {
