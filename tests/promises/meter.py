@@ -1,10 +1,11 @@
 """What a job really used and cost, worked out from the stand-in's logs and AWS's list prices."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 
-from .history import RELAY, SESSION, History
+from .history import OCCASIONAL, RELAY, SESSION, History
 from .record import Command, Json, Record
 
 GIB = 2**30
@@ -20,6 +21,8 @@ WRITES += ("create-multipart", "complete-multipart", "list-multipart")
 RETRIEVAL = {"STANDARD": (0.0, READ), "STANDARD_IA": (0.01, 0.001 / 1e3), "GLACIER_IR": (0.03, 0.01 / 1e3)}
 #: A standby sees its job's end at its next look. A bill may have that time, though its command has ended by then.
 LEAVING_SECONDS = 0.75
+#: A write this small leaves its client in one piece, together with its head.
+WHOLE_WRITE_BYTES = 2048
 
 
 def reported(report: Json) -> dict[str, float]:
@@ -47,6 +50,7 @@ def metered(history: History, until: float, at_most: bool = False, idle: Sequenc
     senders = ((request, history.invocation_of(request)) for request in history.requests if request["worker"])
     sent += [request for request, sender in senders if sender not in idle and not _is_neighbours(record, sender)]
     served = [request for request in sent if request["began"] < until and _is_billed(request)]
+    served += (request for request in _whole_dropped_writes(history, sent) if request["began"] < until)
     if at_most:
         stalls = [request for request in history.requests if request.get("fault") == "stall"]
         left = [it for it in history.requests if it["op"] in READS and not it.get("fault")]
@@ -72,6 +76,24 @@ def unknowable(history: History, moment: float) -> dict[str, float]:
     gb_seconds = sum(seconds * it["memory_bytes"] / GIB for it, seconds in history.untold_freezes(moment))
     dollars = gb_seconds * GB_SECOND[history.record.tariff.architecture]
     return {"GB-seconds": gb_seconds, "requests": 0, "dollars": dollars}
+
+
+def _whole_dropped_writes(history: History, sent: list[Json]) -> list[Json]:
+    """Tries of small writes that had arrived whole when their workers, which lived on, dropped them.
+
+    A store that has all of a request goes on to serve it, but the stand-in stops when the client leaves.
+    """
+    puts = [it for it in sent if it["op"] == "put" and it.get("worker") and not it.get("fault")]
+    # The log has the size of an answered try only, and a flag is empty.
+    sizes = {(it["worker"], it["key"]): it["bytes"] for it in puts if it["status"] == 200}
+    sizes |= {(it["worker"], it["key"]): 0 for it in puts if re.search(OCCASIONAL["flag"], it["key"])}
+    return [
+        it
+        for it in puts
+        if not it["status"]
+        and sizes.get((it["worker"], it["key"]), math.inf) <= WHOLE_WRITE_BYTES
+        and (history.invocation_of(it) or {}).get("fate") == "ok"
+    ]
 
 
 def _had_nothing_to_do(record: Record, sort: Command) -> bool:
