@@ -73,7 +73,7 @@ A process needs no privilege to lower its priority, so everything else gives way
 
 | priority | who | set by |
 | --- | --- | --- |
-| the usual | the timed modules of `jobs`, the checker, and the small suites | |
+| the usual | the timed modules of `jobs` and its tests of thousands of files, the checker, and the small suites | |
 | niceness 9 | the other tests of `jobs`; the pytest stages | `World`; `.ci/run` |
 | niceness 19 | the simulator's tests that use every core; the tests' build | the tests themselves; `.ci/run` |
 | the idle class | the release build, and the lints | `.ci/run` |

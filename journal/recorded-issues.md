@@ -143,7 +143,7 @@ The verdicts are the maintainers' own. Two independent checkers, [one](checking-
 | K136 | the fleet's test failed CI | fixed in 0.8.0 | [page](making-fault-tests-strict-again.md) |
 | K137 | tests were narrowed after failing | fixed in 0.8.0 | [page](making-fault-tests-strict-again.md) |
 | K138 | a test demands an empty cell | fixed in 0.8.0 | [page](tests-that-failed-now-and-then.md) |
-| K139 | a test of `doctor` failed now and then | not reached | It has not failed in CI since. |
+| K139 | a test of `doctor` failed now and then | fixed by b6410aac, before this list was drawn | [page](measuring-a-deployment.md): its measuring worker had only 3 s of patience |
 | K140 | timed tests on a starved machine | not reached | |
 | K141 | checker's live bill misses | no fix possible | as K95 |
 | K142 | two bills of 106 and 108% | not reached | old build |

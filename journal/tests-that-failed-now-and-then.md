@@ -44,3 +44,14 @@ At that load, 13 other tests of jobs failed before the run was stopped, and one 
 | `result-loses-every-record-of-its-empty-cells` | A pass whose rows were lost was taken for one that had been skipped. | The job's first stage is asked (d17fd6ed has the test). |
 | `test_only_the_needed_bytes_are_downloaded…` | It added up the reads of a slow worker and of its backups. On a slow link with slow workers it read 10.7 to 13.1 MB, for 6.8 (measured). | The test was wrong. It counts the largest read of each split, against the same bound. |
 | four tests of thousands of tiny files, in `ranges`, `memory` and `manifest_index` | They outlasted 180 s in one CI run that shared 32 cores with other work, at a load of up to 540. Their workers have the lowest priority. Such a job takes 4 to 5 s with a processor, in either build (measured, in turn). | Nothing. They can still fail on so busy a machine. |
+
+## At 0.12.0
+
+| test | cause | what was done |
+| --- | --- | --- |
+| `more-workers-than-a-session-lists` | [Four causes](bugs/tries-that-never-left-were-billed.md), of which one was in the worker. | All four are mended. |
+| the tests of thousands of tiny files | At niceness 19 their workers had a 68th of the share of any ordinary process. | They keep the usual priority, so their workers have seven times that share (reasoned from Linux's weights). Their limit is unchanged, so enough load can still pass it. One took 5.4 s in place of 8.5, at a load of 210 (measured once each). |
+| four tests of tables, in which a rival acts while a proxy holds a write | A create that is silent for 0.5 s gets a second try, which passed the held one. Two were tried with a rival that takes 3 s, and both failed. | The second try waits too. |
+
+The test of `doctor` that [the list of issues](recorded-issues.md) has as K139 [had been mended](measuring-a-deployment.md) by b6410aac.
+The 13 tests that failed at a load of 440 were not named, and are still not traced.

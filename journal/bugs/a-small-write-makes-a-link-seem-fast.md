@@ -22,6 +22,6 @@ The runs did not alternate, and the load of the 32 cores was 20 to 180 on the le
 
 - **The main job** does not have this cause. Its workers read thousands of times faster than a record shows, and the higher rate is taken (reasoned).
 - **Wrong guesses:** That the load itself was to blame, and that it was the brief `status`, which this job is too small for. Nor was it the estimate for workers with no record: the estimates added at most 25 writes.
-- **Still open:** With four of these trials at once at a load of 180, four of the old build's had only 163 to 216 workers running together, which fails the scenario. Invocations had waited in front of the checker's proxy.
-  One of them is the second failed bill above: it had 59 invocations and about 100 reads of the killed driver that never arrived, and gave 106.5% of the requests. The fix does not touch that.
+- **Left open then:** With four of these trials at once at a load of 180, four of the old build's had only 163 to 216 workers running together, which fails the scenario. Invocations had waited in front of the checker's proxy.
+  One of them is the second failed bill above: it had 59 invocations and about 100 reads of the killed driver that never arrived, and gave 106.5% of the requests. [Later fixes](tries-that-never-left-were-billed.md) are for that.
 - **Test:** `a_small_write_that_passes_at_once_does_not_make_a_slow_link_seem_fast`, in `crates/store/src/policy/tests.rs`.

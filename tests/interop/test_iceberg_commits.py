@@ -369,10 +369,14 @@ def test_hadoops_draft_is_not_copied_over_a_confirmed_version_in_s3(stand_in, tm
     }.get(ending, [])
     steps.insert(0, (drafts_at, [spark.write_draft]))
 
+    turn = threading.Lock()
+
     def answer(exchange):
-        if steps and re.match(steps[0][0], f"{exchange.command} {exchange.path}"):
-            for request in steps.pop(0)[1]:
-                request()
+        # A second try of the request must wait too.
+        with turn:
+            if steps and re.match(steps[0][0], f"{exchange.command} {exchange.path}"):
+                for request in steps.pop(0)[1]:
+                    request()
         exchange.forward(stand_in["AWS_ENDPOINT_URL"])
 
     lake.put("2.csv", "id\n2\n")
@@ -406,13 +410,17 @@ def test_files_that_have_waited_for_a_day_are_not_committed(stand_in, tmp_path, 
     def age(body):
         return re.sub(rb"<LastModified>\d{4}", b"<LastModified>2020", body)
 
+    turn = threading.Lock()
+
     def answer(exchange):
-        # The laptop sleeps just before its first commit, and a cleaner of orphans runs meanwhile.
-        if exchange.command == "PUT" and "/snap-" in exchange.path and not folders:
-            (part,) = (it for it in keys(lake) if it.endswith(".parquet"))
-            if is_removed:
-                lake.s3.delete_object(Bucket=BUCKET, Key=part)
-            folders.append(part.split("/")[3])
+        # A second try of the request must wait too.
+        with turn:
+            # The laptop sleeps just before its first commit, and a cleaner of orphans runs meanwhile.
+            if exchange.command == "PUT" and "/snap-" in exchange.path and not folders:
+                (part,) = (it for it in keys(lake) if it.endswith(".parquet"))
+                if is_removed:
+                    lake.s3.delete_object(Bucket=BUCKET, Key=part)
+                folders.append(part.split("/")[3])
         is_old = "list-type" in exchange.path and any(it in exchange.path for it in folders)
         exchange.forward(stand_in["AWS_ENDPOINT_URL"], change=age if is_old else bytes)
 

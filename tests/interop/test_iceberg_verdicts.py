@@ -153,9 +153,13 @@ def test_cancel_ends_a_delete_that_has_taken_up_a_stopped_ones_job(lake, skysort
     lake.append(by="user")
     jobs = outcome(lake.start("status", *lake.table))["open_jobs"]
 
+    turn = threading.Lock()
+
     def answer(exchange):
-        if exchange.command == "PUT" and exchange.path.partition("?")[0].endswith(".outcome.json") and jobs:
-            skysort(lake.env, "cancel", jobs.pop())
+        # A second try of the request must wait too.
+        with turn:
+            if exchange.command == "PUT" and exchange.path.partition("?")[0].endswith(".outcome.json") and jobs:
+                skysort(lake.env, "cancel", jobs.pop())
         exchange.forward(lake.env["AWS_ENDPOINT_URL"])
 
     with serving(answer) as url:
