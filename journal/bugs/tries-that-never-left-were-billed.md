@@ -15,12 +15,13 @@ All figures are measured, at a load of 210 to 370 on 32 cores. The old build was
 | seeds 0 to 3, at once on four cores | 0e7f4d76 | with the fixes |
 | --- | --- | --- |
 | trials that failed | 4 | 0 |
-| the workers' count of their reads, as a share of those in the log | 117 to 231% | 100 to 100.4% |
+| the workers' count of their reads, as a share of those in the log | 117 to 231% | 100 to 100.5% |
 | the same of their writes | 122 to 138% | 101 to 103% |
 
 A burst of 560 connections passed the proxy in 3.6 and 3.8 s before, and in 1.4 and 1.1 s after, in turn. A longer backlog alone gained little.
 
 - **Cost:** One more allocation for each try, and one for each request to the stand-in. Neither was measured.
 - **Wrong guess:** That the worker's count was the main cause. With only that fix, 2 of 2 trials still failed. The log's gap was probably the larger one, and the two were not measured apart.
+- **What failed:** The judge first counted only writes that had an answered try too. That left out the flags that workers give up on, and 4 of 4 trials failed.
 - **Not shown:** That S3 bills a whole request whose client has left. That is reasoned.
 - **What remains:** The scenario still needs 257 invocations to arrive within a worker's life, which is at least 7 s. None of these trials missed that, with either proxy.
