@@ -27,7 +27,8 @@ def test_a_request_is_logged_though_its_client_has_left_before_it_is_read(isolat
             send(first)
             answer = b""
             while b"</Error>" not in answer:
-                assert (more := connection.recv(4096))
+                more = connection.recv(4096)
+                assert more
                 answer += more
             cloud.send_signal(signal.SIGSTOP)
             os.waitpid(cloud.pid, os.WUNTRACED)
