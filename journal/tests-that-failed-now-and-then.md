@@ -53,5 +53,6 @@ At that load, 13 other tests of jobs failed before the run was stopped, and one 
 | the tests of thousands of tiny files | At niceness 19 their workers had a 68th of the share of any ordinary process. | They keep the usual priority, so their workers have seven times that share (reasoned from Linux's weights). Their limit is unchanged, so enough load can still pass it. One took 5.4 s in place of 8.5, at a load of 210 (measured once each). |
 | four tests of tables, in which a rival acts while a proxy holds a write | A create that is silent for 0.5 s gets a second try, which passed the held one. Two were tried with a rival that takes 3 s, and both failed. | The second try waits too. |
 
+`test_slow_copies.py` took any second try of a copy for a failure. It now counts those that follow an answer.
 The test of `doctor` that [the list of issues](recorded-issues.md) has as K139 [had been mended](measuring-a-deployment.md) by b6410aac.
 The 13 tests that failed at a load of 440 were not named, and are still not traced.
