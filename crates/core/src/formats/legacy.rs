@@ -15,6 +15,7 @@
 //! | 11 | 0.9.1 | other rules for cancelling and for typing folders |
 //! | 12 | 0.10 | the manifest's format 9, and that no job of an earlier protocol is resumed or mended |
 //! | 13 | 0.11 | the manifest's format 10 |
+//! | 14 | 0.12 | the columns that a split has seen, in its label, and the count of a part's rows in its proof |
 //!
 //! A field that an earlier protocol lacks has a default where it is declared. Such a job is read and cleaned up
 //! after, but never resumed, mended or compared with its input.

@@ -33,7 +33,7 @@ pub struct Protocol(pub u32);
 
 impl Protocol {
     /// That of the jobs that this program begins.
-    pub const CURRENT: Self = Self(13);
+    pub const CURRENT: Self = Self(14);
 }
 
 /// Stored bytes that are not what was written.
