@@ -145,6 +145,13 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tables
 
+- [A model of a table's ties, rivals and kills](a-model-of-ties-and-rivals.md)
+- [One evaluator decides a row](one-evaluator.md)
+- [One verdict on a batch](one-verdict-on-a-batch.md)
+- [An option that drops rows needs its column](options-need-their-columns.md)
+- [Repeating a replacement](repeating-a-replacement.md)
+- [Storing a row's age](storing-a-rows-age.md)
+- [What a partition's name means in a condition](typed-partitions.md)
 - [A table remembers its feed](a-table-remembers-its-feed.md)
 - [Feeds as they come](feeds-as-they-come.md)
 - [Compacting only the files that late rows fall in](splicing-late-rows.md)

@@ -95,7 +95,7 @@ These are all the failures of the third run. The first two rows were known issue
 | `cloud-drivers-under-everything`, 4300021 | 89% of the GB-seconds. `status` was within 5% after 7 s. | Three drivers were frozen, and one outlived the `sort`. |
 | `append-free-for-all@local`, 4400039 and 4400041 | A hidden temporary file stayed in `_skysort/`. | An `append` was killed while it wrote a record there. Later appends and compactions did not remove it. New. |
 | `cancel-without-a-bucket-and-a-part@partitioned`, 4100132 | `cancel` and `clean` refused a job that lacked a part, with the bucket back and no `--unique`. | A cell that has its list and any file counts as whole. The list is not read. New. |
-| `cost-limit-counts-across-resumes@partitioned`, 4100097 | The control, which meets no fault, was stopped by a limit of twice its forecast. The limit held. | The forecast of $0.0017 [leaves out](../docs/reference/known-issues.md#--max-cost-and---workers) each partition's file. It had stored and read 252, for about $0.0014. New as a failure. |
+| `cost-limit-counts-across-resumes@partitioned`, 4100097 | The control, which meets no fault, was stopped by a limit of twice its forecast. The limit held. | The forecast of $0.0017 [leaves out](../docs/internals/open-issues.md#--max-cost-and---workers) each partition's file. It had stored and read 252, for about $0.0014. New as a failure. |
 
 These are all the failures of the fourth run. "The old build" lacks the fixes that followed the third.
 

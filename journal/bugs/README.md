@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.9.1 unless the page says otherwise, and some were made by those fixes.
+Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.12.0 unless the page says otherwise, and some were made by those fixes.
 
 ## Choosing and reading the input
 
@@ -419,6 +419,110 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [With one copy, an upload for a frozen or cut-off store got no reply](stand-in-upload-hangs.md)
 - [An upload that was under way when versioning was enabled destroyed the object](stand-in-upload-outlasts-settings.md)
 - [A listing of versions left out one that existed throughout](stand-in-version-listing.md)
+
+## Mended or found for 0.12.0
+
+- [`status` advises a refused command for the sort of a table](advice-for-the-sort-of-a-table.md)
+- [The advice on a dropped column stored one week's filter](advice-remembers-a-weeks-filter.md)
+- [`append` ignores `--null` in Parquet's strings](append-ignores-null-in-parquet.md)
+- [`--max-bad-rows` set rows aside for a value that was dropped](bad-row-limit-rejects-dropped-column.md)
+- [`--max-bad-rows 1%` counted the history](bad-row-share-counts-history.md)
+- [`cancel` deleted the files of a restored table](cancel-deletes-a-restored-sort.md)
+- [A cancelled `delete` went on](cancelled-delete-goes-on.md)
+- [`cat` misread a nested key that has a dot in its own name](cat-misread-a-dotted-nested-key.md)
+- [`cat` was out of order after a rollback](cat-was-out-of-order-after-a-rollback.md)
+- [A catalog created a table over a folder's](catalog-creates-a-table-over-a-folders.md)
+- [`timestamp[us]` and `epoch_s[us]` refused a tenth place](cut-types-refuse-ten-places.md)
+- [A damaged bulletin made drivers spin](damaged-bulletin-spins-drivers.md)
+- [A damaged list of an expired snapshot stopped every `expire`](damaged-old-list-stops-expire.md)
+- [A damaged version passed for a rival's](damaged-token-passes-for-a-rivals.md)
+- [After a rollback, a repeated `delete` removed nothing](delete-after-a-rollback-deletes-nothing.md)
+- [`delete` lost rows to an old delete file](delete-lost-rows-to-an-old-delete-file.md)
+- [`delete` found no string in a column of JSON](delete-misses-json-strings.md)
+- [`delete` spared a row that another engine had updated](delete-spares-an-updated-row.md)
+- [`delete` judged old files by a column in another case](delete-takes-a-twin-column.md)
+- [Rows that delete files had taken were counted again](deleted-rows-counted-again.md)
+- ["Pass `--drop` until it has a value" dropped a column for good](drop-for-now-drops-for-good.md)
+- [`--drop a.b.c` missed a member `b.c` of `a`](drop-misses-dotted-member.md)
+- [A dropped field came back](dropped-field-comes-back.md)
+- [A filtered result kept an erased row's key in its job's record](erased-key-stayed-in-the-new-result.md)
+- [A late worker left erased rows in a scratch bucket](erased-rows-stayed-in-scratch.md)
+- [`expire` deleted an operator's copies and notes](expire-deletes-copies-and-notes.md)
+- [`expire` left old versions, and said that none stayed](expire-leaves-old-versions.md)
+- [`expire` passed over sorts' folders in silence](expire-passes-over-sorts.md)
+- [`expire` made a sound table look damaged](expire-stops-a-commit.md)
+- [`--type` changed the values of floats](floats-converted-by-shortest-digits.md)
+- [`--where` chose folders by their spelling, and rows by their value](folder-compared-by-its-spelling.md)
+- [`register` made a Glue table with no columns](glue-table-has-no-columns.md)
+- [Rows such as `#open` are taken for a log's directives](hashtags-are-taken-for-directives.md)
+- [An inherited `--drop` spares a field in Parquet's strings](inherited-drop-spares-parquet-strings.md)
+- [Catalogs that are built on Iceberg's Java library refused two updates](java-catalogs-refuse-updates.md)
+- [Folders such as `k=1.0E7` give JSON strings](json-folders-with-exponents.md)
+- [-2147483648 could not join a table's `int`](least-int-refused.md)
+- [The loser of a race offered a version from before its pause](loser-of-a-race-starves.md)
+- [A job whose record the store had lost blocked its OUTPUT](lost-job-record-blocked-its-output.md)
+- [`sort` exited 0 when the store had lost `_SUCCESS`](lost-success-mark-went-unseen.md)
+- [One misread bit failed a partitioned merge for good](misread-failed-a-partitioned-merge.md)
+- [One misread bit made a merge under `--unique` drop a key's only row](misread-merge-dropped-a-unique-row.md)
+- [A misread merge left a file in a partition that no row has](misread-merge-left-a-partition.md)
+- [Options saw only the flat one of `a.b` and a nested `a.b`](nested-field-beside-its-namesake.md)
+- [A changed column altered what branches, tags, rollbacks and imported files read](new-field-id-nulls-other-snapshots.md)
+- [A null partition stopped `compact --unique-by`](null-partition-taken-for-a-null-key.md)
+- [`--older-than 3m15d` meant minutes](older-than-takes-m-for-minutes.md)
+- [An open sort could not be ended, so an erasure could not be finished](open-sort-cannot-be-ended.md)
+- [A command took its own commit for another writer's](own-commit-is-taken-for-a-rivals.md)
+- [A run's own option lost to a stored one](own-option-loses-to-a-stored-one.md)
+- [A table's partitions were judged by the names of their folders](partitions-judged-by-their-folders.md)
+- [`LIKE` on booleans gave every row the verdict of the first](pattern-on-booleans-follows-first-row.md)
+- [A period's folders hid a column of the input](period-hides-a-folder.md)
+- [`append(unique=False)` still drops rows](python-false-does-not-turn-off.md)
+- [Python refuses documented calls, and ignores a misspelt `None`](python-refuses-documented-calls.md)
+- [`register` gave a table two homes](register-gives-two-homes.md)
+- [`register` misjudged what the catalog had](register-misjudges-the-catalogs-table.md)
+- [`register` stranded a stopped first `append`](register-strands-a-first-append.md)
+- [One `--remember` undid another](remember-undoes-a-remember.md)
+- [A week that renamed a key became one row](renamed-column-collapses-a-week.md)
+- [A second header in another order swaps columns](reordered-second-header.md)
+- [A repeated `--replace` removed its own rows](repeated-replace-drops-its-own-rows.md)
+- [The advice of `--replace` lost rows](replace-advice-loses-rows.md)
+- [`--replace` exited 0 and replaced nothing](replace-succeeds-without-replacing.md)
+- [The stored keys in another spelling turned `--unique` off](respelt-keys-lose-unique.md)
+- [`--restart` makes an earlier release's sound job seem failed](restart-fails-an-earlier-releases-job.md)
+- [A restored table refused its week](restored-table-refuses-its-week.md)
+- [A driver that died just after the manifest left a large result with no index](result-lacked-its-index.md)
+- [A result's format, types and folders were guessed again](results-were-guessed-again.md)
+- [A resumed `delete` went by a column's former name](resumed-delete-uses-the-old-column.md)
+- [A rewrite committed files that `expire` had deleted](rewrite-commits-expired-files.md)
+- [Rewrites changed a row's age](rewrites-changed-a-rows-age.md)
+- [A function's smaller sizes stay in its earlier network](sizes-ignore-the-vpc.md)
+- [`sort` read the files of a table that had no commit yet](sort-reads-an-uncommitted-table.md)
+- [Sound tables were refused, or refused with a false cause](sound-tables-refused.md)
+- [A result could not be mended if a partition's column had a space in its name](space-in-a-partition-name-lost-editions.md)
+- [A splice reordered equal keys](splice-reordered-equal-keys.md)
+- [The stand-in deleted the objects of a partly moved `--dir`](stand-in-sweeps-a-partly-moved-dir.md)
+- [A comment in a stored condition hid the run's own](stored-comment-hides-a-condition.md)
+- [Stored options kept a column's old type and name](stored-options-outlive-their-column.md)
+- [The bounds of strings were read as numbers](string-bounds-read-as-numbers.md)
+- [A file was taken under its temporary name, and again under its final one](temporary-name-doubles-rows.md)
+- [CSV could not join a table's column of times of day](text-for-times-of-day-refused.md)
+- [`cat --from` with a time inside a period skips that partition](time-inside-a-period.md)
+- [A manifest with two partitions of one decimal type was called damaged](two-decimal-partitions-were-called-damaged.md)
+- [Two expiries at once left a file for good](two-expiries-leave-a-file.md)
+- [`--type` was ignored on some columns of Parquet, and on a table as INPUT](type-ignored-on-parquet.md)
+- [A week with only one of `fee` and `Fee` was refused (partly open)](typed-twins-stop-the-second-week.md)
+- [`_` in `LIKE` matched no letter of Latin-1](underscore-misses-latin-1.md)
+- [`compact --unique-by` chose by an order that had been cut short](unique-by-chose-by-a-cut-order.md)
+- [`compact --unique-by` ignored an order with nulls first](unique-by-ignored-nulls-first.md)
+- [`compact --unique-by` moved equal keys, in two commits](unique-by-moved-equal-keys.md)
+- [`--unique` dropped a row by a guessed type](unique-drops-a-guessed-number.md)
+- [A damaged or misread control record passed for Ctrl-C](unreadable-control-record.md)
+- [The run after an upgrade stored no options if no file was new](upgrade-run-stores-no-options.md)
+- [`wait` followed a deleted job for ever](wait-follows-a-deleted-job.md)
+- [A weekly merge filtered out its own history](weekly-merge-filters-out-its-history.md)
+- [A nested `--type` was called misspelt if `--where` kept no row that has it](where-hides-typed-field.md)
+- [White space before the answer to a copy fails it](white-space-fails-every-copy.md)
+- [A float was unequal to the number that it holds](whole-floats-compared-by-shortest-digits.md)
+- [Writers built on a table that was half restored](writers-build-on-a-partial-restore.md)
 
 ## Mended or found for 0.9.1
 
