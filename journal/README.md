@@ -145,6 +145,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tables
 
+- [A table deletes only on proof, and names the rest](proof-before-deletion.md)
 - [A model of a table's ties, rivals and kills](a-model-of-ties-and-rivals.md)
 - [One evaluator decides a row](one-evaluator.md)
 - [One verdict on a batch](one-verdict-on-a-batch.md)
