@@ -10,6 +10,7 @@
 | Refuse if INPUT still names a taken file of an earlier replacement there | Chosen. Both meanings have a way on, with no new option. |
 
 The record is stored before the sort, in `_skysort/replacing-ID.json.zst`. So it also covers a run that was killed, or whose files a plain `append` took. Each `--replace` reads all such records.
+One that was never committed [counts only where its files can have gone](bugs/refused-replacement-blocks-later-ones.md).
 
 ## What it cannot tell
 

@@ -1,5 +1,6 @@
 """`append --replace` when it is repeated, beside a plain `append`, and with each way on that its errors name."""
 
+import pyarrow as pa
 import pytest
 from lakes import Lake, before_first_commit, outcome
 from other_writer import other
@@ -105,3 +106,49 @@ def test_the_advice_on_a_late_file_of_another_day_loses_no_row(lake):
     lake.append(REPLACE, "--include=fixed*")
     lake.append()
     assert lake.ids() == [1, 3, 10]
+
+
+def test_a_try_with_the_wrong_day_does_not_block_that_day(lake):
+    put(lake, "first", 20, day=1)
+    assert "lie outside" in lake.refusal(REPLACE)
+    lake.append("--replace=day = 1")
+    put(lake, "faulty", 3)
+    lake.append()
+    put(lake, "fixed", 10)
+    lake.append(REPLACE)
+    assert lake.ids() == [10, 20]
+
+
+@pytest.mark.parametrize("takes_a_corrected_file", [False, True])
+def test_after_a_refusal_only_files_taken_into_its_days_block_it(lake, takes_a_corrected_file):
+    put(lake, "a", 10)
+    put(lake, "b", 11)
+    put(lake, "stray", 30, day=3)
+    assert "lie outside" in lake.refusal(REPLACE)
+    lake.append("--include=stray*", *["--include=a.csv"] * takes_a_corrected_file)
+    if takes_a_corrected_file:
+        assert "another writer has taken" in lake.refusal(REPLACE)
+        assert lake.ids() == [1, 2, 10, 30]
+    else:
+        lake.append(REPLACE)
+        assert lake.ids() == [1, 10, 11, 30]
+
+
+KEEPS_CONDITION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a replacement's record has its condition"
+)
+
+
+@pytest.mark.parametrize("condition", ["day = 2", pytest.param("user = 'secret'", marks=KEEPS_CONDITION)])
+def test_the_record_of_a_replacement_keeps_no_erased_value(isolated, tmp_path, condition):
+    lake = Lake(isolated, tmp_path)
+    lake.put("old.csv", "id,day,user\n1,1,other\n2,2,secret\n")
+    lake.append("--partition-by=day,user")
+    lake.put("fixed.csv", "id,day,user\n10,2,secret\n")
+    lake.append(f"--replace={condition}")
+    lake.delete("user = 'secret'")
+    lake.expire("--rejected")
+    for name, content in lake.stored().items():
+        if name.startswith("_skysort/") and name.endswith(".zst"):
+            assert b"secret" not in pa.input_stream(pa.py_buffer(content), compression="zstd").read(), name
+    assert lake.ids() == [1]

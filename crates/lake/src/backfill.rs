@@ -72,7 +72,7 @@ impl Session<'_> {
             later.remove(&url);
         }
         Ok(!later.iter().any(|it| choice.has(it))
-            && !self.lists_any(replacement.outgoing.iter().cloned()).await?)
+            && !self.lists_any(|it| replacement.takes_out(it)).await?)
     }
 
     /// Those of the `earlier` replacements whose rows may lie in the `unread` files.
@@ -91,17 +91,24 @@ impl Session<'_> {
         ids.sort_unstable();
         ids.dedup();
         let contents = snapshot::contents_with(&self.objects, table, &ids).await?;
-        let files = Vec::from_iter(snapshot::entries(&contents).filter(|file| {
-            (self.objects.locate(&file.path)).is_ok_and(|it| unread.files.contains(&it.to_string()))
+        let files = Vec::from_iter(snapshot::entries(&contents).filter_map(|file| {
+            let url = self.objects.locate(&file.path).ok()?.to_string();
+            unread.files.contains(&url).then_some((url, file))
         }));
-        // A condition whose columns have been renamed since tells nothing.
-        let reaches = |selector: Option<Selector<'_>>| {
-            selector
-                .is_none_or(|mut it| files.iter().any(|file| it.matching(file) != Matching::None))
+        let reaches = |replacement: &Replacement, selector: Option<Selector<'_>>| {
+            // The files that an uncommitted one found are older than any commit that has taken its own.
+            let is_committed = self.taken.list.batches.contains(&replacement.batch);
+            let mut files =
+                (files.iter()).filter(|it| is_committed || !replacement.takes_out(&it.0));
+            match selector {
+                Some(mut selector) => files.any(|it| selector.matching(it.1) != Matching::None),
+                // A condition whose columns have been renamed since tells nothing.
+                None => files.next().is_some(),
+            }
         };
         let pairs = earlier.iter().zip(selectors);
         Ok(Vec::from_iter(pairs.filter_map(|(it, selector)| {
-            reaches(selector).then_some(it)
+            reaches(it, selector).then_some(it)
         })))
     }
 

@@ -14,7 +14,7 @@ use crate::addition::{LeftOut, Room};
 use crate::ages::in_the_way;
 use crate::batch::Batch;
 use crate::catalog::Version;
-use crate::duplicates::{Search, further_keys};
+use crate::duplicates::{Search, further_keys, told_doubles};
 use crate::retype::{Retyping, has_ancestors};
 use crate::rewrite::{Rewriting, changed};
 use crate::runs::Scan;
@@ -235,7 +235,10 @@ impl Compaction {
             let is_it = |name: &String| is_same_name(name, &given.name);
             self.unique_by.iter().any(is_it) && !changing.iter().any(|it| is_it(&it.given.name))
         };
-        asked.transform.types = self.types.iter().filter(is_told).cloned().collect();
+        let mut told = told_doubles(table);
+        told.retain(|stored| !(self.types.iter()).any(|it| is_same_name(&it.name, &stored.name)));
+        let types = self.types.iter().chain(&told);
+        asked.transform.types = types.filter(is_told).cloned().collect();
         asked.sink.to_parquet = !asked.transform.types.is_empty();
         layout::order_id_of(table, &asked.order.by).map(drop)
     }

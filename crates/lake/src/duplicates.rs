@@ -11,14 +11,15 @@ use iceberg::spec::{NestedField, PrimitiveType, Schema, TableMetadata};
 use skysort_core::deletes::{DeleteFile, Deletes, Originals, ROW_NUMBER_ID};
 use skysort_core::input::{InputFile, Proof, Roster};
 use skysort_core::table::is_same_name;
-use skysort_engine::result::{File, Manifest};
-use skysort_engine::spec::{JobSpec, KeyRequest};
+use skysort_engine::result::{File, Manifest, Overview};
+use skysort_engine::spec::{ColumnType, GivenType, JobSpec, KeyRequest};
 use skysort_engine::{Result, SortOptions};
 
 use crate::addition::LeftOut;
 use crate::batch::Batch;
 use crate::feed::{Feed, Inheriting};
 use crate::objects::damaged;
+use crate::retype::Retyping;
 use crate::runs::Scan;
 use crate::session::Session;
 use crate::taken::urls;
@@ -163,6 +164,33 @@ pub fn further_keys(table: &TableMetadata, order: &[KeyRequest]) -> Result<Vec<K
         .get(order.len()..)
         .filter(|_| order.iter().zip(&fed).all(is_same));
     Ok(further.unwrap_or_default().to_vec())
+}
+
+/// The columns of `table` that are doubles because its stored options say so, and not by a guess.
+pub fn told_doubles(table: &TableMetadata) -> Vec<GivenType> {
+    let feed = Feed::new(table, &JobSpec::default(), Inheriting::default());
+    let mut types = feed.map(|it| it.spec.transform.types).unwrap_or_default();
+    types.retain(|it| {
+        it.column_type == ColumnType::Double
+            && Retyping::all(table, std::slice::from_ref(it)).is_ok_and(|it| it.is_empty())
+    });
+    types
+}
+
+/// What the job of `batch` has `sorted`. That job takes the duplicates that drafts have found for deleted rows, and this
+/// counts them as what they are.
+pub fn recounted(sorted: Overview, batch: &Batch) -> Overview {
+    let Some(originals) = &batch.deletes.originals else {
+        return sorted;
+    };
+    let mut head = Manifest::clone(&sorted);
+    let deleted = head.deleted.unwrap_or(0);
+    let found = originals.duplicates.min(deleted);
+    head.deleted = Some(deleted - found).filter(|&it| it > 0);
+    head.dropped.get_or_insert_default().records += found;
+    let mut recounted = Overview::from(head);
+    recounted.files = sorted.files;
+    recounted
 }
 
 /// The files of the result of `draft`, which has this `manifest`.

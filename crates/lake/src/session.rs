@@ -23,7 +23,7 @@ use crate::batch::{Batch, Batches};
 use crate::catalog::{Catalog, Version};
 use crate::objects::Objects;
 use crate::taken::{Taken, urls};
-use crate::{Lake, readable, unfit};
+use crate::{Lake, duplicates, readable, unfit};
 
 /// What a command has done to a table.
 #[derive(Clone, Debug, Default)]
@@ -405,6 +405,7 @@ impl<'a> Session<'a> {
             Addition::new(batch, &folder, &manifest, statistics)
         };
         let addition = self.client.interruptible(describe).await?;
+        let manifest = duplicates::recounted(manifest, batch);
         Ok(Sorted { manifest, addition })
     }
 

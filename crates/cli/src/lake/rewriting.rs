@@ -46,11 +46,7 @@ pub struct Compact {
     #[arg(long, requires = "unique_by")]
     equal_nulls: bool,
     /// Give a column the type int64, double, decimal(P,S) or text, if no value changes; may be repeated
-    #[arg(
-        long = "type",
-        value_name = "COLUMN=TYPE",
-        conflicts_with = "condition"
-    )]
+    #[arg(long = "type", value_name = "COLUMN=TYPE")]
     types: Vec<GivenType>,
 }
 

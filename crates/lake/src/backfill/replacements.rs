@@ -12,13 +12,14 @@ use skysort_core::input::{Matcher, Roster};
 use skysort_engine::Result;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::store::{END, Object, READS_AT_ONCE, StoreError};
+use skysort_engine::taken::fingerprint;
 use uuid::Uuid;
 
 use crate::batch::Batch;
 use crate::objects::create;
 use crate::rewrite::Unread;
 use crate::session::Session;
-use crate::taken::Moment;
+use crate::taken::{Moment, urls};
 
 const REPLACING: &str = "_skysort/replacing-";
 
@@ -30,10 +31,18 @@ pub struct Replacement {
     pub condition: String,
     /// The files with the new rows.
     pub roster: Roster,
-    /// The URLs of the table's files with the old rows.
-    pub outgoing: BTreeSet<String>,
+    /// The fingerprints of the URLs of the table's files with the old rows. A URL has the values of a partition, which
+    /// must not outlast an erasure.
+    outgoing: BTreeSet<String>,
     /// How far the list of taken files had come.
     pub moment: Moment,
+}
+
+impl Replacement {
+    /// Whether it was to take out the table's file at this `url`.
+    pub fn takes_out(&self, url: &str) -> bool {
+        self.outgoing.contains(&fingerprint(url.as_bytes()))
+    }
 }
 
 /// The files that a command's INPUTs and patterns name, whether they are new, taken or gone.
@@ -73,7 +82,7 @@ impl Session<'_> {
             table: batch.table,
             condition,
             roster: Roster::clone(&batch.roster),
-            outgoing: files,
+            outgoing: files.iter().map(|it| fingerprint(it.as_bytes())).collect(),
             moment: self.taken.moment(),
         });
         let name = format!("{REPLACING}{}.json.zst", batch.id);
@@ -97,6 +106,16 @@ impl Session<'_> {
         };
         let reads = stream::iter(store.objects(REPLACING).await?).map(read);
         let all: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
-        Ok(all.into_iter().flatten().collect())
+        let is_committed = |it: &Replacement| self.taken.list.batches.contains(&it.batch);
+        let (mut committed, mut others): (Vec<_>, Vec<_>) =
+            all.into_iter().flatten().partition(is_committed);
+        // The rows of a committed one lie where its own condition says, whatever an earlier try has said.
+        let placed = committed.iter().flat_map(|it| urls(&it.roster));
+        let placed = BTreeSet::from_iter(placed.map(|it| it.0));
+        for Roster { folder, files, .. } in others.iter_mut().map(|it| &mut it.roster) {
+            files.retain(|it| !placed.contains(&format!("{folder}{}", it.path)));
+        }
+        committed.extend(others.into_iter().filter(|it| !it.roster.files.is_empty()));
+        Ok(committed)
     }
 }

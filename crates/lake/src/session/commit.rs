@@ -22,14 +22,9 @@ impl Session<'_> {
         write: impl AsyncFn(&Self, Room, i64) -> Result<TableMetadataBuilder>,
     ) -> Result<bool> {
         let addition = sorted.and_then(|it| it.addition.as_ref());
-        let mut left_out = sorted
+        let left_out = sorted
             .map(|it| LeftOut::of(&it.manifest))
             .unwrap_or_default();
-        // The job takes the duplicates that drafts have found for deleted rows.
-        let found =
-            (batch.deletes.originals.as_ref()).map_or(0, |it| it.duplicates.min(left_out.deleted));
-        (left_out.deleted, left_out.duplicates) =
-            (left_out.deleted - found, left_out.duplicates + found);
         let is_catalog = matches!(self.catalog, Catalog::Rest(_));
         // A catalog numbers a new order itself, and no requirement can hold it to the number that the files claim.
         let mut order_offers = ORDER_OFFERS * usize::from(is_catalog);

@@ -1,5 +1,6 @@
 //! Whether a batch has been committed, can still be, or is lost. Nothing else decides that.
 
+use std::collections::HashSet;
 use std::iter::successors;
 
 use iceberg::spec::TableMetadata;
@@ -97,15 +98,15 @@ impl Session<'_> {
             }
         }
         // The snapshots that would tell have expired.
-        self.lists_any(batch.outgoing_urls()).await
+        let outgoing = HashSet::<_>::from_iter(batch.outgoing_urls());
+        self.lists_any(|it| outgoing.contains(it)).await
     }
 
-    /// Whether the current snapshot has any of the files at these `urls`.
-    pub async fn lists_any(&self, urls: impl Iterator<Item = String>) -> Result<bool> {
+    /// Whether the current snapshot has any file whose URL `is_meant`.
+    pub async fn lists_any(&self, is_meant: impl Fn(&str) -> bool) -> Result<bool> {
         let contents = snapshot::contents(&self.objects, &self.version.metadata).await?;
-        let urls = std::collections::HashSet::<_>::from_iter(urls);
         for file in snapshot::entries(&contents) {
-            if urls.contains(&self.objects.locate(&file.path)?.to_string()) {
+            if is_meant(&self.objects.locate(&file.path)?.to_string()) {
                 return Ok(true);
             }
         }
