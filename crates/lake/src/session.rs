@@ -88,6 +88,8 @@ pub struct Session<'a> {
     tried: HashSet<(String, bool)>,
     /// The ids of those that it has seen committed, or found to remove no row.
     ended: HashSet<String>,
+    /// The ids of the drafts that it has sorted.
+    drafts: Vec<String>,
     /// Whether it has given one up for its age. It does so only once, since a sort may simply take that long.
     has_seen_age: bool,
 }
@@ -123,6 +125,7 @@ impl<'a> Session<'a> {
             changed: Changed::default(),
             tried: HashSet::new(),
             ended: HashSet::new(),
+            drafts: Vec::new(),
             has_seen_age: false,
         })
     }
@@ -350,6 +353,8 @@ impl<'a> Session<'a> {
         made_of: &Batch,
     ) -> Result<Option<Manifest>> {
         let (client, output) = (self.client, self.batches.output(&draft.id)?);
+        client.interruptible(self.check_drafts()).await?;
+        self.drafts.push(draft.id.clone());
         client.interruptible(self.batches.store(draft)).await?;
         let sorted = async {
             self.run_job(draft, asked, options).await?;

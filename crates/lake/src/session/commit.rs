@@ -35,7 +35,7 @@ impl Session<'_> {
             match self.on_current(async |it| it.judge(batch).await).await? {
                 Verdict::Committed => break,
                 Verdict::Lost(loss) => return self.give_up(batch, loss).map(|()| false),
-                Verdict::Possible => {}
+                Verdict::Possible => self.check_drafts().await?,
             }
             let (base, id) = (self.version.clone(), snapshot::new_id());
             let order = addition.filter(|_| order_offers > 0);

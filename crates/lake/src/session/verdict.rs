@@ -41,6 +41,9 @@ impl Session<'_> {
         Ok(match (self.batches.lost_mark(&batch.id).await?, verdict) {
             (Some(mark), _) if mark.is_cancelled => Verdict::Lost(Loss::Cancelled),
             (Some(_), Verdict::Possible) => Verdict::Lost(Loss::Spent),
+            (None, Verdict::Possible) if self.has_lost_draft(batch).await? => {
+                Verdict::Lost(Loss::Spent)
+            }
             (_, verdict) => verdict,
         })
     }
@@ -116,12 +119,34 @@ impl Session<'_> {
     /// How a command ends whose `batch` has met this `loss`. It goes on with a new batch unless this fails.
     pub(super) fn give_up(&self, batch: &Batch, loss: Loss) -> Result<()> {
         match loss {
-            Loss::Cancelled => Err(ErrorKind::Cancelled.error(format!(
-                "the job at {} was cancelled",
-                self.batches.output(&batch.id)?
-            ))),
+            Loss::Cancelled => self.fail_as_cancelled(&batch.id),
             Loss::Overtaken(error) => Err(error),
             Loss::Spent => Ok(()),
+        }
+    }
+
+    /// Fails if a user has cancelled a draft of this command's, which ends all that was to follow from it.
+    pub(super) async fn check_drafts(&self) -> Result<()> {
+        for id in &self.drafts {
+            if (self.batches.lost_mark(id).await?).is_some_and(|it| it.is_cancelled) {
+                return self.fail_as_cancelled(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn fail_as_cancelled(&self, id: &str) -> Result<()> {
+        let output = self.batches.output(id)?;
+        Err(ErrorKind::Cancelled.error(format!("the job at {output} was cancelled")))
+    }
+
+    /// Whether the job of `batch` reads the result of a draft that any command may be deleting.
+    async fn has_lost_draft(&self, batch: &Batch) -> Result<bool> {
+        let originals = batch.deletes.originals.as_ref();
+        let folder = originals.and_then(|it| Some(&it.files.first()?.0.folder));
+        match folder.and_then(|it| it.trim_end_matches('/').rsplit('/').next()) {
+            Some(id) => Ok(self.batches.lost_mark(id).await?.is_some()),
+            None => Ok(false),
         }
     }
 }
