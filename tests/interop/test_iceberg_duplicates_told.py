@@ -2,6 +2,7 @@
 
 import pytest
 from lakes import Lake
+from support import expect, known_issue
 
 ROWS = [{"id": it, "day": 1 + it // 3, "user": "a", "price": 1.5} for it in (1, 2, 3, 4)]
 
@@ -35,3 +36,14 @@ def test_the_type_that_a_column_has_goes_with_a_condition_and_no_other_does(lake
     assert "takes no --where" in lake.compact(*options, "--type=price=text", fails=True)
     lake.compact(*options, "--type=price=double")
     assert lake.ids() == [1, 2, 3]
+
+
+@known_issue
+def test_the_older_duplicate_stays_under_new_keys_after_a_compaction(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    for id, key in [(1, 9), (2, 1)]:
+        lake.put(f"{id}.jsonl", [{"id": id, "old": key, "new": 0, "user": "a"}])
+        lake.append(by="old")
+    lake.compact()
+    lake.compact("--by=new", "--unique-by=user")
+    expect(lake.ids() == [1])
