@@ -5,7 +5,7 @@ A missing column was null everywhere. So [a merge filtered out its history](bugs
 | option | verdict |
 | --- | --- |
 | Judge by the sample and the manifests. | It refuses before any work. But JSON's results list no columns, and a sample cannot show that no row has a member. Reasoned, not built. |
-| Have the first pass note the columns that it meets. | Chosen. One rule serves every format. A split's label grows by four numbers, and JSON is searched only until a row has shown each column. |
+| Have the first pass note the columns that it meets. | Chosen. One rule serves every format. A split's label grows by five numbers, and JSON is searched only until a row has shown each column. |
 | Keep all the rows of a file that lacks the key of `--unique`. | Such a result would repeat a key, which `verify` and every merge rule out. Reasoned, not built. |
 
 The condition's columns are needed only if it has left out a row, so `error IS NULL` passes a week with no such member.

@@ -123,3 +123,44 @@ def test_a_share_of_bad_rows_is_of_the_new_files(place, edit):
     assert "3 of 4 rows are bad" in place.refusal(f"{options} 1%", inputs=inputs)
     assert len(place.ids(f"{options} 75%", inputs=inputs)) == 5001
     assert "3 of 4 rows are bad" in place.refusal(f"{options} 1%", inputs=inputs)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_rows_of_a_result_without_the_key_are_no_duplicates(place, kind):
+    place.put(f"0/a.{kind}", content(kind, id=[0, 1], n=[0, 0], k=[5, 6]))
+    place.put(f"1/a.{kind}", content(kind, id=[2, 3], n=[0, 0], key=[7, 8]))
+    place.sort("--by k --unique", inputs=["in/0"], output="old")
+    place.sort("--by key --unique", inputs=["in/1"], output="new")
+    assert "has no `key`" in place.refusal("--by key --unique", inputs=["old", "in/1"])
+    assert "has no `k`" in place.refusal("--by k --unique", inputs=["old", "new"], output="both")
+    assert place.ids("--by id --unique --restart", inputs=["old", "in/1"]) == [0, 1, 2, 3]
+
+
+def test_a_member_that_only_some_parts_of_a_result_have_is_null_in_the_others(place):
+    place.put("a.jsonl", [{"id": 0, "p": 0, "k": 5}, {"id": 1, "p": 1}, {"id": 2, "p": 1}])
+    place.sort("--by id --partition-by p", output="old")
+    assert place.ids("--by k --unique", inputs=["old"]) == [0, 1]
+
+
+@pytest.mark.parametrize("to", ["", "--to parquet"])
+def test_a_merge_skips_no_period_of_a_result_that_its_condition_has_made(place, to):
+    place.put("0/dt=2026-01-05/a.csv", "id,ts\n1,2026-01-05T10:00:00\n2,2026-01-04T23:59:00\n")
+    place.put("1/dt=2026-01-12/a.csv", "id,ts\n3,2026-01-12T10:00:00\n")
+    place.put("1/dt=2026-01-01/a.csv", "id,ts\n4,2026-01-12T11:00:00\n")
+    options = f"--by id --partition-by dt=day(ts) --drop dt --where dt>='2026-01-05' {to}"
+    assert place.ids(options, inputs=["in/0"], output="old") == [2, 1]
+    assert place.ids(options, inputs=["old", "in/1"]) == [2, 1, 3]
+
+
+FORGETS = pytest.mark.xfail(strict=True, reason="a result remembers only one value of a root folder")
+
+
+@pytest.mark.parametrize("second", [1, pytest.param(2, marks=FORGETS)])
+def test_a_merge_of_results_remembers_their_root_folders(place, second):
+    for number, day in enumerate([1, second]):
+        place.put(f"{number}/dt={day}/a.jsonl", [{"id": number}])
+        place.sort("--by id", inputs=[f"in/{number}/dt={day}"], output=f"to{number}")
+    place.put("new/dt=3/a.jsonl", [{"id": 2}])
+    place.sort("--by id", inputs=["to0", "to1"], output="old")
+    assert place.ids("--by dt:desc,id:desc", inputs=["old", "in/new/dt=3"]) == [2, 1, 0]
+    assert place.ids("--by dt,id", inputs=["old", "in/new/dt=3"], output="up") == [0, 1, 2]

@@ -24,6 +24,10 @@ pub struct Presence {
     /// Some bits for the new files, and then for each [unfiltered result](crate::table::Schema::unfiltered_results):
     /// whether the condition has left out any of their rows, and which of its columns they have.
     compared: u64,
+    /// Some bits for each [rekeyed result](crate::table::Schema::rekeyed_results): whether any of its rows was kept, and
+    /// which of the identifying keys its rows have.
+    #[serde(default)]
+    rekeyed: u64,
 }
 
 /// What one stretch of a file has shown.
@@ -34,7 +38,9 @@ pub struct Stretch<'a> {
     pub records: u64,
     /// Whether the condition has left out any.
     pub has_filtered: bool,
-    /// Whether any was kept, and a key that they all lack is thus one that the file lacks.
+    /// Whether any was kept.
+    pub has_kept: bool,
+    /// Whether a key that they all lack is one that the file lacks.
     pub shows_lack: bool,
     /// Whether the file or one of the rows has the column at a path.
     pub has: &'a dyn Fn(&[String]) -> bool,
@@ -52,11 +58,16 @@ impl Presence {
         let compared = [stretch.has_filtered]
             .into_iter()
             .chain(schema.compared.iter().map(has));
+        let identifying = table.identifying_keys().iter().map(|it| has(&it.name));
+        let own = bits([stretch.has_kept].into_iter().chain(identifying));
+        let rekeyed = schema.rekeyed_results.iter().position(|it| it == job);
         Self {
             new_records: stretch.records * u64::from(is_new),
             new_keys: bits(keys()) * u64::from(is_new),
-            lacked_keys: bits(keys().map(|it| !it)) * u64::from(stretch.shows_lack),
+            lacked_keys: bits(keys().map(|it| !it))
+                * u64::from(stretch.has_kept && stretch.shows_lack),
             compared: (bits(compared) * u64::from(is_judged)) << first_bit(table, result),
+            rekeyed: rekeyed.map_or(0, |it| own << first_rekeyed_bit(table, it)),
         }
     }
 
@@ -105,8 +116,16 @@ impl Presence {
         }
     }
 
-    /// Why no row of `table` may be dropped as a duplicate of a null, if a whole file lacks a key.
+    /// Why no row of `table` may be dropped as a duplicate of a null, if a whole file or result lacks a key.
     pub fn objection_to_equal_nulls(&self, table: &Description) -> Option<String> {
+        for (result, job) in table.schema.rekeyed_results.iter().enumerate() {
+            let own = self.rekeyed >> first_rekeyed_bit(table, result);
+            let mut keys = (1..BITS).zip(table.identifying_keys());
+            if let Some((_, key)) = keys.find(|it| own & 1 == 1 && own >> it.0 & 1 == 0) {
+                let lack = format!("the earlier result with the files part-{job}-* has no");
+                return Some(keyless(&lack, &key.name));
+            }
+        }
         let mut keys = (0..BITS).zip(table.identifying_keys());
         let (_, key) = keys.find(|it| self.lacked_keys >> it.0 & 1 == 1)?;
         Some(keyless("some file has no", &key.name))
@@ -122,6 +141,7 @@ impl Add for Presence {
             new_keys: self.new_keys | other.new_keys,
             lacked_keys: self.lacked_keys | other.lacked_keys,
             compared: self.compared | other.compared,
+            rekeyed: self.rekeyed | other.rekeyed,
         }
     }
 }
@@ -146,4 +166,11 @@ fn first_bit(table: &Description, result: Option<usize>) -> usize {
     let places = (BITS / width).saturating_sub(1);
     let place = result.and_then(|it| it.checked_rem(places));
     place.map_or(0, |it| (it + 1) * width)
+}
+
+/// Where [`Presence::rekeyed`] has the bits of the `result` with this number. Results that find no room share the bits of
+/// others.
+fn first_rekeyed_bit(table: &Description, result: usize) -> usize {
+    let width = 1 + table.identifying_keys().len();
+    result.checked_rem(BITS / width).unwrap_or(0) * width
 }

@@ -63,6 +63,10 @@ pub struct Schema {
     /// The jobs of the other results, if there is a condition. Each must [have its columns](crate::facts::Presence).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unfiltered_results: Vec<String>,
+    /// The jobs of the results of JSON that were not sorted by every key. Only their rows tell
+    /// [whether they have those](crate::facts::Presence).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub rekeyed_results: Vec<String>,
     /// The names and the values of the folders at or above INPUT that gave no column. They give it to the result's rows
     /// once it is merged with files in other folders of such a name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skysort_core::table::{Description, Source, Table, is_same_name};
+use skysort_core::table::{Description, Format, Key, Source, Table, is_same_name};
 use skysort_core::word;
 
 use super::{Earlier, Listing};
@@ -10,20 +10,45 @@ use crate::Error;
 use crate::transform::{Condition, Kind, Projection};
 
 impl Listing {
-    /// Tells `table` which results its condition has already been applied to, and which folders above its input it
-    /// leaves unused.
+    /// Tells `table` which results its condition has already been applied to, which may lack its keys, and which
+    /// folders above its input it leaves unused.
     pub(crate) fn note_history(&self, table: &mut Table) {
+        let is_rekeyed = |it: &&Earlier| {
+            let has = |key: &Key| it.table.keys.iter().any(|own| own.name == key.name);
+            it.table.output == Format::Jsonl && !table.keys.iter().all(has)
+        };
+        let rekeyed = self.results.iter().filter(is_rekeyed);
+        table.schema.rekeyed_results = rekeyed.map(|it| it.job.clone()).collect();
         let (schema, edits) = (&mut table.schema, &self.request.edits);
-        let results = self.results.iter().filter(|_| edits.condition.is_some());
-        let (filtered, others) = results.partition(|it| self.has_filtered(&it.table));
-        let jobs = |results: Vec<&Earlier>| results.iter().map(|it| it.job.clone()).collect();
-        (schema.filtered_results, schema.unfiltered_results) = (jobs(filtered), jobs(others));
-        let unused = self.folders.unused_in_root().into_iter();
+        (schema.filtered_results, schema.unfiltered_results) = self.filtered_and_other_jobs();
+        let unused = self
+            .shared_roots_of_results()
+            .chain(self.folders.unused_in_root());
         let is_wanted = |name: &str| {
             !self.request.no_folder_columns && self.request.target.is_none() && edits.keeps(name)
         };
         let wanted = unused.filter_map(|(name, value)| is_wanted(&name).then_some((name, value?)));
         schema.root_folders = wanted.collect();
+    }
+
+    /// The jobs of the results that the condition has made, and those of the others. Without a condition there are none.
+    pub(crate) fn filtered_and_other_jobs(&self) -> (Vec<String>, Vec<String>) {
+        let has_condition = self.request.edits.condition.is_some();
+        let results = self.results.iter().filter(|_| has_condition);
+        let (filtered, others) = results.partition(|it| self.has_filtered(&it.table));
+        let jobs = |results: Vec<&Earlier>| results.iter().map(|it| it.job.clone()).collect();
+        (jobs(filtered), jobs(others))
+    }
+
+    /// The root folders that hold for every row and still give no column, if the input has only results.
+    fn shared_roots_of_results(&self) -> impl Iterator<Item = (String, Option<String>)> {
+        let roots = || self.results.iter().map(|it| &it.table.schema.root_folders);
+        let first = roots().next().filter(|_| !self.has_new_files);
+        (first.into_iter().flatten())
+            .filter(move |&(name, value)| {
+                !self.folders.has(name) && roots().all(|it| it.get(name) == Some(value))
+            })
+            .map(|(name, value)| (name.clone(), Some(value.clone())))
     }
 
     /// Refuses a `table` whose condition takes a column for another type than it guessed when it made an earlier result. The

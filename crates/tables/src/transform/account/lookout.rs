@@ -59,7 +59,8 @@ impl Account {
             job,
             records: kept + self.sifted.records() - before.records(),
             has_filtered: self.sifted.filtered > before.filtered,
-            shows_lack: kept > 0 && (is_telling || !is_json),
+            has_kept: kept > 0,
+            shows_lack: is_telling || !is_json,
             has: &|path| !self.unmet.iter().any(|it| it == path),
         };
         let own = Presence::of(table, table.target.is_some(), &stretch);
