@@ -34,3 +34,13 @@ With a different odd value in each week, 15 of 700 chains differed (measured):
 - In 13, the rows and their order were the same, but a column was numbers or times where one sort makes strings. `NA` in one week and an empty field in another do that, as do `3.1` and `3.10`. **This is open.** The first week has lost its spelling by then, so only a refusal could help, and it would stop every feed whose writer changes its word for null.
 
 The laws of conversion in `crates/tables/tests/laws` still break on 26 and 16 of the seeds 1000 to 6000, and still skip such cases (measured). In nearly all, a conversion made strings of figures because of `NA`, and a later job took that word for a value. **This is open too.** Both have tests in `test_results_by_manifest.py` that are expected to fail.
+
+## Also open
+
+An independent tester (a model) found these. The first two have tests in `test_needed_columns.py` that are expected to fail.
+
+- Past 31 results, or 15 under a condition of three columns, they share bits. One that lacks a column then loses its rows.
+- The bad rows of an earlier result count as a share of the new files alone. A higher `--max-bad-rows` goes on with no work done again.
+- The rules refuse some sound jobs: a batch of JSON in which no row has an optional member of `--where` or `--unique`, and a week whose text codes all look like numbers. `--where` on a folder also reads an old day of another schema, if the rows have that column.
+- A result that an older release made with the same `--where` keeps all its rows, even those that a fixed bug had let through.
+- One misread of a file's first bytes, if it comes twice alike, makes a merge of Parquet and text fail.

@@ -164,3 +164,46 @@ def test_a_merge_of_results_remembers_their_root_folders(place, second):
     place.sort("--by id", inputs=["to0", "to1"], output="old")
     assert place.ids("--by dt:desc,id:desc", inputs=["old", "in/new/dt=3"]) == [2, 1, 0]
     assert place.ids("--by dt,id", inputs=["old", "in/new/dt=3"], output="up") == [0, 1, 2]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_rows_of_daily_results_win_over_the_folders_above_them(place, kind):
+    place.put(f"4/a.{kind}", content(kind, id=[1], dt=[4]))
+    place.put(f"5/a.{kind}", content(kind, id=[2, 3], dt=[5, 4]))
+    for day in (4, 5):
+        place.sort("--by id", inputs=[f"in/{day}"], output=f"days/dt={day}")
+    assert place.ids("--by id --where dt=4", inputs=["days"]) == [1, 3]
+
+
+@pytest.mark.parametrize(
+    ("period", "right", "wrong"),
+    [
+        ("day", "05", "06"),
+        ("day", "5", "1"),
+        ("day", "20260105", "20260106"),
+        ("month", "01", "05"),
+        ("hour", "0", "5"),
+    ],
+)
+def test_a_folder_may_have_a_short_name_of_its_rows_period(place, period, right, wrong):
+    for value in (right, wrong):
+        place.put(f"{value}/p={value}/a.csv", "id,ts\n1,2026-01-05T00:10:00\n2,2026-01-05T00:20:00\n")
+    options = f"--by id --partition-by p={period}(ts)"
+    assert place.ids(options, inputs=[f"in/{right}"]) == [1, 2]
+    assert "is not in the period" in place.refusal(options, inputs=[f"in/{wrong}"], output="refused")
+
+
+@pytest.mark.xfail(strict=True, reason="past 31 results, they share the bits that tell their columns")
+def test_a_result_among_many_that_lacks_the_column_is_refused(place):
+    for number in range(33):
+        place.put(f"{number}/a.csv", f"id,{'bot' if number else 'robot'}\n{number},false\n")
+        place.run("sort", f"in/{number}", f"old/{number:02}", "--by=id", "--workers=1")
+    assert "has no `bot`" in place.refusal(HUMANS, inputs=["old"])
+
+
+@pytest.mark.xfail(strict=True, reason="the bad rows of a result count against the rows of the new files")
+def test_the_bad_rows_of_a_result_are_no_share_of_the_new_files(place):
+    place.put("0/a.csv", "id,v\n" + "".join(f"{it},{it}\n" for it in range(1000)) + "1000,x\n")
+    place.put("1/a.csv", "id,v\n1001,1\n")
+    place.sort("--by id", inputs=["in/0"], output="old")
+    assert len(place.ids("--by v:number --max-bad-rows 1%", inputs=["old", "in/1"])) == 1001

@@ -52,8 +52,8 @@ struct Level {
     is_endless: bool,
     /// Its partition, if that takes the place of a column which the input's own folders of that name would give.
     hiding: Option<Partition>,
-    /// The key that such a folder of the current file stands for. It is empty if the folder names no period.
-    hidden: Option<Vec<u8>>,
+    /// The value of such a folder of the current file, and a key that it stands for. That is empty while none is known.
+    hidden: Option<(String, Vec<u8>)>,
     /// Whether a row has had another.
     is_contradicted: bool,
 }
@@ -148,9 +148,7 @@ impl Partitioner {
             (own, key) = key.split_at(key::first_column_bytes(&level.key, key));
             outer_bytes = self.key.len();
             level.push(own, &mut self.key);
-            if let Some(hidden) = &level.hidden {
-                level.is_contradicted |= self.key[outer_bytes..] != **hidden;
-            }
+            level.check_hidden(&self.key[outer_bytes..]);
         }
         if let Some(splices) = &self.splices {
             self.key.truncate(outer_bytes);
@@ -175,9 +173,24 @@ impl Level {
     fn begin_file(&mut self, path: &str) {
         let hiding = self.hiding.as_ref().filter(|_| job_of(path).is_none());
         self.hidden = hiding.and_then(|partition| {
-            let value = partition.key_value(Values::in_path(path).ok()?.get(&partition.name)?);
-            Some(key::encode(std::slice::from_ref(&self.key), &[Some(&value)]).unwrap_or_default())
+            let written = Values::in_path(path).ok()?.get(&partition.name)?.to_owned();
+            let value = partition.key_value(&written);
+            let key = key::encode(std::slice::from_ref(&self.key), &[Some(&value)]);
+            Some((written, key.unwrap_or_default()))
         });
+    }
+
+    /// Notes if the hidden folder does not name the `period` of a row.
+    #[inline]
+    fn check_hidden(&mut self, period: &[u8]) {
+        if let Some((written, hidden)) = &mut self.hidden
+            && hidden != period
+            && !self.is_contradicted
+        {
+            let is_named = |it: &Partition| it.has_short_name(&self.key, period, written);
+            self.is_contradicted = !self.hiding.as_ref().is_some_and(is_named);
+            period.clone_into(hidden);
+        }
     }
 
     /// Appends the partition of a row whose column has this `value`.

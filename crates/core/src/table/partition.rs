@@ -143,6 +143,22 @@ impl Partition {
         }
     }
 
+    /// Whether `value` is a short name of the period whose `key` is `encoded`, as `20260105`, `05` and `5` are of the day
+    /// `2026-01-05`.
+    pub fn has_short_name(&self, key: &Key, encoded: &[u8], value: &str) -> bool {
+        let Some(Some(own)) = key::decode(std::slice::from_ref(key), encoded).pop() else {
+            return false;
+        };
+        let own = self.spell(key, own);
+        let last = own.rsplit('-').next().unwrap_or_default();
+        [
+            &own.replace('-', ""),
+            last,
+            last.strip_prefix('0').unwrap_or(last),
+        ]
+        .contains(&value)
+    }
+
     /// What the names of its folders start with.
     pub fn prefix(&self) -> String {
         let name = escape(

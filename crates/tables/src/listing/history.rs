@@ -40,6 +40,17 @@ impl Listing {
         (jobs(filtered), jobs(others))
     }
 
+    /// Whether the folders called `name` agree with every row, since the input has only results that are partitioned so.
+    pub fn has_only_partitions(&self, name: &str) -> bool {
+        let has = |it: &Earlier| {
+            it.table
+                .partitions
+                .iter()
+                .any(|it| is_same_name(&it.name, name))
+        };
+        !self.has_new_files && self.results.iter().all(has)
+    }
+
     /// The root folders that hold for every row and still give no column, if the input has only results.
     fn shared_roots_of_results(&self) -> impl Iterator<Item = (String, Option<String>)> {
         let roots = || self.results.iter().map(|it| &it.table.schema.root_folders);

@@ -212,7 +212,10 @@ pub(super) async fn pruner_of_stretch(
 ) -> Result<Pruner, SurveyError> {
     let mut pruner = Pruner::before_sampling(listing);
     let files = Vec::from_iter(roster.files.iter().filter(|it| it.bytes > 0));
-    let is_doubted = |it: &&InputFile| roster.results.of(it).is_none() && pruner.skips(&it.path);
+    let is_sure = listing
+        .folder_names()
+        .all(|it| listing.has_only_partitions(&it));
+    let is_doubted = |it: &&InputFile| !is_sure && pruner.skips(&it.path);
     if request.target.is_some() || !files.iter().any(is_doubted) {
         return Ok(pruner);
     }
