@@ -210,6 +210,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 
 ## Tests and reviews
 
+- [Checking the tests of 0.12.0](checking-the-tests-of-0.12.0.md)
 - [Checking the promises of 0.11.0](checking-the-promises-of-0.11.0.md)
 - [Using 0.11.0](using-0.11.0.md)
 - [Checking the tests of 0.11.0](checking-the-tests-of-0.11.0.md)

@@ -26,7 +26,7 @@ All but the chosen ones are reasoned, not built.
 | When to look for later commits? | Only with no hint. | Before every commit costs a listing of all data. A stale hint is what an old backup has, and restoring one is allowed. |
 | What shows a rewrite's parts to be garbage? | Its commit among the last 80, or a snapshot that names one of its files. | Its mark of the table, as before. That is also on a commit that has yet to be restored. |
 | How does `expire` learn of old versions? | It lists them. | One read or write in each bucket misses suspended versioning. `GetBucketVersioning` needs another right, and finds no version that was refused before. |
-| Where are former folders kept? | In records that `expire` writes when it meets them. | Writing them at each `append` misses those of earlier releases. |
+| Where are former folders kept? | In records that are written with each sort. | Finding them by their files' URLs was built, to cover earlier releases. [It deleted the original's files when a copy was expired](bugs/expire-of-a-copy-deletes-the-original.md). |
 
 ## What went wrong on the way
 

@@ -424,7 +424,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 - [`status` advises a refused command for the sort of a table](advice-for-the-sort-of-a-table.md)
 - [The advice on a dropped column stored one week's filter](advice-remembers-a-weeks-filter.md)
-- [`append` ignores `--null` in Parquet's strings](append-ignores-null-in-parquet.md)
+- [`append` ignores `--null` in Parquet's strings (no bug)](append-ignores-null-in-parquet.md)
 - [`--max-bad-rows` set rows aside for a value that was dropped](bad-row-limit-rejects-dropped-column.md)
 - [`--max-bad-rows 1%` counted the history](bad-row-share-counts-history.md)
 - [`cancel` deleted the files of a restored table](cancel-deletes-a-restored-sort.md)

@@ -108,7 +108,7 @@ class History:
         rows = self.named(self.rows)
         found = sorted(self.writer.rows(), key=lambda row: row["id"])
         assert found == rows, next(it for it in itertools.zip_longest(found, rows) if it[0] != it[1])
-        for it in self.one(lambda _: True):
+        for it in self.columns:
             value = self.rng.choice([*VALUES[it.kind], None])
             expected = [row["id"] for row in rows if row[it.name] == value]
             assert sorted(self.writer.ids_where(it, value)) == expected, (it, value)
@@ -261,11 +261,15 @@ class History:
 
     def append(self):
         self.arrive()
+        partition = self.partitions()
         ending = self.write("append", "--by=k")
         if ending.claim:
             assert ending.claim["records"] == len(self.new)
         if ending.has_effect:
+            pairs = list(itertools.combinations(self.new, 2))
             self.taken()
+            # A rival may have joined the partitions that it had sorted them into.
+            self.ties -= {(a, b) for a, b in pairs if partition(a) != partition(b)}
         if not ending.claim:
             self.is_held = True
             self.rival()
@@ -370,7 +374,8 @@ class History:
         def matching():
             return {id for id, row in self.rows.items() if (row | {"id": id}).get(column.number) == value}
 
-        if len(due := matching()) * 2 > len(self.rows):
+        due = matching()
+        if len(due) * 2 > len(self.rows) and (len(due) == len(self.rows) or self.rng.random() < 0.5):
             return
         self.last_erased, partition = (column, value), self.partitions()
         ending = self.write("delete", f"--where={comparison(column, value)}")

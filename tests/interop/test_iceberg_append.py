@@ -392,6 +392,8 @@ def test_a_finished_sort_that_was_removed_as_orphans_is_restarted(lake):
     lake.append()
     for file in [*Path(lake.location).glob("metadata/*"), *Path(lake.location).glob("data/*/part-*")]:
         file.unlink()
+    assert "write 0 in metadata/version-hint.text" in lake.refusal()
+    Path(lake.location, "metadata/version-hint.text").write_text("0")
     assert "--restart" in lake.refusal()
     lake.append("--restart")
     assert lake.rows() == clicks(0)
@@ -775,9 +777,10 @@ def test_a_weeks_first_row_is_not_taken_for_its_header(lake, options):
     assert lake.append("--names=id,name,city")["new_columns"] == []
     lake.put("3.csv", "name,x,y\ndi,1,2\n")
     assert "--header" in lake.refusal()
-    if options == ["--unique"]:
+    way_on = ["--no-inherit", "--restart"] * (options == ["--unique"])
+    if way_on:
         assert "no new file has `id`" in lake.refusal("--header")
-    assert lake.append("--header", "--no-inherit", "--restart")["new_columns"] == ["x", "y"]
+    assert lake.append("--header", *way_on)["new_columns"] == ["x", "y"]
 
 
 @pytest.mark.parametrize("option", ["--select=id,u.n", "--where=u.n=1", "--drop=u.n"])

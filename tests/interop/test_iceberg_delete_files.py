@@ -191,3 +191,11 @@ def test_a_result_says_how_many_rows_were_deleted_beside_those_that_were_filtere
     )
     manifest = json.loads((output / "_manifest.json").read_text())
     assert (manifest["records"], manifest["deleted"], manifest["filtered"], len(pq.read_table(output))) == (2, 2, 2, 2)
+
+
+def test_a_new_type_applies_an_equality_delete(lake):
+    lake.put("1.csv", "id,n\n1,10\n2,20\n3,30\n")
+    lake.append()
+    delete_equal(lake, [("n", pa.int64(), "2")], [[20]])
+    assert lake.compact("--type=n=double")["deleted"] == 1
+    assert lake.cat() == [{"id": 1, "n": 10}, {"id": 3, "n": 30}]

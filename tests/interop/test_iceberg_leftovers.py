@@ -1,7 +1,9 @@
 """After `delete` and `expire`, no object or old version holds the row, or `expire` names what does."""
 
 import io
+import json
 import re
+import shutil
 import threading
 from pathlib import Path
 
@@ -99,7 +101,9 @@ def test_old_versions_that_were_refused_are_told_of_until_they_can_be_deleted(st
     with serving(answer) as url:
         lake.env = stand_in | {"AWS_ENDPOINT_URL": url}
         lake.delete(ERASE, "--local")
-        assert lake.expire()["kept"]["old_versions"] and lake.expire()["kept"]["old_versions"]
+        assert lake.expire()["kept"]["old_versions"]
+        again = lake.expire()
+        assert again["kept"]["old_versions"] and again["files"] == 0
     lake.env = stand_in
     assert_erased(lake)
 
@@ -172,3 +176,58 @@ def test_the_way_on_from_an_expired_snapshots_damaged_list_finishes_the_erasure(
     damaged.unlink()
     assert_erased(lake)
     assert lake.ids() == [1]
+
+
+def test_the_expiry_of_a_clone_deletes_nothing_of_the_original(isolated, tmp_path):
+    lake, clone = Lake(isolated, tmp_path), Lake(isolated, tmp_path / "clone")
+    weeks(lake)
+    other(lake).transaction().set_properties({"write.data.path": str(tmp_path / "files")}).commit_transaction()
+    lake.put("2.csv", "id,user\n2,third\n")
+    lake.append()
+    lake.expire(age="7d")
+    version = json.loads(Path(lake.load().metadata_location).read_text()) | {"location": clone.location}
+    del version["properties"]["write.data.path"]
+    shutil.copytree(Path(lake.location, "_skysort"), Path(clone.location, "_skysort"))
+    Path(clone.location, "metadata").mkdir()
+    Path(clone.location, "metadata/v1.metadata.json").write_text(json.dumps(version))
+    Path(clone.location, "metadata/version-hint.text").write_text("1")
+    clone.compact("--by=id:desc")
+    assert clone.expire()["kept"]["outside_files"] >= 3
+    assert lake.ids() == [0, 1, 2]
+
+
+def test_a_former_bucket_that_is_gone_is_named_and_stops_no_erasure(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path, has_catalog=True)
+    lake.s3.create_bucket(Bucket="files")
+    schema = pa.schema([("id", pa.int64()), ("user", pa.string())])
+    lake.catalog().create_table(NAME, schema, lake.location, properties={"write.data.path": "s3://files/data"})
+    lake.expire()
+    lake.load().transaction().remove_properties("write.data.path").commit_transaction()
+    lake.s3.delete_bucket(Bucket="files")
+    weeks(lake, "--local")
+    lake.delete(ERASE, "--local")
+    (record,) = lake.expire()["kept"]["unlisted_folders"].values()
+    lake.s3.delete_object(Bucket=BUCKET, Key=record.removeprefix(f"s3://{BUCKET}/"))
+    assert_erased(lake)
+
+
+def test_the_old_version_of_a_young_file_of_bad_rows_stays(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path)
+    set_versioning(lake, "Enabled")
+    lake.put("1.csv", f"id,user\n1,a\n2,{SECRET},bad\n")
+    lake.append("--local", "--max-bad-rows=1")
+    (key,) = (it for it in holders(lake) if "_rejected/" in it)
+    lake.s3.delete_object(Bucket=BUCKET, Key=key)
+    assert lake.expire("--rejected", age="365d")["kept"]["old_versions"] and lake.expire()["kept"]["old_versions"]
+    assert key in holders(lake)
+
+
+def test_manifests_in_a_former_folder_are_told_of(isolated, tmp_path):
+    lake = Lake(isolated, tmp_path)
+    lake.put("first.csv", "id,user\n9,first\n")
+    lake.append()
+    other(lake).transaction().set_properties({"write.metadata.path": str(tmp_path / "meta")}).commit_transaction()
+    weeks(lake)
+    other(lake).transaction().remove_properties("write.metadata.path").commit_transaction()
+    lake.delete(ERASE)
+    assert lake.expire()["kept"]["outside_files"]

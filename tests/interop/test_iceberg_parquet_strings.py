@@ -3,7 +3,6 @@
 import pyarrow as pa
 import pytest
 from lakes import Lake, outcome
-from support import expect, known_issue
 
 MAIL = '{"email":"bob@example.com"}'
 
@@ -43,27 +42,3 @@ def test_nor_those_of_a_result_that_has_dropped_the_field(lake, tmp_path):
     outcome(lake.start("sort", lake.raw, tmp_path / "week", "--by=id", "--to=parquet", *options))
     outcome(lake.start("append", tmp_path / "week", *lake.table))
     assert values(lake, "ctx") == ['{"n":1}'] * 2
-
-
-@pytest.mark.parametrize("options", [[], ["--type=v=text"], ["--where=v IS NULL OR v <> '-'"]])
-@pytest.mark.parametrize("by", ["id", "v"])
-def test_a_word_for_null_holds_for_strings(lake, options, by):
-    week = pa.schema([("id", pa.int64()), pa.field("v", pa.string(), nullable=False)])
-    lake.put("1.parquet", pa.table({"id": [1, 2, 3], "v": ["-", "NA", ""]}, week))
-    lake.append("--null=-", *options, by=by)
-    lake.put("2.csv", "id,v\n4,-\n5,b\n")
-    lake.append(by=by)
-    lake.put("3.parquet", pa.table({"id": [6], "v": ["-"]}))
-    lake.append(by=by)
-    assert values(lake, "v") == [None, "NA", "", None, "b", None]
-    outcome(lake.start("verify", *lake.table))
-
-
-@known_issue
-def test_a_word_for_null_holds_inside_a_struct_as_in_json(lake):
-    lake.put("1.jsonl", [{"id": 1, "u": {"v": "-"}}, {"id": 2, "u": {"v": "b"}}])
-    lake.append("--null=-")
-    lake.put("2.parquet", pa.table({"id": [3], "u": [{"v": "-"}]}))
-    lake.append()
-    of_json, _, of_parquet = values(lake, "u")
-    expect(of_parquet == of_json)

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import threading
 import uuid
@@ -102,7 +103,8 @@ def test_another_warehouse_neither_gets_the_table_nor_opens_its_folder(isolated,
     with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
         register(lake, catalog.url, "--warehouse=test")
         catalog.tables, catalog.fault = {}, None if is_allowed else forbid
-        assert "has moved" in register(lake, catalog.url, "--warehouse=prod", fails=True)
+        said = register(lake, catalog.url, "--warehouse=prod", fails=True)
+        assert "has moved" in said and "delete the versions" in said
         assert not catalog.tables
         assert "has moved" in lake.refusal()
 
@@ -175,6 +177,16 @@ def test_a_sort_from_before_the_first_commit_can_be_ended_in_the_catalog(isolate
         (stopped,) = lake.expire()["kept"]["open_jobs"]
         subprocess.run([os.environ["SKYSORT"], "cancel", stopped], env=isolated, capture_output=True)
         assert lake.expire()["kept"]["open_jobs"] == []
+
+
+def test_an_unknown_sort_from_before_the_move_does_not_stop_its_repeat(isolated, tmp_path):
+    with folder_and_catalog(isolated, tmp_path) as (lake, catalog):
+        (sort,) = Path(lake.location, "data").iterdir()
+        for path in shutil.copytree(sort, sort.with_name("0" * len(sort.name))).rglob("*"):
+            os.utime(path, (0, 0))
+        register(lake, catalog.url)
+        catalog.tables.clear()
+        assert not register(lake, catalog.url)["already"]
 
 
 def test_a_name_that_is_taken_is_refused(isolated, tmp_path):

@@ -172,3 +172,13 @@ def test_a_catalog_that_chooses_the_folder_of_a_table_hides_none_of_its_rows(sta
     assert "Drop the new one from the catalog" in cataloged.refusal("--local")
     lake.append("--local")
     assert [row["id"] for row in lake.cat()] == ids_of([1, 2])
+
+
+def test_no_append_builds_on_a_table_that_lacks_the_deletion_of_a_whole_partition(lake):
+    lake.put("1.csv", "id,day\n1,1\n2,2\n")
+    lake.append("--partition-by=day")
+    lake.delete("day = 2")
+    for name in ["v2.metadata.json", "version-hint.text"]:
+        Path(lake.location, "metadata", name).unlink()
+    lake.put("2.csv", "id,day\n3,1\n")
+    assert "finish restoring" in lake.refusal()

@@ -186,11 +186,14 @@ def test_the_stored_keys_in_another_spelling_still_tell_duplicates(lake, first, 
     assert values(lake, "id") == [1, 2]
 
 
-def test_a_table_with_no_options_gets_those_of_a_run_that_finds_nothing_new(shared):
+def test_only_a_table_from_before_the_tag_gets_the_options_of_a_run_that_finds_nothing_new(shared):
     options = ["--by=id", "--unique", "--select=id"]
     shared.put("1.csv", "id,email\n1,a\n")
     append(shared, *options)
     shared.load().transaction().remove_properties("skysort.feed").commit_transaction()
+    append(shared, "--by=id", "--drop=email")
+    assert "skysort.feed" not in shared.load().properties
+    shared.load().manage_snapshots().remove_tag("skysort-taken").commit()
     append(shared, *options)
     shared.put("2.csv", "id,email\n2,b\n2,b\n")
     assert append(shared)["new_columns"] == []

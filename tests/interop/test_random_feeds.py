@@ -54,11 +54,10 @@ def test_a_random_feed_sorts_as_duckdb_says(skysort, isolated, tmp_path, seed):
     for name, data in feed.files.items():
         (tmp_path / "in" / name).parent.mkdir(parents=True)
         (tmp_path / "in" / name).write_bytes(data)
-    if weeks := feed.keyless_weeks():
-        if repeats_a_missing_key(feed):
-            refused = skysort(isolated, "sort", tmp_path / "in", tmp_path / "refused", *feed.options, status=1)
-            assert "some file has no" in refused.stderr and not (tmp_path / "refused/_manifest.json").exists()
-        feed.leave_out(weeks)
+    if repeats_a_missing_key(feed):
+        refused = skysort(isolated, "sort", tmp_path / "in", tmp_path / "refused", *feed.options, status=1)
+        assert "some file has no" in refused.stderr and not (tmp_path / "refused/_manifest.json").exists()
+        feed.leave_out(weeks := feed.keyless_weeks())
         for week in weeks:
             shutil.rmtree(tmp_path / "in" / f"week={week}")
     skysort(isolated, "sort", tmp_path / "in", tmp_path / "out", "--workers", 2, *feed.options)

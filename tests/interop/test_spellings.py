@@ -180,3 +180,20 @@ def test_a_tables_integers_do_not_hide_two_spellings_of_a_folder(isolated, tmp_p
     assert "k=int64" in lake.refusal("--unique", by="k")
     lake.append("--unique", "--type=k=int64", "--restart", by="k")
     assert lake.ids() == [0, 1]
+
+
+@pytest.mark.parametrize("text_sorts", range(2))
+@pytest.mark.parametrize("value", ["4.1", "4.10"])
+def test_folders_of_one_fraction_need_a_type(place, value, text_sorts):
+    convert_folders(place, [value, value], text_sorts)
+    merge = {"inputs": ["week0", "week1"]}
+    assert "k:number" in place.refusal(UNIQUE, **merge)
+    assert place.ids(f"{UNIQUE}:number --restart", **merge) == [0]
+
+
+@pytest.mark.parametrize("weeks", [(["2.50", "3.14"], ["2.50", "7.00"]), (["2.50", "3.1", "3.1"],)])
+def test_a_repeated_fraction_needs_a_type(place, weeks):
+    convert_apart(place, weeks)
+    merge = {"inputs": [f"week{it}" for it in range(len(weeks))]}
+    assert "k:number" in place.refusal(UNIQUE, **merge)
+    assert len(place.ids(f"{UNIQUE}:number --restart", **merge)) == len(weeks) + 1

@@ -83,6 +83,16 @@ def test_a_sort_ends_while_its_control_record_cannot_be_read_and_goes_on_once_it
     assert_result(s3, "lake", "out/", expected)
 
 
+def test_a_sort_goes_on_after_its_control_record_is_damaged_once(stand_in, s3, expected):
+    set_faults(s3, "--internal-error 100% --fault-keys job.json")
+    with started(stand_in, *SORT) as sort:
+        until(lambda: keys(s3, "bulletin"))
+        s3.put_object(Bucket="lake", Key="out/_job/relay-control.json", Body=b"junk")
+        set_faults(s3, "")
+        assert error_of(sort) is None
+    assert_result(s3, "lake", "out/", expected)
+
+
 def test_misreads_of_the_control_record_send_no_driver_of_a_detached_job_away(stand_in, s3, expected):
     detach(stand_in, s3)
     set_faults(s3, "--flip-byte 100% --fault-keys relay-control")

@@ -4,6 +4,7 @@
 //! finds it again from any machine, whatever files have arrived since. One that can never be committed is
 //! *lost*, and is [marked](marks) so.
 
+mod folders;
 mod marks;
 
 use std::collections::{BTreeMap, HashSet};
@@ -357,6 +358,7 @@ impl Batches {
 
     pub async fn store(&self, batch: &Batch) -> Result<()> {
         if self.data.url("") != self.table.url(settings::DATA) {
+            self.note_folder(&self.data).await?;
             let (name, home) = (join(&batch.id, &home_name()), seal(&self.table.url("")));
             create(&self.data, &name, home.clone(), |it| it == home).await?;
         }

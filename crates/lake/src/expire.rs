@@ -89,6 +89,8 @@ pub struct Kept {
     pub open_jobs: Vec<String>,
     /// The OUTPUT of each sort in the table's folders that nothing in the table accounts for.
     pub unknown_sorts: Vec<String>,
+    /// The former folders of the table that could not be listed, each with the record that names it.
+    pub unlisted_folders: BTreeMap<String, String>,
     /// Whether the bucket keeps old versions of deleted files.
     pub old_versions: bool,
 }
@@ -216,43 +218,35 @@ impl Lake<'_> {
                     (ids.iter()).fold(next, |next, &id| next.remove_snapshots(&[id])),
                 ))
             };
+            for folder in folders::unusual(&session)? {
+                session.batches.note_folder(&folder).await?;
+            }
             session.abandon_ended().await?;
             session.clear_away(LateOffers::Outrun).await?;
             session.amend(remove).await?;
         }
 
-        let mut former = folders::noted(&session).await?;
         let mut records = read_records(&store).await?;
         // The listings must have the files of every record, and the version must lack no snapshot that has none.
-        let (listings, open, survey) = loop {
-            let listings = folders::list(&session, &former).await?;
+        let (listings, unlisted_folders, open) = loop {
+            let (listings, unlisted) = folders::list(&session).await?;
             let open = session.batches.open_ids().await?;
             if !how.is_preview {
                 session.refresh().await?;
             }
             let earlier = std::mem::replace(&mut records, read_records(&store).await?);
-            if records.keys().any(|it| !earlier.contains_key(it)) {
-                continue;
+            if records.keys().all(|it| earlier.contains_key(it)) {
+                break (listings, unlisted, open);
             }
-            let due = retention(&session.version.metadata)?.expired;
-            let due = if how.is_preview { due } else { BTreeSet::new() };
-            let survey = Survey::of(&session, &records, &due).await?;
-            let files = survey.kept.files.iter().chain(&survey.expired.files);
-            let found = &folders::of_files(&session, files) - &former;
-            if found.is_empty() {
-                break (listings, open, survey);
-            }
-            for url in found.iter().filter(|_| !how.is_preview) {
-                folders::note(&session, url).await?;
-            }
-            former.extend(found);
         };
+        let due = retention(&session.version.metadata)?.expired;
+        let due = if how.is_preview { due } else { BTreeSet::new() };
         let Survey {
             kept,
             expired,
             snapshots,
             finished,
-        } = survey;
+        } = Survey::of(&session, &records, &due).await?;
         let table = &session.version.metadata;
         let Retention { held_by, young, .. } = retention(table)?;
         let unsettled = open.iter().filter(|id| !session.has_won(id));
@@ -305,6 +299,7 @@ impl Lake<'_> {
                     || store.leaves_versions()
                     || listings.iter().any(|it| it.store.leaves_versions()),
                 unknown_sorts: garbage.unknown_sorts,
+                unlisted_folders,
             },
             bill: summary.bill,
         })
@@ -359,6 +354,12 @@ async fn collect(session: &Session<'_>, listings: &[Listing], garbage: &Garbage)
         .buffer_unordered(SORTS_AT_ONCE)
         .try_collect::<()>()
         .await?;
+    for (listing, names) in &garbage.hidden {
+        let store = &listings[*listing].store;
+        store
+            .delete_hidden(&[String::new()], |it| names.contains(it))
+            .await?;
+    }
     for ((_, listing), objects) in &garbage.objects {
         let names = Vec::from_iter(objects.iter().map(|it| it.0.clone()));
         let store = &listings[*listing].store;

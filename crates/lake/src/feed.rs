@@ -97,13 +97,13 @@ impl Feed {
         target.unremembered = Vec::from_iter(news.into_iter().map(shell::quoted)).join(" ");
     }
 
-    /// Whether the command has options to store in `table`, even if no file is new. A table of an earlier release has
-    /// rows and no options.
+    /// Whether the command has options to store in `table`, even if no file is new. A table of 0.9.1 or earlier
+    /// gets them with its tag, in the run that an upgrade asks for.
     pub fn is_due(&self, table: &TableMetadata) -> bool {
         let is_stored = |next| Stored::of(table).is_ok_and(|it| it == Some(next));
         match Stored::is_in(table) {
             true => self.how.remembers && !self.next(table).is_ok_and(is_stored),
-            false => self.how.remembers || table.current_snapshot().is_some(),
+            false => self.how.remembers || crate::taken::tag::is_due(table),
         }
     }
 

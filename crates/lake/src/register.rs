@@ -94,7 +94,9 @@ impl Lake<'_> {
                 let is_alone = |it: &_| are_all_answered && property(it, MOVER) == Some(&own_id);
                 let version = self.reopen(last, is_alone).await?;
                 return Err(match property(&version.metadata, MOVED) {
-                    Some(_) => error.kind().error(format!("{error}. {STAYS_CLOSED}")),
+                    Some(_) => error
+                        .kind()
+                        .error(format!("{error}. {STAYS_CLOSED}. {WAY_TO_OPEN}")),
                     None => error,
                 });
             }
@@ -163,8 +165,9 @@ impl Lake<'_> {
 }
 
 const STAYS_CLOSED: &str = "The folder stays closed, since an earlier request may yet be served. Run `skysort register` \
-    again once the catalog can take the table. If no catalog has it or ever will, delete the versions in metadata/ that \
-    have the property skysort.moved-to, and put the number of the last one that is left in version-hint.text";
+    again once the catalog can take the table";
+const WAY_TO_OPEN: &str = "If no catalog has it or ever will, delete the versions in metadata/ that have the property \
+    skysort.moved-to, and put the number of the last one that is left in version-hint.text";
 
 fn property<'a>(table: &'a TableMetadata, name: &str) -> Option<&'a String> {
     table.properties().get(name)
@@ -172,7 +175,7 @@ fn property<'a>(table: &'a TableMetadata, name: &str) -> Option<&'a String> {
 
 fn moved(table: &TableMetadata, home: &str) -> Error {
     ErrorKind::Output.error(format!(
-        "the table at {} has moved to {home}",
+        "the table at {} has moved to {home}. {WAY_TO_OPEN}",
         table.location()
     ))
 }

@@ -119,21 +119,18 @@ impl Store {
         // The versions of a name are listed newest first.
         let mut hidden = BTreeMap::new();
         for version in versions.into_iter().flatten() {
-            let (is_hidden, old) =
-                (hidden.entry(version.name)).or_insert((version.is_marker, None));
+            let (is_hidden, object) =
+                (hidden.entry(version.name.clone())).or_insert((version.is_marker, None));
             if *is_hidden && !version.is_marker {
-                *old.get_or_insert(0) += version.bytes;
+                let newest = Object {
+                    path: version.name,
+                    age: version.stored_at.and_then(|it| it.elapsed().ok()),
+                    ..Object::default()
+                };
+                object.get_or_insert(newest).bytes += version.bytes;
             }
         }
-        Ok(Vec::from_iter(hidden.into_iter().filter_map(
-            |(path, (_, bytes))| {
-                Some(Object {
-                    path,
-                    bytes: bytes?,
-                    ..Object::default()
-                })
-            },
-        )))
+        Ok(hidden.into_values().filter_map(|it| it.1).collect())
     }
 
     /// Tells the user that some objects under `prefix` could not be deleted, because of `error`.

@@ -355,6 +355,7 @@ FORGERIES: dict[str, tuple[Callable[[Record], object], ...]] = {
     ),
     "commits_form_one_line": (
         lambda record: record.views[1]["snapshots"][0].update(parent=None),
+        lambda record: _after(record, "--type")["snapshots"][0].update(parent=1),
         lambda record: record.views[-1].update(shown=record.views[0]["shown"]),
     ),
     "each_commit_is_a_whole_change_that_was_asked_for": (

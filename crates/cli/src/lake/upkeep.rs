@@ -190,9 +190,15 @@ fn print_expired(expired: &Expired, is_preview: bool) {
             human::printable(output)
         );
     }
+    for (folder, record) in &kept.unlisted_folders {
+        let [folder, record] = [folder, record].map(|it| human::printable(it));
+        println!(
+            "The table once wrote to {folder}, which could not be listed, so rows may stay there. If it is gone, delete {record}."
+        );
+    }
     if kept.old_versions {
         println!(
-            "The bucket keeps old versions of deleted files. It has refused to remove them, or they are another writer's."
+            "The bucket keeps old versions of deleted files. They are too young or another writer's, or it has refused to remove them."
         );
     }
 }

@@ -118,8 +118,9 @@ async fn rewrite_until_kept(
     payload: &Payload,
     mut has_stored: bool,
 ) -> Result<Option<Kept>> {
-    let mut clashes = 0;
-    for _ in 0..=MOST_REWRITES {
+    // A turn that another worker has taken is no sign that the store cannot keep the file.
+    let (mut rewrites, mut clashes) = (0, 0);
+    while rewrites.max(clashes) <= MOST_REWRITES {
         let started = Instant::now();
         let claim = store.claim(name, payload).await?;
         let written = match examine(store, name, payload).await {
@@ -135,7 +136,7 @@ async fn rewrite_until_kept(
             },
         };
         if let Written::Stored { .. } = written {
-            has_stored = true;
+            (has_stored, rewrites) = (true, rewrites + 1);
         } else {
             // Two workers that took turns would end each other's claims for ever.
             clashes += 1;

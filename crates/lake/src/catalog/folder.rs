@@ -125,14 +125,16 @@ impl Folder {
         }
     }
 
-    /// The URL of an object that shows the table to have had commits after this `version`, if there is one.
+    /// The URL of an object that shows the table to have had commits since this `version` was stored, if there is one.
     pub async fn stray(&self, version: &Version) -> Result<Option<String>> {
-        strays::find(&self.objects, version).await
+        let stored = self.store.objects(&name_of(number_of(version))).await?;
+        let age = stored.first().and_then(|it| it.age);
+        strays::find(&self.objects, version, age.unwrap_or(Duration::MAX)).await
     }
 
     /// Fails if no hint vouches for this `version` as the last, and the folder shows later commits.
     async fn check_whole(&self, version: &Version) -> Result<()> {
-        let Some(stray) = self.stray(version).await? else {
+        let Some(stray) = strays::find(&self.objects, version, Duration::MAX).await? else {
             return Ok(());
         };
         // A rival may just have made those commits.

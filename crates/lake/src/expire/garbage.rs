@@ -78,6 +78,8 @@ pub struct Evidence<'a> {
 pub struct Garbage {
     /// The names and sizes of the objects of each kind, by the index of their listing.
     pub objects: BTreeMap<(Kind, usize), Vec<(String, u64)>>,
+    /// The names of those that have been deleted, and whose old versions are to go, likewise.
+    pub hidden: BTreeMap<usize, HashSet<String>>,
     /// The sorts whose manifests go while some of their rows stay, each with the index of its listing.
     pub to_preserve: Vec<(usize, String)>,
     /// The folders of the sorts that nothing accounts for.
@@ -86,7 +88,7 @@ pub struct Garbage {
     pub leaves_hidden: bool,
     /// How many files of bad rows stay.
     pub rejected_files: u64,
-    /// How many files only expired snapshots list, and lie outside the table's folders.
+    /// How many files and manifests only expired snapshots list, and lie outside the table's folders.
     pub outside_files: u64,
 }
 
@@ -114,15 +116,11 @@ impl Evidence<'_> {
         }
         let is_old = |it: &Object| it.age.unwrap_or_default() + AGE_STEP >= least_age;
         // The manifests of offers that have lost hold bounds too.
-        for Listing {
-            store,
-            objects,
-            hidden,
-        } in self.listings
-        {
-            for draft in objects.iter().filter(|it| {
-                (is_old(it) || hidden.contains(&it.path)) && is_own_draft(self.table, &it.path)
-            }) {
+        for Listing { store, objects, .. } in self.listings {
+            for draft in objects
+                .iter()
+                .filter(|it| is_old(it) && is_own_draft(self.table, &it.path))
+            {
                 dead.entry(identity(&store.url(&draft.path)))
                     .or_insert(Kind::Draft);
             }
@@ -165,25 +163,18 @@ impl Evidence<'_> {
                 }
                 continue;
             }
-            let is_old =
-                (objects.iter()).all(|it| it.is_old || it.is_hidden || it.name == CHECKSUMS);
+            let is_old = (objects.iter()).all(|it| it.is_old || it.name == CHECKSUMS);
             let mut kinds = Vec::new();
             let mut has_rows = false;
-            for Left {
-                name,
-                url,
-                is_hidden,
-                ..
-            } in objects
-            {
+            for Left { name, url, .. } in objects {
                 let kind = match *name {
                     _ if live.contains(url) => None,
                     _ if name.starts_with(REJECTED) => {
-                        (*is_hidden || is_old && takes_rejected).then_some(Kind::BadRows)
+                        (is_old && takes_rejected).then_some(Kind::BadRows)
                     }
                     _ if is_sorted_file(name) => Some(Kind::Rows),
                     _ if *name == CHECKSUMS || *name == mark => Some(Kind::Remnant),
-                    _ if !is_record(name) || !(is_old || *is_hidden) => continue,
+                    _ if !is_record(name) || !is_old => continue,
                     _ if name.ends_with(".job.json") => Some(Kind::Job),
                     _ => Some(Kind::Record),
                 };
@@ -210,7 +201,13 @@ impl Evidence<'_> {
         for (index, listing) in self.listings.iter().enumerate() {
             for Object { path, bytes, .. } in &listing.objects {
                 let url = identity(&listing.store.url(path));
-                if let Some(kind) = dead.remove(&url) {
+                if listing.hidden.contains(path) && dead.remove(&url).is_some() {
+                    garbage
+                        .hidden
+                        .entry(index)
+                        .or_default()
+                        .insert(path.clone());
+                } else if let Some(kind) = dead.remove(&url) {
                     let objects = garbage.objects.entry((kind, index)).or_default();
                     objects.push((path.clone(), *bytes));
                 } else if listing.hidden.contains(path) && !condemned.contains(&url) {
@@ -229,7 +226,8 @@ impl Evidence<'_> {
                 url.starts_with("s3") && with_single_slashes(&plain_url(url)).is_some();
             !is_doubled && roots.iter().any(|it| identity(url).starts_with(it))
         };
-        let outside = (expired.files.iter()).filter(|url| !is_inside(url));
+        let outside =
+            (expired.files.iter().chain(&expired.manifests)).filter(|url| !is_inside(url));
         let outside = BTreeSet::from_iter(outside.map(|it| identity(it)));
         garbage.outside_files = outside.iter().filter(|it| dead.contains_key(*it)).count() as u64;
         garbage

@@ -161,7 +161,8 @@ impl Case {
     pub fn sorting(&self) -> Job {
         let mut job = self.converting();
         (job.request.keys, job.is_unique) = (vec![self.by.parse().unwrap()], self.is_unique);
-        job.told = self.is_ordinary.then(|| "x=double".parse().unwrap());
+        job.told = (self.is_ordinary && self.is_unique && self.usual == FAMILIES[1])
+            .then(|| "x=double".parse().unwrap());
         job
     }
 }

@@ -69,7 +69,11 @@ impl Job {
     /// The result of `files`, unless the job is refused.
     pub fn run(&self, files: &[Input]) -> Option<Sorted> {
         match self.table(files).and_then(|table| self.sort(table, files)) {
-            Err(Error::Input(why)) if self.told.is_some() && why.contains("how a fraction") => {
+            Err(Error::Input(why))
+                if self.told.is_some()
+                    && why.contains("how a fraction")
+                    && files.iter().any(|it| it.manifest.is_some()) =>
+            {
                 let mut again = self.clone();
                 again.request.types.extend(again.told.take());
                 again.run(files)

@@ -114,7 +114,11 @@ impl Client {
     /// Fails if this driver's relay has been stopped or [cancelled](Relay::cancel_unbegun).
     pub(in crate::driver) async fn check_not_cancelled(&self) -> Result<()> {
         match &self.shift {
-            Some(shift) => shift.relay.check_runs().await,
+            // Damage to the control record stops the relay, and its command opens another.
+            Some(shift) => (shift.relay.check_runs().await).map_err(|error| match error.kind() {
+                crate::error::ErrorKind::Damaged => crate::error::Error::interrupted(),
+                _ => error,
+            }),
             None => Ok(()),
         }
     }

@@ -4,11 +4,12 @@
 //! sort, or a list of taken files, that none of these accounts for belongs to a commit that is missing.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use skysort_core::input::taken::{List, decode};
 use skysort_engine::Result;
 use skysort_engine::result::MANIFEST;
-use skysort_engine::store::{END, StoreError};
+use skysort_engine::store::{END, Object, Store, StoreError};
 
 use crate::batch::{Batches, is_id};
 use crate::catalog::Version;
@@ -18,21 +19,46 @@ use crate::objects::Objects;
 use crate::snapshot::Reach;
 use crate::taken::Taken;
 
+const SNAPSHOTS: &str = "metadata/snap-";
 const LISTS: &str = "_skysort/taken-";
 
-/// The URL of an object that only a later version than this `version` can account for, if there is one.
-pub async fn find(objects: &Objects, version: &Version) -> Result<Option<String>> {
+/// The URL of an object that only a later version than this `version` can account for, if there is one up to
+/// `most_age` old.
+pub async fn find(
+    objects: &Objects,
+    version: &Version,
+    most_age: Duration,
+) -> Result<Option<String>> {
     let table = &version.metadata;
     let batches = Batches::of(objects, table)?;
+    let recent = async |store: &Store, prefix| {
+        let mut objects = store.objects(prefix).await?;
+        objects.retain(|it| it.age.unwrap_or_default() <= most_age);
+        Result::<_>::Ok(objects)
+    };
+    // A commit that only takes files out has no sort, and leaves nothing but its manifests.
+    let is_later = |it: &Object| {
+        let rest = it.path.split_once(&format!("{}-", table.uuid()));
+        let number = rest.and_then(|it| it.1.split_once('-')?.0.parse::<i64>().ok());
+        number > Some(table.last_sequence_number())
+    };
+    if let Some(list) = recent(&batches.table, SNAPSHOTS)
+        .await?
+        .into_iter()
+        .find(is_later)
+        && batches.open_ids().await?.is_empty()
+    {
+        return Ok(Some(batches.table.url(&list.path)));
+    }
     let mut signs = Vec::new();
-    for object in batches.data.objects("").await? {
-        if let Some((id, MANIFEST | CHECKSUMS)) =
-            object.path.split_once('/').filter(|it| is_id(it.0))
+    for object in recent(&batches.data, "").await? {
+        if let Some((id, name)) = object.path.split_once('/').filter(|it| is_id(it.0))
+            && [MANIFEST, CHECKSUMS].contains(&name)
         {
             signs.push((id.to_owned(), batches.data.url(&object.path)));
         }
     }
-    for object in batches.table.objects(LISTS).await? {
+    for object in recent(&batches.table, LISTS).await? {
         match batches
             .table
             .fetch(&object.path, 0..END, decode::<List>)

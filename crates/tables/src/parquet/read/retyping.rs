@@ -56,20 +56,11 @@ pub(super) fn is_retyped(table: &Table, schema: &Schema, field: &Type, given: Co
                 && Meaning::of(field) != Meaning::Int96
                 && is_utc(field) == is_local(table, field.name())
         }
-        (_, ColumnType::Text) if takes_null_words(table, field) => true,
         _ if has_type(table, field, given) => false,
         (Some(ColumnType::Json), _) | (Some(ColumnType::Text), ColumnType::Text) => true,
         (Some(ColumnType::Text), _) => logical(field) == Some(LogicalType::String),
         _ => has_text && !is_widened_by_target(table, &[field.name().to_owned()], field, given),
     }
-}
-
-/// Whether `field` has strings that join a table, whose words for null hold for them as they do for its text.
-fn takes_null_words(table: &Table, field: &Type) -> bool {
-    !table.edits.nulls.is_empty()
-        && table.target.iter().any(|it| !it.is_source)
-        && logical(field) == Some(LogicalType::String)
-        && table.edits.keeps(field.name())
 }
 
 /// Whether `field` is just as the `given` type stores its values, like a result that was sorted with that type.
@@ -173,13 +164,7 @@ impl Retyped {
     /// The columns of the `stored` schema that `table` retypes, and the schema that they then have.
     pub fn all(table: &Table, stored: &Schema) -> Result<(Vec<Self>, Schema)> {
         let (mut all, mut columns) = (Vec::new(), stored.columns().to_vec());
-        let strings = (stored.columns().iter())
-            .filter(|it| takes_null_words(table, it) && table.given_type(it.name()).is_none());
-        let strings = Vec::from_iter(strings.map(|it| GivenType {
-            name: it.name().to_owned(),
-            column_type: ColumnType::Text,
-        }));
-        for given in (table.types.iter().chain(&strings)).filter(|_| !table.is_result) {
+        for given in table.types.iter().filter(|_| !table.is_result) {
             let found = by_id::find(table, stored, std::slice::from_ref(&given.name));
             let Some(found) =
                 found.filter(|it| is_retyped(table, stored, it.field, given.column_type))
