@@ -523,6 +523,23 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [White space before the answer to a copy fails it](white-space-fails-every-copy.md)
 - [A float was unequal to the number that it holds](whole-floats-compared-by-shortest-digits.md)
 - [Writers built on a table that was half restored](writers-build-on-a-partial-restore.md)
+- [`cancel` of a draft did not end its `compact --unique-by`](cancelled-draft-of-a-compaction.md)
+- [A clash with another worker used up a rewrite](clashes-use-up-a-workers-rewrites.md)
+- [Daily results were skipped by folders that their rows contradict](daily-results-skip-late-rows.md)
+- [`compact --unique-by` reported duplicates as deleted rows](duplicates-reported-as-deleted.md)
+- [`expire` purged young old versions, and deleted others again and again](expire-mishandles-hidden-objects.md)
+- [The expiry of a copy deleted the original's files](expire-of-a-copy-deletes-the-original.md)
+- [A result of JSON became one row under a new key](json-result-collapses-under-a-new-key.md)
+- [A merge of results forgets their root folders](merge-of-results-forgets-root-folders.md)
+- [A merge skipped periods of its own history](merge-skips-periods-of-its-history.md)
+- [One damaged control record failed a sort](one-damaged-control-record-fails-a-sort.md)
+- [A refused `--replace` blocked later ones](refused-replacement-blocks-later-ones.md)
+- [A repeated `register` blamed the catalog for an old sort](register-blames-the-catalog.md)
+- [A replacement's record kept erased values](replacement-record-keeps-erased-values.md)
+- [A folder with a short name of its period was refused](short-period-folders-refused.md)
+- [On a busy machine, the bill had tries that never left, and the log lacked some that arrived](tries-that-never-left-were-billed.md)
+- [`compact --unique-by` on doubles had no way on with `--where`](unique-doubles-with-no-way-on.md)
+- [A warm worker kept every page of its program](warm-worker-keeps-its-program.md)
 
 ## Mended or found for 0.9.1
 

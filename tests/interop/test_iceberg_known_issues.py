@@ -7,6 +7,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from killing import kill_at
 from lakes import Lake, before_first_commit, clicks
 from other_writer import other
 from support import expect, known_issue
@@ -88,3 +89,15 @@ def test_an_expiry_goes_on_while_another_writers_clock_is_ahead(lake):
         json.dumps(json.loads(version.read_text()) | {"last-updated-ms": int(time.time() + 3600) * 1000})
     )
     expect(succeeds(lake.start("expire", *lake.table, "--older-than=0s")))
+
+
+@known_issue
+def test_the_manifests_of_a_killed_first_append_go_or_are_told_of(stand_in, tmp_path):
+    lake = Lake(stand_in, tmp_path)
+    lake.put("1.jsonl", clicks(0, 3))
+    kill_at(r"PUT .*v1\.metadata", stand_in, "append", lake.raw, lake.location, "--by=id", "--local")
+    drafts = {it for it in lake.stored() if it.endswith(".avro")}
+    assert drafts
+    lake.append("--local")
+    lake.delete("id = 0", "--local")
+    expect(any(lake.expire()["kept"].values()) or not drafts & lake.stored().keys())
