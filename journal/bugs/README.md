@@ -539,6 +539,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A folder with a short name of its period was refused](short-period-folders-refused.md)
 - [On a busy machine, the bill had tries that never left, and the log lacked some that arrived](tries-that-never-left-were-billed.md)
 - [`compact --unique-by` on doubles had no way on with `--where`](unique-doubles-with-no-way-on.md)
+- [A filtered result escapes a folder above it (open)](filtered-result-escapes-a-folder-above-it.md)
 - [A warm worker kept every page of its program](warm-worker-keeps-its-program.md)
 
 ## Mended or found for 0.9.1

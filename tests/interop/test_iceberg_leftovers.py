@@ -178,7 +178,8 @@ def test_the_way_on_from_an_expired_snapshots_damaged_list_finishes_the_erasure(
     assert lake.ids() == [1]
 
 
-def test_the_expiry_of_a_clone_deletes_nothing_of_the_original(isolated, tmp_path):
+@pytest.mark.parametrize("has_shared", [False, True])
+def test_the_expiry_of_a_clone_deletes_nothing_of_the_original(isolated, tmp_path, has_shared):
     lake, clone = Lake(isolated, tmp_path), Lake(isolated, tmp_path / "clone")
     weeks(lake)
     other(lake).transaction().set_properties({"write.data.path": str(tmp_path / "files")}).commit_transaction()
@@ -186,11 +187,13 @@ def test_the_expiry_of_a_clone_deletes_nothing_of_the_original(isolated, tmp_pat
     lake.append()
     lake.expire(age="7d")
     version = json.loads(Path(lake.load().metadata_location).read_text()) | {"location": clone.location}
-    del version["properties"]["write.data.path"]
     shutil.copytree(Path(lake.location, "_skysort"), Path(clone.location, "_skysort"))
     Path(clone.location, "metadata").mkdir()
     Path(clone.location, "metadata/v1.metadata.json").write_text(json.dumps(version))
     Path(clone.location, "metadata/version-hint.text").write_text("1")
+    if has_shared:
+        clone.expire(age="7d")
+    other(clone).transaction().remove_properties("write.data.path").commit_transaction()
     clone.compact("--by=id:desc")
     assert clone.expire()["kept"]["outside_files"] >= 3
     assert lake.ids() == [0, 1, 2]

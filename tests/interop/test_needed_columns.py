@@ -207,3 +207,12 @@ def test_the_bad_rows_of_a_result_are_no_share_of_the_new_files(place):
     place.put("1/a.csv", "id,v\n1001,1\n")
     place.sort("--by id", inputs=["in/0"], output="old")
     assert len(place.ids("--by v:number --max-bad-rows 1%", inputs=["old", "in/1"])) == 1001
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_a_folder_above_a_result_is_judged_though_the_same_condition_has_made_it(place):
+    options = "--by id --where env='prod'"
+    for number, name in enumerate(["test", "prod"]):
+        place.put(f"{name}/a.csv", f"id,env\n{number},prod\n")
+        place.sort(f"{options} --drop env", inputs=[f"in/{name}"], output=f"results/env={name}")
+    assert place.ids(options, inputs=["results"]) == [1]

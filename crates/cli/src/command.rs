@@ -139,7 +139,7 @@ impl Cli {
             Command::Simulate(simulate) => simulate.run(),
             Command::Completions { shell } => print_completions(shell),
             Command::Worker { lambda: false } => Ok(skysort_engine::worker::serve_stdio()?),
-            Command::Worker { lambda: true } => Ok(skysort_engine::worker::serve_lambda()?),
+            Command::Worker { lambda: true } => Ok(skysort_engine::worker::serve_lambda(false)?),
         }
     }
 }

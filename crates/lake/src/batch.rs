@@ -281,7 +281,7 @@ pub fn table_mark(table: Uuid) -> String {
 }
 
 /// The record in a job's folder that has the URL of its table's folder, unless the job lies in that one's `data/`.
-fn home_name() -> String {
+pub fn home_name() -> String {
     format!("{}input-home.list", skysort_engine::job::RECORDS)
 }
 

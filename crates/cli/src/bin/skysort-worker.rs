@@ -9,5 +9,5 @@ fn main() -> anyhow::Result<()> {
         std::env::var_os("AWS_LAMBDA_RUNTIME_API").is_some(),
         "this program runs on AWS Lambda, where `skysort deploy` puts it"
     );
-    Ok(skysort_engine::worker::serve_lambda()?)
+    Ok(skysort_engine::worker::serve_lambda(true)?)
 }

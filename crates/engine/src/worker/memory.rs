@@ -48,16 +48,13 @@ pub(super) fn keep(pieces: Vec<BytesMut>) {
 pub(super) fn keep_at_most(bytes: u64) {
     kept().trim(bytes as usize);
     trim_allocator();
-    if bytes < HUGE_PAGES_FROM_BYTES as u64 {
-        release_program();
-    }
 }
 
 /// Unmaps the pages of the program that earlier invocations have run. They would fill most of the smallest workers, and
 /// each invocation needs only some. The kernel maps those again from its cache.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "madvise has no safe form")]
-fn release_program() {
+pub(super) fn release_program() {
     unsafe extern "C" {
         static __executable_start: u8;
         static etext: u8;
@@ -77,7 +74,7 @@ fn release_program() {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn release_program() {}
+pub(super) fn release_program() {}
 
 /// glibc keeps what a thread has freed for that thread, and the next invocation has other threads.
 #[cfg(target_env = "gnu")]

@@ -35,8 +35,12 @@ use crate::store::{Location, READS_AT_ONCE, Stores};
 /// Lambda gives a process this long to start.
 const LONGEST_START: Duration = Duration::from_secs(10);
 
-/// Serves Lambda's invocations until the process is ended.
-pub fn serve_lambda() -> Result<()> {
+/// The pages of its program are most of the memory of a worker up to this size.
+const SMALLEST_WORKER_BYTES: u64 = 64 << 20;
+
+/// Serves Lambda's invocations until the process is ended. If this `is_deployed` program, a small worker unmaps it before
+/// each. The stand-in's own is not, since it is charged for only a fixed part of its pages.
+pub fn serve_lambda(is_deployed: bool) -> Result<()> {
     let worker = Worker::default();
     let handler = lambda_runtime::service_fn(|event: LambdaEvent<Box<RawValue>>| {
         let left = event
@@ -49,6 +53,9 @@ pub fn serve_lambda() -> Result<()> {
             memory_bytes: (event.context.env_config.memory as u64) << 20,
             has_role: true,
         };
+        if is_deployed && limits.memory_bytes <= SMALLEST_WORKER_BYTES {
+            memory::release_program();
+        }
         let worker = &worker;
         async move { worker.answer(event.payload.get(), limits).await }
     });

@@ -10,7 +10,7 @@ use skysort_engine::Result;
 use skysort_engine::store::Store;
 use skysort_engine::taken::fingerprint;
 
-use super::{Batches, read_record};
+use super::{Batches, home_name, read_record};
 use crate::objects::create;
 
 const FOLDER: &str = "_skysort/folder-";
@@ -21,6 +21,12 @@ impl Batches {
         let record = seal(&(self.table.url(""), folder.url("")));
         let name = format!("{FOLDER}{}", fingerprint(&record));
         create(&self.table, &name, record.clone(), |it| it == record).await
+    }
+
+    /// Whether the sort with this `id` in `folder` says that it is of this table.
+    pub async fn is_home_of(&self, folder: &Store, id: &str) -> Result<bool> {
+        let home: Option<String> = read_record(folder, &format!("{id}/{}", home_name())).await?;
+        Ok(home == Some(self.table.url("")))
     }
 
     /// The URLs of the folders that have been noted, each with that of its record.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use skysort_engine::store::{Object, Store};
 use skysort_engine::{ErrorKind, Result};
 
-use crate::batch::is_id;
+use crate::batch::{Batches, is_id};
 use crate::session::Session;
 use crate::settings;
 
@@ -15,6 +15,8 @@ pub struct Listing {
     pub objects: Vec<Object>,
     /// The names of those `objects` that have been deleted, and of which the bucket keeps old versions.
     pub hidden: HashSet<String>,
+    /// Whether it has only the table's own sorts, since the table has left the folder.
+    pub is_partial: bool,
 }
 
 impl Listing {
@@ -29,7 +31,22 @@ impl Listing {
             store,
             objects,
             hidden: names,
+            is_partial: false,
         })
+    }
+
+    /// Only the sorts that name the table of `batches` as their home. A copy of a table has once had its original's
+    /// properties, and lists its files.
+    async fn of_table(mut self, batches: &Batches) -> Result<Self> {
+        let mut own = HashSet::new();
+        for id in BTreeSet::from_iter(self.of_sorts().map(|it| it.0)) {
+            if batches.is_home_of(&self.store, id).await? {
+                own.insert(id.to_owned());
+            }
+        }
+        (self.objects).retain(|it| it.path.split_once('/').is_some_and(|it| own.contains(it.0)));
+        self.is_partial = true;
+        Ok(self)
     }
 
     /// Its objects that lie in a sort's folder, each with the sort's id and its name in there.
@@ -69,7 +86,7 @@ pub async fn list(session: &Session<'_>) -> Result<(Vec<Listing>, BTreeMap<Strin
         if !seen.contains(&url) {
             match Listing::of(session.objects.folder(&url)?, "").await {
                 Err(error) if error.kind() == ErrorKind::Setup => unlisted.extend([(url, record)]),
-                listing => listings.push(listing?),
+                listing => listings.push(listing?.of_table(&session.batches).await?),
             }
         }
     }

@@ -145,7 +145,7 @@ impl Evidence<'_> {
             }
         }
         let any_mark = &mark[..mark.find(&self.table.uuid().to_string()).unwrap_or(0)];
-        let mut garbage = Garbage::default();
+        let (mut garbage, home) = (Garbage::default(), batch::home_name());
         for (&(index, id), objects) in &folders {
             let is_named = |it: &Left| live.contains(&it.url) || dead.contains_key(&it.url);
             // A mark says whose a rewrite is, but not that its commit is among those which the metadata has.
@@ -173,7 +173,9 @@ impl Evidence<'_> {
                         (is_old && takes_rejected).then_some(Kind::BadRows)
                     }
                     _ if is_sorted_file(name) => Some(Kind::Rows),
-                    _ if *name == CHECKSUMS || *name == mark => Some(Kind::Remnant),
+                    _ if *name == CHECKSUMS || *name == mark || *name == home => {
+                        Some(Kind::Remnant)
+                    }
                     _ if !is_record(name) || !is_old => continue,
                     _ if name.ends_with(".job.json") => Some(Kind::Job),
                     _ => Some(Kind::Record),
@@ -219,7 +221,8 @@ impl Evidence<'_> {
                 }
             }
         }
-        let roots = Vec::from_iter(self.listings.iter().map(|it| identity(&it.store.url(""))));
+        let whole = self.listings.iter().filter(|it| !it.is_partial);
+        let roots = Vec::from_iter(whole.map(|it| identity(&it.store.url(""))));
         // In S3, a name with a doubled slash lies in no folder that has been listed.
         let is_inside = |url: &str| {
             let is_doubled =
