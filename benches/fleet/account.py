@@ -19,16 +19,25 @@ PROCESSOR_BOUND = 0.85
 BINS = 20
 
 UPLOADS = {"put", "put-part"}
+# The steps of storing an object that move no bytes on its worker's link.
+COMPLETION, COPY = "complete-multipart", "copy-part"
+# These are answers about an object. Any other status is a failure, or a request that its client gave up.
+ANSWERS = {200, 204, 206, 404, 412}
 
 
 @dataclass
 class Life:
-    """One invocation, in seconds from the command. Its `bytes` and its flow are of the link's busier direction."""
+    """One invocation, in seconds from the command. Its `bytes` and its flow are of the link's busier direction.
+
+    After that flow it waits until all is `stored`, and then until all is `checked`.
+    """
 
     step: str
     start: float
     flow_start: float
     flow_end: float
+    stored: float
+    checked: float
     end: float
     bytes: int
     other_bytes: int
@@ -42,14 +51,16 @@ def measure(invocations: Iterable[Json], requests: Iterable[Json], origin: float
     """One machine's invocations of workers, and how long its requests took."""
     bulk: dict[str, list[Json]] = defaultdict(list)
     durations: dict[str, Counter[int]] = defaultdict(Counter)
+    failures: Counter[str] = Counter()
     for request in requests:
         is_bulk = request["bytes"] >= BULK_BYTES
-        if is_bulk:
+        if is_bulk or request["op"] in (COMPLETION, COPY):
             bulk[request["worker"]].append(request)
-        seconds = max(request["at"] - request["began"], 1e-4)
-        durations[request["op"] + " of records" * is_bulk][round(math.log(seconds) * BINS)] += 1
+        seconds, kind = max(request["at"] - request["began"], 1e-4), request["op"] + " of records" * is_bulk
+        durations[kind][round(math.log(seconds) * BINS)] += 1
+        failures[kind] += request["status"] not in ANSWERS
     lives = (_life(it, bulk[it["worker"]], origin) for it in invocations if not is_driver(it))
-    return {"lives": list(map(astuple, lives)), "durations": durations}
+    return {"lives": list(map(astuple, lives)), "durations": durations, "failures": failures}
 
 
 def tables(machines: Sequence[Json], slots: int, link_bytes_per_s: float) -> str:
@@ -78,9 +89,8 @@ def tables(machines: Sequence[Json], slots: int, link_bytes_per_s: float) -> str
         ),
         "why the last were last": ("; ".join(f"{n} {why}" for why, n in last.most_common()) for last in lasts),
     }
-    return (
-        f"{_table(['', *passes], rows)}\n\n{_table(['request', 'count', 'median, s', '99%, s'], _requests(machines))}"
-    )
+    requests = _table(["request", "count", "failed or given up", "median, s", "99%, s"], _requests(machines))
+    return f"{_table(['', *passes], rows)}\n\n{requests}"
 
 
 def _life(invocation: Json, bulk: Sequence[Json], origin: float) -> Life:
@@ -92,17 +102,21 @@ def _life(invocation: Json, bulk: Sequence[Json], origin: float) -> Life:
     held_up = response.get("held_up", {"secs": 0, "nanos": 0})
     share = invocation["memory_bytes"] / MEMORY_OF_A_PROCESSOR
     launch = (invocation["request"].get("lease") or {}).get("launch") or {}
+    flow_end = min(max((it["at"] for it in flow), default=end), end)
+    stored = min(max([flow_end, *(it["at"] for it in own if it["op"] in (*UPLOADS, COMPLETION))]), end)
     return Life(
         step=step_name(invocation["request"]["work"]),
         start=start - origin,
         flow_start=min((it["began"] for it in flow), default=end) - origin,
-        flow_end=min(max((it["at"] for it in flow), default=end), end) - origin,
+        flow_end=flow_end - origin,
+        stored=stored - origin,
+        checked=min(max([stored, *(it["at"] for it in own)]), end) - origin,
         end=end - origin,
         bytes=_bytes(flow),
         other_bytes=_bytes(other),
         processor_used=invocation["cpu_seconds"] / share / (end - start),
         held_up=held_up["secs"] + held_up["nanos"] / 1e9,
-        fault=next((hit["fault"] for hit in invocation["faults"]), ""),
+        fault=next((hit["fault"] for hit in invocation["faults"] if hit["fault"] != "other-version"), ""),
         is_repeat=launch.get("reason", "first") != "first",
     )
 
@@ -128,14 +142,16 @@ def _shares(lives: Iterable[Life], since: float, until: float, slots: int, link:
         "sending: the link's busier direction is full",
         "waiting for a first read, or for a first cell to upload",
         "waiting in mid-span for the processor",
-        "waiting in mid-span for a store that refused or failed",
+        "waiting in mid-span for a store that refused, failed or was late to answer",
         "waiting in mid-span for other reasons",
-        "waiting for a last upload, checks and records",
+        "waiting for last uploads and their completions",
+        "waiting for last checks",
+        "waiting for last records",
         "made slow by a fault",
         "cuts, digests and other brief steps",
         "no worker in the slot",
     ]
-    sending, before, processor, refused, other, after, slowed, brief, empty = uses
+    sending, before, processor, refused, other, storing, checking, closing, slowed, brief, empty = uses
     seconds = dict.fromkeys(uses, 0.0)
 
     def within(start: float, end: float) -> float:
@@ -152,11 +168,14 @@ def _shares(lives: Iterable[Life], since: float, until: float, slots: int, link:
         if life.fault == "slow":
             seconds[slowed] += within(life.start, life.end) - part * full
             continue
-        held_up = min(life.held_up, flow - full)
+        # A worker that waits for a slow check counts as held up too.
+        held_up = min(max(life.held_up - (life.checked - life.stored), 0), flow - full)
         seconds[refused] += part * held_up
         seconds[processor if life.processor_used >= PROCESSOR_BOUND else other] += part * (flow - full - held_up)
         seconds[before] += within(life.start, life.flow_start)
-        seconds[after] += within(life.flow_end, life.end)
+        seconds[storing] += within(life.flow_end, life.stored)
+        seconds[checking] += within(life.stored, life.checked)
+        seconds[closing] += within(life.checked, life.end)
     whole = slots * (until - since)
     seconds[empty] = whole - sum(seconds.values())
     return {use: spent / whole for use, spent in seconds.items()}
@@ -179,16 +198,18 @@ def _why_last(life: Life, peers: Sequence[Life]) -> str:
 
 def _requests(machines: Sequence[Json]) -> dict[str, Iterable[str]]:
     bins: dict[str, Counter[int]] = defaultdict(Counter)
+    failures: Counter[str] = Counter()
     for machine in machines:
+        failures.update(machine["failures"])
         for op, counts in machine["durations"].items():
             bins[op].update({int(at): count for at, count in counts.items()})
 
-    def row(counts: Counter[int]) -> list[str]:
+    def row(op: str, counts: Counter[int]) -> list[str]:
         ordered = sorted(counts.elements())
         quantiles = (math.exp(ordered[int(share * len(ordered))] / BINS) for share in (0.5, 0.99))
-        return [f"{len(ordered):,}", *(f"{it:.3f}" for it in quantiles)]
+        return [f"{len(ordered):,}", f"{failures[op]:,}", *(f"{it:.3f}" for it in quantiles)]
 
-    return {op: row(counts) for op, counts in sorted(bins.items(), key=lambda it: -it[1].total())}
+    return {op: row(op, counts) for op, counts in sorted(bins.items(), key=lambda it: -it[1].total())}
 
 
 def _table(heads: Sequence[str], rows: dict[str, Iterable[str]]) -> str:
