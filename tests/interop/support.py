@@ -62,6 +62,11 @@ class Exchange(http.server.BaseHTTPRequestHandler):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.answer(self)
 
+    def handle(self):
+        # A client hangs up on each request that it no longer needs.
+        with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+            super().handle()
+
     do_CONNECT = do_DELETE = do_GET = do_HEAD = do_POST = do_PUT = handle_any
 
     def reply(self, status, body=b"", headers=()):
