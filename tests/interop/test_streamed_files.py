@@ -56,6 +56,23 @@ def test_a_table_is_streamed(skysort, stand_in, tmp_path, rows, options):
     skysort(stand_in, "verify", job.output, *SMALL)
 
 
+@pytest.mark.parametrize("options", [[], ["--compress=gzip"]], ids=" ".join)
+def test_cells_that_are_too_small_for_a_piece_are_sent_together(skysort, stand_in, tmp_path, rows, options):
+    """An eighth of the rows stay, so each cell is far below the least piece of an upload."""
+    rows = [(key // 10, *rest) for key, *rest in rows]
+    job = Job(stand_in, "--by=key:number", "--file-size=1GB", "--unique", *options)
+    job.sort[3:6] = ["--local", "--workers=1", "--memory=192MiB"]
+    job.s3.put_object(Bucket=job.bucket, Key="in/a.csv", Body="key,day,number,text\n" + lines(rows))
+    _, requests = job.watch(skysort, *job.sort)
+    [file] = job.files()
+    assert uploads(requests, "/labels/") and not uploads(requests, "/pieces/")
+    data = job.read(file["path"])
+    assert_pieces(file, data)
+    firsts = {key: (key, number, text) for key, _, number, text in reversed(rows)}
+    assert rows_in(file["path"], data, tmp_path) == sorted(firsts.values())
+    skysort(stand_in, "verify", job.output, *SMALL)
+
+
 @pytest.mark.parametrize("held", [FIRST_COMPLETION, FIRST_PIECE])
 def test_nothing_of_a_stream_lands_after_a_cancel(skysort, stand_in, held):
     job, _ = of_records(stand_in)

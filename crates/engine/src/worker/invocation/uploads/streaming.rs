@@ -22,7 +22,7 @@ use skysort_core::task::{Pieces, Stop, Work};
 use skysort_core::tuning::UPLOADS_AT_ONCE;
 use skysort_tables::Tail;
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit, mpsc};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::Invocation;
@@ -43,12 +43,15 @@ const MOST_SEND_BYTES: u64 = 2 << 30;
 const REFUSALS_TO_FILL: u64 = 3;
 /// It waits for no longer than so many cells take, since the next may need the memory of those that it holds.
 const MOST_AWAITED_CELLS: u32 = 4;
+/// A send that is too small for a piece waits at least this long, since without another cell the file is merged again.
+const NEEDED_CELL_WAIT: Duration = Duration::from_secs(15);
 
 /// A worker's cells of one file, as they are made.
 pub(super) type Made = mpsc::UnboundedReceiver<(u32, Payload)>;
 
 /// Decides when the next *send* starts, which is one write of all the cells that are ready by then. A worker that
-/// merges faster than it uploads so makes ever fewer writes. It waits to fill one only if the store refuses them.
+/// merges faster than it uploads so makes ever fewer writes. It waits to fill one only if the store refuses them,
+/// or would refuse so small a piece.
 pub(super) struct Uplink {
     places: Semaphore,
     turn: Mutex<()>,
@@ -100,6 +103,25 @@ struct Batch {
     payload: Payload,
 }
 
+/// The cells that have been taken for the next send.
+#[derive(Default)]
+struct Filling {
+    /// There is none until a cell has records.
+    payload: Option<Payload>,
+    sums: Checksums,
+    /// The memory that they take.
+    held_bytes: u64,
+    /// The last one's part of that.
+    last_bytes: u64,
+}
+
+impl Filling {
+    /// Whether another cell like the last would fit.
+    fn has_room(&self, uplink: &Uplink) -> bool {
+        self.held_bytes + self.last_bytes <= uplink.room_bytes
+    }
+}
+
 /// A send's turn on the link, and its place among the uploads.
 type Turn<'a> = (MutexGuard<'a, ()>, SemaphorePermit<'a>);
 
@@ -126,6 +148,11 @@ impl Uplink {
     fn filling_deadline(&self) -> Option<Instant> {
         let is_refused = self.stores.traffic().refused_writes >= REFUSALS_TO_FILL;
         is_refused.then(|| Instant::now() + self.cell_time * MOST_AWAITED_CELLS)
+    }
+
+    /// How long a send that is too small for a piece waits for the next cell.
+    fn needed_cell_wait(&self) -> Duration {
+        (self.cell_time * MOST_AWAITED_CELLS).max(NEEDED_CELL_WAIT)
     }
 
     async fn turn(&self) -> Turn<'_> {
@@ -155,24 +182,31 @@ impl Cells {
         let Some(first) = failed.run_until_cancelled(self.made.recv()).await else {
             return Ok(None);
         };
-        let (first, turn) = (first.ok_or(Unfilled::Unmade)?, uplink.turn().await);
         // The copies of others' cells start at once, so the number of sends before those must be known.
         let most_cells = if self.are_last { uplink.most_cells } else { 1 };
-        let (mut send, deadline) = (None, uplink.filling_deadline());
-        let (mut held_bytes, mut last_bytes) = (first.1.held_bytes(), first.1.held_bytes());
-        self.add(first, &mut send);
-        while self.labels.len() < before + most_cells
-            && held_bytes + last_bytes <= uplink.room_bytes
+        let end = self.count.min(before + most_cells);
+        let mut send = Filling::default();
+        self.add(first.ok_or(Unfilled::Unmade)?, &mut send);
+        // This comes before the turn, for which an earlier file may wait with memory that the next cell needs.
+        while send.sums.bytes < LEAST_PIECE_BYTES
+            && self.labels.len() < end
+            && send.has_room(uplink)
+            && let Ok(cell) = timeout(uplink.needed_cell_wait(), self.made.recv()).await
+        {
+            self.add(cell.ok_or(Unfilled::Unmade)?, &mut send);
+        }
+        let (turn, deadline) = (uplink.turn().await, uplink.filling_deadline());
+        while self.labels.len() < end
+            && send.has_room(uplink)
             && let Some(cell) = self.ready(deadline).await
         {
-            last_bytes = cell.1.held_bytes();
-            held_bytes += last_bytes;
             self.add(cell, &mut send);
         }
         let ends_file = self.are_last && self.labels.len() == self.count && self.tails.is_empty();
         // A smaller piece has to be an intermediate, as it will be for the next worker.
-        let send = send.filter(|(_, sums)| ends_file || sums.bytes >= LEAST_PIECE_BYTES);
-        let (payload, sums) = send.ok_or(Unfilled::Stopped(Stop::Yield))?;
+        let Filling { payload, sums, .. } = send;
+        let payload = payload.filter(|_| ends_file || sums.bytes >= LEAST_PIECE_BYTES);
+        let payload = payload.ok_or(Unfilled::Stopped(Stop::Yield))?;
         let start = (self.sends, self.bytes);
         (self.sends, self.bytes) = (self.sends + 1, self.bytes + sums.bytes);
         let batch = Batch {
@@ -192,7 +226,9 @@ impl Cells {
     }
 
     /// Takes in the `piece` of `cell`, and adds what that gives the file to `send`.
-    fn add(&mut self, (cell, piece): (u32, Payload), send: &mut Option<(Payload, Checksums)>) {
+    fn add(&mut self, (cell, piece): (u32, Payload), send: &mut Filling) {
+        send.last_bytes = piece.held_bytes();
+        send.held_bytes += send.last_bytes;
         let text = piece.label.as_deref().unwrap_or_default();
         let label = PieceLabel::decode(text, cell, piece.bytes()).expect("it was just made");
         if label.has_records() {
@@ -207,20 +243,14 @@ impl Cells {
                 true => piece.chunks.clone(),
                 false => Vec::from_iter(slice(&piece.chunks, range).into_iter().map(Chunk::from)),
             };
-            let (payload, sums) = send.get_or_insert_with(|| {
-                let (chunks, label) = (Vec::new(), None);
-                (
-                    Payload {
-                        chunks,
-                        label,
-                        ..piece
-                    },
-                    Checksums::default(),
-                )
+            let payload = send.payload.get_or_insert_with(|| Payload {
+                chunks: Vec::new(),
+                label: None,
+                ..piece
             });
             payload.chunks.extend(chunks);
-            *sums = sums.then(share);
-            payload.crc32 = sums.crc32;
+            send.sums = send.sums.then(share);
+            payload.crc32 = send.sums.crc32;
         }
         self.labels.push(label);
     }
