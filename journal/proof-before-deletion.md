@@ -12,6 +12,7 @@ Folders get copied, half restored and emptied. `expire`, `cancel` and a first `a
 | A sort wrote it, that the table has recorded as committed or marked as lost, and no kept snapshot lists it. | deletes it |
 | An open sort wrote it. | names the sort |
 | A sort wrote it that nothing accounts for. | names the sort, on every run |
+| It lies outside the table's location, in a sort that names another home, or in [a folder that the table has from its original](bugs/clone-deletes-in-a-shared-folder.md). | leaves it, and counts it if an expired snapshot lists it |
 | It has been deleted, and the bucket keeps a version. | judges it as above, and says if any stays |
 | anything else | leaves it |
 

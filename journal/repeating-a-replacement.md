@@ -12,7 +12,17 @@
 The record is stored before the sort, in `_skysort/replacing-ID.json.zst`. So it also covers a run that was killed, or whose files a plain `append` took. Each `--replace` reads all such records.
 One that was never committed [counts only where its files can have gone](bugs/refused-replacement-blocks-later-ones.md).
 
+## Taken files that no record has
+
+| the command names | its taken files that are still there |
+| --- | --- |
+| only some of what the table has taken | may be corrected ones that a plain `append` took first. It is refused. |
+| all of it, and may remove the rows of a replacement that has no record | may be that one's. It is refused. |
+| all of it otherwise | are the faulty ones, as in the usual case. |
+
+The list of taken files has the id and the sequence number of each committed replacement, since a tag keeps it from cleaners. Those of 0.11.0 are known by their snapshots, and the next `append` copies them to the list.
+
 ## What it cannot tell
 
-- A corrected file that a plain `append` took before any `--replace` had seen it looks like a faulty one.
-- Releases up to 0.11.0 stored no record, and a removal of orphans that does not spare `_skysort/` deletes the older records.
+- Under the last row above, a corrected file that a plain `append` took first looks like a faulty one. Two faulty files and one corrected file leave the same table and the same INPUT. To refuse both would refuse the usual case.
+- A replacement of 0.11.0 leaves no trace once its snapshot has expired.

@@ -4,5 +4,7 @@
 - **How it showed:** in a table partitioned by customer, one customer was deleted and `expire` named nothing. `_skysort/replacing-ID.json.zst` still had the customer's id.
 - **Cause:** the record stays for good, and had the URLs of the replaced files, whose folders name their partitions.
 - **Fix:** it has their fingerprints. It only ever asks whether a given file is among them.
-- **Still open:** it also has the condition of `--replace`, which later runs need. So a value that is named there outlasts an erasure. `expire` could delete a record whose condition no file satisfies any more; that is not built.
-- **Test:** `test_the_record_of_a_replacement_keeps_no_erased_value`, whose second case is an expected failure.
+- **The condition** of `--replace` stayed in it too, since later runs need it. `expire` now stores each old record of a closed sort again, with the fingerprints of the condition and of the partitions that it holds of in any kept snapshot.
+- **Not chosen:** to delete the record. A repeat could then remove corrected rows, or be refused for every other day.
+- **Cost** (reasoned): the `expire` that does so reads the manifests and the list of taken files once more. A record whose partitions cannot be told, such as after a change of partitions or while some of its files are untaken, counts against every day. `--include` gets past that. A fingerprint hides only a value that cannot be guessed.
+- **Tests:** `test_the_record_of_a_replacement_keeps_no_erased_value`, `test_the_guard_outlives_the_condition_that_an_expiry_erases` and `test_so_does_that_of_a_refused_one`.

@@ -1,8 +1,13 @@
 """`cancel` of the first of the three jobs of a `compact --unique-by`, once that job has finished."""
 
+import os
+import re
+import subprocess
+import threading
+
 import pytest
-from lakes import NAME, Lake, before_first_commit
-from support import expect, known_issue, serving
+from lakes import NAME, Lake
+from support import serving
 
 UNIQUE = "--unique-by=user"
 
@@ -21,10 +26,14 @@ def open_jobs(lake):
     return {name[14:-5]: record for name, record in stored if name.startswith("_skysort/open-")}
 
 
-def cancel_first(lake, skysort):
+def first_job(lake):
     # Only the first job drops duplicates by `user` and has the column of numbers.
     (first,) = (id for id, it in open_jobs(lake).items() if b"skysort-row" in it and b'"unique_by":["user"]' in it)
-    skysort(lake.env, "cancel", f"{lake.location}/data/{first}/")
+    return f"{lake.location}/data/{first}/"
+
+
+def cancel_first(lake, skysort):
+    skysort(lake.env, "cancel", first_job(lake))
 
 
 @pytest.mark.parametrize("then", ["goes on", "goes on after an expiry", "is killed"])
@@ -56,8 +65,34 @@ def test_the_command_commits_nothing_and_can_be_run_again(lake, skysort, then):
     assert lake.ids() == [0, 1] and not open_jobs(lake)
 
 
-@known_issue
-def test_a_cancel_that_succeeds_stops_an_offer_that_is_on_its_way(lake, skysort):
-    with before_first_commit(lake, lambda: cancel_first(lake, skysort)):
-        lake.start("compact", *lake.table, UNIQUE).communicate()
-    expect(lake.ids() == [0, 1, 2, 3])
+@pytest.mark.parametrize("has_catalog", [False, True])
+@pytest.mark.parametrize("moment", ["before its mark", "on its way", "once it has landed"])
+def test_a_cancel_succeeds_only_if_the_offer_does_not_win(stand_in, tmp_path, has_catalog, moment):
+    lake, origin = Lake(stand_in, tmp_path, has_catalog), stand_in["AWS_ENDPOINT_URL"]
+    lake.put("a.jsonl", [{"id": it, "user": it % 2} for it in range(4)])
+    lake.append("--local")
+    request = r"PUT .*/offered-" if moment == "before its mark" else r"POST .*/tables/clicks$|PUT .*/v2\.metadata"
+    cancels, offers, turn = [], [], threading.Lock()
+
+    def answer(exchange):
+        # A second try of a request must wait too.
+        with turn:
+            is_due = bool(offers)
+            if re.match(request, f"{exchange.command} {exchange.path}"):
+                offers.append(exchange)
+                is_due = moment != "once it has landed"
+                if not is_due:
+                    return exchange.forward(origin)
+            if is_due and not cancels:
+                command = [os.environ["SKYSORT"], "cancel", first_job(lake)]
+                cancels.append(subprocess.run(command, env=stand_in, capture_output=True, text=True))
+        return exchange.forward(origin)
+
+    with serving(answer) as url:
+        command = [os.environ["SKYSORT"], "compact", *(it.replace(origin, url) for it in lake.table), UNIQUE, "--local"]
+        done = subprocess.run(command, env=stand_in | {"AWS_ENDPOINT_URL": url}, capture_output=True, text=True)
+    # Only a commit to the catalog could stop an offer to it, and `cancel` does not know where that is.
+    is_stopped = moment == "before its mark" or (moment == "on its way" and not has_catalog)
+    assert [it.returncode == 0 for it in (*cancels, done)] == [is_stopped, not is_stopped], (cancels, done)
+    assert lake.ids() == ([0, 1, 2, 3] if is_stopped else [0, 1])
+    assert not any(lake.expire()["kept"].values()) and not any("/offered-" in it for it in lake.stored())

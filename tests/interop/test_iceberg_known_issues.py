@@ -7,7 +7,6 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from killing import kill_at
 from lakes import Lake, before_first_commit, clicks
 from other_writer import other
 from support import expect, known_issue
@@ -24,24 +23,11 @@ def succeeds(process):
 
 
 @known_issue
-def test_a_replacement_keeps_the_corrected_rows_that_a_plain_append_took_first(lake):
+def test_a_replacement_of_the_whole_feed_keeps_the_corrected_rows_that_a_plain_append_took_first(lake):
     lake.put("faulty.csv", "id,day\n1,1\n")
     lake.append("--partition-by=day")
     lake.put("corrected-1.csv", "id,day\n2,1\n")
     lake.append()
-    lake.put("corrected-2.csv", "id,day\n3,1\n")
-    succeeds(lake.start_append("--replace=day = 1", "--include=corrected-*"))
-    expect(2 in lake.ids())
-
-
-@known_issue
-def test_a_repeated_replacement_keeps_its_rows_after_a_cleaner_has_taken_its_record(lake):
-    lake.put("faulty.csv", "id,day\n1,1\n")
-    lake.append("--partition-by=day")
-    lake.put("corrected-1.csv", "id,day\n2,1\n")
-    lake.append("--replace=day = 1")
-    (record,) = Path(lake.location, "_skysort").glob("replacing-*")
-    record.unlink()
     lake.put("corrected-2.csv", "id,day\n3,1\n")
     succeeds(lake.start_append("--replace=day = 1"))
     expect(2 in lake.ids())
@@ -89,15 +75,3 @@ def test_an_expiry_goes_on_while_another_writers_clock_is_ahead(lake):
         json.dumps(json.loads(version.read_text()) | {"last-updated-ms": int(time.time() + 3600) * 1000})
     )
     expect(succeeds(lake.start("expire", *lake.table, "--older-than=0s")))
-
-
-@known_issue
-def test_the_manifests_of_a_killed_first_append_go_or_are_told_of(stand_in, tmp_path):
-    lake = Lake(stand_in, tmp_path)
-    lake.put("1.jsonl", clicks(0, 3))
-    kill_at(r"PUT .*v1\.metadata", stand_in, "append", lake.raw, lake.location, "--by=id", "--local")
-    drafts = {it for it in lake.stored() if it.endswith(".avro")}
-    assert drafts
-    lake.append("--local")
-    lake.delete("id = 0", "--local")
-    expect(any(lake.expire()["kept"].values()) or not drafts & lake.stored().keys())

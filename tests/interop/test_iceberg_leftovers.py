@@ -234,3 +234,25 @@ def test_manifests_in_a_former_folder_are_told_of(isolated, tmp_path):
     other(lake).transaction().remove_properties("write.metadata.path").commit_transaction()
     lake.delete(ERASE)
     assert lake.expire()["kept"]["outside_files"]
+
+
+@pytest.mark.parametrize("then", [[], ["--drop=more"]])
+def test_the_manifests_of_a_killed_first_append_go(stand_in, tmp_path, then):
+    """The next `append` commits the same sort, or wins over it with another."""
+    lake = Lake(stand_in, tmp_path)
+    lake.put("1.csv", f"id,user,more\n1,{SECRET},0\n2,other,0\n")
+    kill_at(r"PUT .*v1\.metadata", stand_in, "append", lake.raw, lake.location, "--by=id", "--local")
+    drafts = {it for it in lake.stored() if it.endswith(".avro")}
+    lake.append("--local", *then)
+    lake.delete(ERASE, "--local")
+    assert_erased(lake)
+    assert drafts and not drafts & lake.stored().keys() and lake.ids() == [2]
+
+
+def test_the_first_manifests_of_another_table_in_the_folder_stay(isolated, tmp_path):
+    lake, neighbour = Lake(isolated, tmp_path), Lake(isolated, tmp_path / "neighbour")
+    weeks(lake)
+    weeks(neighbour)
+    copies = [shutil.copy(it, f"{lake.location}/metadata") for it in Path(neighbour.location).rglob("*.avro")]
+    lake.expire()
+    assert copies and all(Path(it).exists() for it in copies)

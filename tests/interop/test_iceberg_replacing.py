@@ -1,5 +1,10 @@
 """`append --replace` when it is repeated, beside a plain `append`, and with each way on that its errors name."""
 
+import hashlib
+import json
+import zlib
+from pathlib import Path
+
 import pyarrow as pa
 import pytest
 from lakes import Lake, before_first_commit, outcome
@@ -134,12 +139,116 @@ def test_after_a_refusal_only_files_taken_into_its_days_block_it(lake, takes_a_c
         assert lake.ids() == [1, 10, 11, 30]
 
 
-KEEPS_CONDITION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a replacement's record has its condition"
-)
+@pytest.mark.parametrize("choice", ["--include=fixed/*", "--exclude=old.csv"])
+def test_it_is_refused_if_it_chooses_a_corrected_file_that_a_plain_append_took_first(lake, choice):
+    put(lake, "fixed/a", 10)
+    lake.append()
+    put(lake, "fixed/b", 11)
+    said = lake.refusal(REPLACE, choice)
+    assert "fixed/a.csv" in said and "copy each taken file" in said and lake.ids() == [1, 2, 10]
+    put(lake, "fixed/copy", 10)
+    lake.append(REPLACE, "--include=fixed/b.csv", "--include=fixed/copy.csv")
+    assert lake.ids() == [1, 10, 11]
 
 
-@pytest.mark.parametrize("condition", ["day = 2", pytest.param("user = 'secret'", marks=KEEPS_CONDITION)])
+@pytest.mark.parametrize("lake", ["isolated"], indirect=True)
+def test_taken_files_that_are_gone_or_of_another_days_replacement_do_not_stop_it(lake):
+    put(lake, "fixed/faulty", 3)
+    lake.append()
+    Path(lake.raw, "fixed/faulty.csv").unlink()
+    put(lake, "fixed/first", 20, day=1)
+    lake.append("--replace=day = 1", "--include=fixed/*")
+    put(lake, "fixed/second", 10)
+    lake.append(REPLACE, "--include=fixed/*")
+    assert lake.ids() == [10, 20]
+
+
+@pytest.mark.parametrize("lake", ["isolated"], indirect=True)
+def test_a_link_in_the_feed_does_not_stop_it(lake):
+    (lake.folder / "apart.csv").write_text("id,day\n3,2\n")
+    Path(lake.raw, "link.csv").symlink_to(lake.folder / "apart.csv")
+    lake.append()
+    put(lake, "fixed", 10)
+    lake.append(REPLACE)
+    assert lake.ids() == [1, 10]
+
+
+@pytest.mark.parametrize("lake", ["isolated"], indirect=True)
+@pytest.mark.parametrize("since", ["nothing", "upkeep", "a list of 0.11.0", "that and upkeep"])
+def test_a_repeat_keeps_its_rows_though_it_has_no_record(lake, since):
+    put(lake, "fixed", 10)
+    lake.append(REPLACE)
+    (record,) = Path(lake.location, "_skysort").glob("replacing-*")
+    record.unlink()
+    if since in ("a list of 0.11.0", "that and upkeep"):
+        forget_replacements(lake)
+    put(lake, "more", 12)
+    lake.append()
+    if "upkeep" in since:
+        lake.compact("--by=id:desc")
+        lake.expire()
+    put(lake, "late", 11)
+    assert "copy each taken file" in lake.refusal(REPLACE) and lake.ids() == [1, 10, 12]
+    put(lake, "copy", 10, 12)
+    lake.append(REPLACE, "--include=copy*", "--include=late*")
+    assert lake.ids() == [1, 10, 11, 12]
+    put(lake, "first", 20, day=1)
+    lake.append("--replace=day = 1", *["--include=first*"] * ("upkeep" in since))
+    assert lake.ids() == [10, 11, 12, 20]
+
+
+def forget_replacements(lake):
+    """Takes from the list of taken files what releases up to 0.11.0 did not store."""
+    path = Path(lake.load().properties["skysort.taken"])
+    sealed = json.loads(pa.input_stream(path, compression="zstd").read())
+    del sealed["record"]["replacements"]
+    sealed["crc32"] = zlib.crc32(json.dumps(sealed["record"]).encode(), sealed["format"] - 2)
+    packed = pa.compress(json.dumps(sealed).encode(), "zstd", asbytes=True)
+    (old := path.with_name(f"taken-{hashlib.sha256(packed).hexdigest()[:24]}.json.zst")).write_bytes(packed)
+    other(lake).transaction().set_properties({"skysort.taken": str(old)}).commit_transaction()
+
+
+@pytest.mark.parametrize("since", ["nothing", "a rollback", "other partitions"])
+def test_the_guard_outlives_the_condition_that_an_expiry_erases(lake, since):
+    put(lake, "fixed", 10)
+    replaced = lake.append(REPLACE)["snapshot"]
+    if since == "a rollback":
+        other(lake).manage_snapshots().create_tag(replaced, "kept").commit()
+        lake.delete("day = 2")
+    lake.expire()
+    if since == "a rollback":
+        other(lake).manage_snapshots().set_current_snapshot(replaced).commit()
+    elif since == "other partitions":
+        other(lake).update_spec().add_identity("id").commit()
+    lake.compact("--by=id:desc")
+    assert lake.append(REPLACE)["input_files"] == 0
+    if since == "nothing":
+        put(lake, "first", 20, day=1)
+        lake.append("--replace=day = 1")
+    put(lake, "late", 11)
+    assert "an earlier --replace" in lake.refusal(REPLACE) and 10 in lake.ids()
+
+
+@pytest.mark.parametrize("is_taken_first", [False, True])
+def test_so_does_that_of_a_refused_one(lake, skysort, is_taken_first):
+    put(lake, "a", 10)
+    put(lake, "stray", 30, day=3)
+    assert "lie outside" in lake.refusal(REPLACE)
+    if is_taken_first:
+        lake.append()
+    for job in lake.expire()["kept"]["open_jobs"]:
+        skysort(lake.env, "cancel", job)
+        lake.expire()
+    lake.append()
+    assert [it.split(".")[1] for it in lake.stored() if "replacing-" in it] == ["past"]
+    if is_taken_first:
+        put(lake, "first", 20, day=1)
+        lake.append("--replace=day = 1")
+    put(lake, "b", 11)
+    assert "another writer has taken" in lake.refusal(REPLACE) and 10 in lake.ids()
+
+
+@pytest.mark.parametrize("condition", ["day = 2", "user = 'secret'", "user IN ('secret', 'x')"])
 def test_the_record_of_a_replacement_keeps_no_erased_value(isolated, tmp_path, condition):
     lake = Lake(isolated, tmp_path)
     lake.put("old.csv", "id,day,user\n1,1,other\n2,2,secret\n")

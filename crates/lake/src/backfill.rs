@@ -3,12 +3,15 @@
 //! No old row is read, so the condition must hold of all of a file's rows or of none, as one on partitions does.
 
 mod replacements;
+mod scope;
+mod unrecorded;
 
 use iceberg::spec::TableMetadata;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result};
 use skysort_tables::Matching;
 
+pub use self::replacements::REPLACING;
 use self::replacements::{Choice, Replacement};
 use crate::addition::Room;
 use crate::batch::Batch;
@@ -23,6 +26,20 @@ const OPTION: &str = "--replace";
 /// How to replace with rows of files that have been taken.
 const WAY_ON: &str = "copy each taken file whose rows are to stay to a new name, and choose only new files with --include";
 
+/// The selector of each of the `replacements` in `table`, and the ids of the columns that those need. One has none if its
+/// condition has been erased, or its columns renamed.
+fn selectors<'a>(
+    table: &'a TableMetadata,
+    replacements: &[Replacement],
+) -> (Vec<Option<Selector<'a>>>, Vec<i32>) {
+    let selector = |it: &Replacement| Selector::new(table, OPTION, it.scope.condition()?).ok();
+    let selectors = Vec::from_iter(replacements.iter().map(selector));
+    let mut ids = Vec::from_iter(selectors.iter().flatten().flat_map(Selector::ids));
+    ids.sort_unstable();
+    ids.dedup();
+    (selectors, ids)
+}
+
 impl Session<'_> {
     /// The `fresh` batch of a command that has `asked` so, as one whose rows take the place of those that satisfy the
     /// command's condition, if it has one. Fails if there is no batch, unless an earlier run has made the replacement.
@@ -32,9 +49,10 @@ impl Session<'_> {
             return Ok(fresh);
         };
         let choice = Choice::of(asked)?;
-        let earlier = self.replacements(&choice).await?;
+        let records = self.replacements().await?;
+        let earlier = self.chosen(&records, &choice);
         let Some(batch) = fresh else {
-            for replacement in earlier.iter().filter(|it| it.condition == *condition) {
+            for replacement in earlier.iter().filter(|it| it.scope.is_of(condition)) {
                 if self.still_answers(replacement, &choice).await? {
                     return Ok(None);
                 }
@@ -56,6 +74,12 @@ impl Session<'_> {
             return Err(ErrorKind::Input.error(format!(
                 "{taker} has taken some of the corrected files, such as {url}, and their rows would go too, so nothing \
                  was replaced. To add the new files' rows beside them, leave out {OPTION}. To replace, {WAY_ON}"
+            )));
+        }
+        if let Some(url) = (self.unrecorded_correction(&choice, &unread, &records)).await? {
+            return Err(ErrorKind::Input.error(format!(
+                "INPUT has files that the table has taken, such as {url}. They may be corrected ones whose rows would go \
+                 too, so nothing was replaced. To replace, {WAY_ON}"
             )));
         }
         Ok(Some(batch.removing(self.without_deleted(unread).await?)))
@@ -85,11 +109,7 @@ impl Session<'_> {
         if earlier.is_empty() || unread.files.is_empty() {
             return Ok(Vec::new());
         }
-        let selector = |it: &Replacement| Selector::new(table, OPTION, &it.condition).ok();
-        let selectors = Vec::from_iter(earlier.iter().map(selector));
-        let mut ids = Vec::from_iter(selectors.iter().flatten().flat_map(Selector::ids));
-        ids.sort_unstable();
-        ids.dedup();
+        let (selectors, ids) = selectors(table, earlier);
         let contents = snapshot::contents_with(&self.objects, table, &ids).await?;
         let files = Vec::from_iter(snapshot::entries(&contents).filter_map(|file| {
             let url = self.objects.locate(&file.path).ok()?.to_string();
@@ -102,8 +122,7 @@ impl Session<'_> {
                 (files.iter()).filter(|it| is_committed || !replacement.takes_out(&it.0));
             match selector {
                 Some(mut selector) => files.any(|it| selector.matching(it.1) != Matching::None),
-                // A condition whose columns have been renamed since tells nothing.
-                None => files.next().is_some(),
+                None => files.any(|it| replacement.scope.may_reach(table, it.1)),
             }
         };
         let pairs = earlier.iter().zip(selectors);

@@ -24,6 +24,7 @@ use skysort_engine::taken::{fingerprint, stored_crc};
 use skysort_engine::{Error, ErrorKind, Location, Result};
 use uuid::Uuid;
 
+pub use self::folders::FolderNote;
 pub use self::marks::{LostMark, Offer};
 use crate::catalog::Version;
 use crate::objects::{Objects, create, join};
@@ -195,6 +196,12 @@ impl Batch {
             .is_some_and(|it| it.is_source)
     }
 
+    /// Whether it is one of the [drafts](crate::duplicates) from which a compaction learns its duplicates.
+    pub fn is_draft(&self) -> bool {
+        let numbers_rows = !self.deletes.first_rows.is_empty() && self.deletes.originals.is_none();
+        self.is_rewrite() && (self.is_probe || numbers_rows)
+    }
+
     /// The URLs of the files that its commit takes out of the table.
     pub fn outgoing_urls(&self) -> impl Iterator<Item = String> {
         let read = urls(&self.roster).filter(|_| self.is_rewrite());
@@ -324,7 +331,7 @@ impl Batches {
             return Ok(None);
         };
         let (data, usual) = (objects.folder(data_url)?, format!("{data_url}/"));
-        let home = read_record(&data, &format!("{id}/{}", home_name())).await?;
+        let home = Self::home_of(&data, id).await?;
         let Some(home) = home.or(usual.strip_suffix(settings::DATA).map(str::to_owned)) else {
             return Ok(None);
         };
@@ -357,8 +364,8 @@ impl Batches {
     }
 
     pub async fn store(&self, batch: &Batch) -> Result<()> {
-        if self.data.url("") != self.table.url(settings::DATA) {
-            self.note_folder(&self.data).await?;
+        if self.lie_elsewhere() {
+            self.note_folder(&self.note_of(&self.data)).await?;
             let (name, home) = (join(&batch.id, &home_name()), seal(&self.table.url("")));
             create(&self.data, &name, home.clone(), |it| it == home).await?;
         }

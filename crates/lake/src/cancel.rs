@@ -3,11 +3,11 @@
 use skysort_engine::store::Store;
 use skysort_engine::{Client, ErrorKind, Location, Result};
 
-use crate::batch::{Batch, Batches, LostMark, is_id};
+use crate::batch::{Batch, Batches, LostMark, Offer, is_id};
 use crate::objects::Objects;
 use crate::session::{LateOffers, Session, Verdict};
 use crate::taken::Taken;
-use crate::{Address, Lake};
+use crate::{Address, Lake, commits};
 
 /// What has become of a table's sort that was to be cancelled.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,12 +34,12 @@ impl<'a> Lake<'a> {
             };
             let withdrawal = match Self::in_folder(client, &batches.table, &batch).await? {
                 Some(lake) => lake.withdraw(&batch).await?,
-                None => withdraw_unseen(&batches, &batch).await?,
+                None => Some(withdraw_unseen(&batches, &batch).await?),
             };
-            if withdrawal == Withdrawal::Cancelled {
+            if withdrawal == Some(Withdrawal::Cancelled) {
                 Box::pin(client.job(output).discard()).await?;
             }
-            Ok(Some(withdrawal))
+            Ok(withdrawal)
         };
         client.interruptible(Box::pin(cancel)).await
     }
@@ -58,7 +58,8 @@ impl<'a> Lake<'a> {
         Ok((batch.table.is_none() || batch.table == uuid).then_some(lake))
     }
 
-    async fn withdraw(&self, batch: &Batch) -> Result<Withdrawal> {
+    /// Withdraws `batch`, unless it is a draft that has been closed meanwhile.
+    async fn withdraw(&self, batch: &Batch) -> Result<Option<Withdrawal>> {
         let mut session = Session::open(self, self.catalog.load_to_write().await?).await?;
         let (objects, version) = (&session.objects, &session.version);
         if Taken::in_place_of_lost(objects, version).await?.is_none() {
@@ -66,15 +67,26 @@ impl<'a> Lake<'a> {
         }
         let is_committed =
             async |it: &Session<'_>| Ok(matches!(it.judge(batch).await?, Verdict::Committed));
+        let mut offers = Vec::new();
         if !session.on_current(is_committed).await? {
             let mark = cancellation(session.lost_mark());
             session.batches.mark_lost(batch, mark).await?;
+            // Only the marks of its offers tell what has followed from a draft, and they go once it has been closed.
+            if batch.is_draft() {
+                offers = session.batches.offers(&batch.id).await?;
+                if !session.batches.open_ids().await?.contains(&batch.id) {
+                    return Ok(None);
+                }
+            }
             session.settle(batch, LateOffers::Outrun).await?;
         }
-        Ok(match session.on_current(is_committed).await? {
-            true => Withdrawal::Committed,
-            false => Withdrawal::Cancelled,
-        })
+        let has_won = |it: &Offer| commits::has_snapshot(&session.version.metadata, it.snapshot);
+        Ok(Some(
+            match offers.iter().any(has_won) || session.on_current(is_committed).await? {
+                true => Withdrawal::Committed,
+                false => Withdrawal::Cancelled,
+            },
+        ))
     }
 }
 

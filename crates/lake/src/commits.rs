@@ -3,9 +3,14 @@
 //! It is a property, so it outlives both the expiry of their snapshots and a rollback. A command that has missed the answer
 //! to its offer learns from it that its batch has won, and whether by its own offer.
 
-use iceberg::spec::{Snapshot, TableMetadata, TableMetadataBuilder};
+use std::collections::BTreeMap;
+
+use iceberg::spec::{Operation, Snapshot, TableMetadata, TableMetadataBuilder};
+use skysort_core::input::taken::List;
 use skysort_engine::Result;
 
+use crate::snapshot::ENGINE;
+use crate::taken::tag;
 use crate::unfit;
 
 /// Has `BATCH:SNAPSHOT` for each commit, the oldest first, with commas between.
@@ -23,6 +28,19 @@ fn latest(table: &TableMetadata) -> impl Iterator<Item = (&str, &str)> {
 /// The id of the batch that `snapshot` has committed, if that is a rewrite.
 pub fn rewrite_in(snapshot: &Snapshot) -> Option<&String> {
     snapshot.summary().additional_properties.get(REWRITE)
+}
+
+/// The [replacements](List::replacements) that `list` has, and those that only their snapshots in `table` show.
+pub fn replacements(table: &TableMetadata, list: &List) -> BTreeMap<i64, String> {
+    let shown = table.snapshots().filter(|it| {
+        let summary = it.summary();
+        summary.operation == Operation::Overwrite
+            && (summary.additional_properties.get(ENGINE.0)).is_some_and(|it| it == ENGINE.1)
+            && rewrite_in(it).is_none()
+            && tag::list_in(it).is_none()
+    });
+    let shown = shown.map(|it| (it.sequence_number(), String::new()));
+    shown.chain(list.replacements.clone()).collect()
 }
 
 /// Whether `table` is known to have committed the batch with this `id`.

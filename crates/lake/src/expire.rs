@@ -6,7 +6,9 @@
 
 mod folders;
 mod garbage;
+mod origin;
 mod retention;
+mod unborn;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -21,10 +23,11 @@ use skysort_engine::taken::fingerprint;
 use skysort_engine::{Error, ErrorKind, Result};
 use uuid::Uuid;
 
-use self::folders::Listing;
+use self::folders::{Folders, Listing};
 use self::garbage::{Evidence, Garbage, Kind};
 use self::retention::Retention;
 use crate::Lake;
+use crate::backfill::REPLACING;
 use crate::batch::{LostMark, RECORDS, is_id};
 use crate::catalog::Version;
 use crate::checksums::Checksums;
@@ -199,8 +202,12 @@ impl Lake<'_> {
             it.duration_since(UNIX_EPOCH)
                 .map_or(0, |it| it.as_millis() as i64)
         });
+        // S3 tells ages in whole seconds.
+        let least_age = (now.duration_since(how.cutoff).unwrap_or_default())
+            .saturating_sub(Duration::from_secs(1));
         let retention = |table: &TableMetadata| Retention::of(table, cutoff_ms, now_ms);
         let store = session.batches.table.clone();
+        let mut folders = Folders::of(&session, how.is_preview).await?;
         if !how.is_preview {
             let remove = async |version: &Version| {
                 let ids = Vec::from_iter(retention(&version.metadata)?.expired);
@@ -218,18 +225,16 @@ impl Lake<'_> {
                     (ids.iter()).fold(next, |next, &id| next.remove_snapshots(&[id])),
                 ))
             };
-            for folder in folders::unusual(&session)? {
-                session.batches.note_folder(&folder).await?;
-            }
             session.abandon_ended().await?;
             session.clear_away(LateOffers::Outrun).await?;
             session.amend(remove).await?;
+            (session.on_current(async |it| it.erase_conditions(least_age).await)).await?;
         }
 
         let mut records = read_records(&store).await?;
         // The listings must have the files of every record, and the version must lack no snapshot that has none.
         let (listings, unlisted_folders, open) = loop {
-            let (listings, unlisted) = folders::list(&session).await?;
+            let (listings, unlisted) = folders.list(&session).await?;
             let open = session.batches.open_ids().await?;
             if !how.is_preview {
                 session.refresh().await?;
@@ -255,20 +260,19 @@ impl Lake<'_> {
         let evidence = Evidence {
             listings: &listings,
             ended: ended_sorts(&session, &listings).await?,
+            unborn: unborn::uuids(&session, &listings).await?,
             open,
             table,
             records: store.url(RECORDS),
             kept,
             expired,
         };
-        let garbage = evidence.garbage(
-            now.duration_since(how.cutoff).unwrap_or(Duration::ZERO),
-            how.takes_rejected,
-        );
+        let garbage = evidence.garbage(least_age, how.takes_rejected);
         if !how.is_preview {
-            // The record of a closed batch has its condition, and its old versions may have been refused before.
-            let closed = store.hidden_objects(OPEN).await?;
-            let closed = Vec::from_iter(closed.into_iter().map(|it| it.path));
+            // These records have had conditions, and their old versions may have been refused before.
+            let (open, replacing) =
+                tokio::try_join!(store.hidden_objects(OPEN), store.hidden_objects(REPLACING))?;
+            let closed = Vec::from_iter(open.into_iter().chain(replacing).map(|it| it.path));
             store.delete_hidden(&closed, |_| true).await?;
             collect(&session, &listings, &garbage).await?;
             store.delete(&finished).await?;
@@ -321,16 +325,21 @@ fn of_expired(error: Error) -> Error {
 async fn ended_sorts(session: &Session<'_>, listings: &[Listing]) -> Result<HashSet<String>> {
     let ids = listings.iter().flat_map(Listing::of_sorts);
     let (ids, mut ended) = (HashSet::<_>::from_iter(ids.map(|it| it.0)), HashSet::new());
-    let is_own = |mark: LostMark| {
-        mark.table
-            .is_none_or(|it| it == session.version.metadata.uuid())
-    };
     for id in ids.into_iter().map(str::to_owned) {
-        if session.has_won(&id) || session.batches.lost_mark(&id).await?.is_some_and(is_own) {
+        if has_ended(session, &id).await? {
             ended.insert(id);
         }
     }
     Ok(ended)
+}
+
+/// Whether the table of `session` has committed the sort with this `id`, or marked it as lost.
+async fn has_ended(session: &Session<'_>, id: &String) -> Result<bool> {
+    let is_own = |mark: LostMark| {
+        mark.table
+            .is_none_or(|it| it == session.version.metadata.uuid())
+    };
+    Ok(session.has_won(id) || session.batches.lost_mark(id).await?.is_some_and(is_own))
 }
 
 /// The records of the expiries that have not deleted all their files, by their names.

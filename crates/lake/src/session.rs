@@ -220,6 +220,7 @@ impl<'a> Session<'a> {
                 && earlier.is_part_of(&fresh)
                 && !self.tried.contains(&(earlier.id.clone(), true))
                 && !self.batches.is_old(&earlier).await?
+                && self.batches.has_begun(&earlier.id).await?
             {
                 (earlier.is_inherited, earlier.is_sieved) = (true, true);
                 if matches!(self.judge(&earlier).await?, Verdict::Possible) {

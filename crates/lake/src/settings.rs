@@ -5,6 +5,8 @@ use iceberg::spec::TableMetadata;
 use crate::objects::{METADATA, join};
 
 pub const DATA: &str = "data/";
+/// The properties that name other folders for data and for manifests.
+pub const FOLDER_PROPERTIES: [&str; 2] = ["write.data.path", "write.metadata.path"];
 
 /// How much a manifest may say of a column.
 #[derive(Clone, Copy, PartialEq)]
@@ -19,12 +21,12 @@ pub enum Metrics {
 
 /// The URL of the folder for new files of data.
 pub fn data_folder(table: &TableMetadata) -> String {
-    folder(table, "write.data.path", DATA)
+    folder(table, FOLDER_PROPERTIES[0], DATA)
 }
 
 /// That for new manifests.
 pub fn metadata_folder(table: &TableMetadata) -> String {
-    folder(table, "write.metadata.path", METADATA)
+    folder(table, FOLDER_PROPERTIES[1], METADATA)
 }
 
 /// The URLs of both folders in a table that has no properties for them.

@@ -15,6 +15,7 @@ use iceberg::spec::{
 use skysort_engine::{ErrorKind, Result};
 use tokio::task::spawn_blocking;
 use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 
 use crate::ages::Label;
 use crate::manifest::write::{self, Encoded};
@@ -29,6 +30,8 @@ const MANIFESTS_AT_ONCE: usize = 16;
 const MOST_ENTRIES: usize = 2000;
 /// The library writes to a file system of its own, which is kept in memory. This is its one file.
 const BUFFER: &str = "memory:///buffer.avro";
+/// The key and the value by which a summary says that this program has written its snapshot.
+pub const ENGINE: (&str, &str) = ("engine-name", "skysort");
 /// What a summary counts, and its word for those that a snapshot takes away.
 const TOTALS: [(&str, &str); 6] = [
     ("records", "deleted"),
@@ -43,6 +46,11 @@ const TOTALS: [(&str, &str); 6] = [
 pub fn new_id() -> i64 {
     let (high, low) = Uuid::new_v4().as_u64_pair();
     ((high ^ low) >> 1) as i64
+}
+
+/// The sequence number of the next snapshot on the main branch of `table`, if its commit `moves_tag` of the taken files or not.
+pub fn next_number(table: &TableMetadata, moves_tag: bool) -> i64 {
+    table.next_sequence_number() + i64::from(moves_tag)
 }
 
 /// A manifest, with the entries of the files that are still in the table.
@@ -165,6 +173,35 @@ pub async fn contents_with(
     table: &TableMetadata,
     ids: &[i32],
 ) -> Result<Vec<Listed>> {
+    read_all(objects, table, manifests(objects, table).await?, ids).await
+}
+
+/// The same of every snapshot that has rows of `table`, with each manifest once.
+pub async fn all_contents_with(
+    objects: &Objects,
+    table: &TableMetadata,
+    ids: &[i32],
+) -> Result<Vec<Listed>> {
+    let read = async |url: &str| parse_list(url, &objects.read(url).await?);
+    let of_rows = table.snapshots().filter(|it| tag::list_in(it).is_none());
+    let reads = Vec::from_iter(of_rows.map(|it| read(it.manifest_list())));
+    let (mut lists, mut all) = (
+        stream::iter(reads).buffered(MANIFESTS_AT_ONCE),
+        HashMap::new(),
+    );
+    while let Some(list) = lists.try_next().await? {
+        all.extend(list.into_iter().map(|it| (it.manifest_path.clone(), it)));
+    }
+    read_all(objects, table, all.into_values().collect(), ids).await
+}
+
+/// What these `manifests` of `table` list, with the bounds of the columns that have these `ids`.
+async fn read_all(
+    objects: &Objects,
+    table: &TableMetadata,
+    manifests: Vec<ManifestFile>,
+    ids: &[i32],
+) -> Result<Vec<Listed>> {
     let shared = Arc::new((table.clone(), ids.to_vec()));
     let read = async |manifest: ManifestFile| {
         let (bytes, shared) = (
@@ -190,24 +227,37 @@ pub async fn contents_with(
         };
         spawn_blocking(parse).await.map_err(unfit)?
     };
-    let reads = Vec::from_iter(manifests(objects, table).await?.into_iter().map(read));
+    let reads = Vec::from_iter(manifests.into_iter().map(read));
     stream::iter(reads)
         .buffered(MANIFESTS_AT_ONCE)
         .try_collect()
         .await
 }
 
-/// Whether `name` is that of a manifest or a list which a [`Draft`] stored for `table`, and no commit can add any more.
-/// A table takes no snapshot with a sequence number that it has given out.
-pub fn is_past_draft(table: &TableMetadata, name: &str) -> bool {
-    let number = || {
-        let (_, rest) = name
-            .strip_suffix(".avro")?
-            .split_once(&format!("{}-", table.uuid()))?;
-        let (number, unique) = rest.split_once('-')?;
-        Uuid::try_parse(unique).ok().and(number.parse::<i64>().ok())
-    };
-    number().is_some_and(|it| it <= table.last_sequence_number())
+/// What the name of a manifest or a list says, if a [`Draft`] has stored it.
+pub struct DraftName {
+    pub is_list: bool,
+    pub table: Uuid,
+    /// The first sequence number of its commit. A table takes no snapshot with one that it has given out.
+    pub number: i64,
+}
+
+impl DraftName {
+    pub fn of(name: &str) -> Option<Self> {
+        let of_list = name.strip_prefix("snap-").and_then(|it| {
+            it.trim_start_matches(|it: char| it.is_ascii_digit())
+                .strip_prefix('-')
+        });
+        let stem = of_list.unwrap_or(name).strip_suffix(".avro")?;
+        let (table, rest) = stem.split_at_checked(Hyphenated::LENGTH)?;
+        let (number, unique) = rest.strip_prefix('-')?.split_once('-')?;
+        Uuid::try_parse(unique).ok()?;
+        Some(Self {
+            is_list: of_list.is_some(),
+            table: table.parse().ok()?,
+            number: number.parse().ok()?,
+        })
+    }
 }
 
 /// The next snapshot of a table, while its manifests are being written.
@@ -237,7 +287,7 @@ impl<'a> Draft<'a> {
             manifests: Vec::new(),
             labels: Arc::default(),
             summary: HashMap::new(),
-            notes: HashMap::from([("engine-name".to_owned(), "skysort".to_owned())]),
+            notes: HashMap::from([(ENGINE.0.to_owned(), ENGINE.1.to_owned())]),
         }
     }
 
@@ -334,7 +384,7 @@ impl<'a> Draft<'a> {
     ) -> Result<TableMetadataBuilder> {
         let table = self.table;
         // The tag's snapshot comes first, since some readers take the one with the highest number or time for current.
-        let number = table.next_sequence_number() + i64::from(kept.is_some());
+        let number = next_number(table, kept.is_some());
         let (list, kept_list) = tokio::try_join!(self.store_list(number), async {
             OptionFuture::from(kept.as_ref().map(|it| it.store_list(number - 1)))
                 .await

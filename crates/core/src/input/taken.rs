@@ -63,6 +63,10 @@ pub struct List {
     /// Every place to which a link in the path of a local INPUT has led. Releases up to 0.9.0 did not note them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub links: BTreeSet<Link>,
+    /// The ids of the batches of `append --replace`, by the sequence numbers of their commits. Those of releases up to 0.11.0
+    /// are empty.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub replacements: BTreeMap<i64, String>,
 }
 
 /// A symbolic link to a folder.

@@ -12,31 +12,53 @@ use skysort_engine::taken::fingerprint;
 
 use super::{Batches, home_name, read_record};
 use crate::objects::create;
+use crate::settings::DATA;
 
 const FOLDER: &str = "_skysort/folder-";
 
+/// The URL of a table's own folder, and that of another which it has written to from there.
+pub type FolderNote = (String, String);
+
 impl Batches {
-    /// Has the table remember that it writes to `folder`.
-    pub async fn note_folder(&self, folder: &Store) -> Result<()> {
-        let record = seal(&(self.table.url(""), folder.url("")));
+    /// The note that this table writes to `folder`.
+    pub fn note_of(&self, folder: &Store) -> FolderNote {
+        (self.table.url(""), folder.url(""))
+    }
+
+    /// Has the table remember `note`.
+    pub async fn note_folder(&self, note: &FolderNote) -> Result<()> {
+        let record = seal(note);
         let name = format!("{FOLDER}{}", fingerprint(&record));
         create(&self.table, &name, record.clone(), |it| it == record).await
     }
 
-    /// Whether the sort with this `id` in `folder` says that it is of this table.
-    pub async fn is_home_of(&self, folder: &Store, id: &str) -> Result<bool> {
-        let home: Option<String> = read_record(folder, &format!("{id}/{}", home_name())).await?;
-        Ok(home == Some(self.table.url("")))
+    /// The notes that the table has, each with the URL of its record.
+    pub async fn folder_notes(&self) -> Result<BTreeMap<FolderNote, String>> {
+        let mut notes = BTreeMap::new();
+        for object in self.table.objects(FOLDER).await? {
+            let note: Option<FolderNote> = read_record(&self.table, &object.path).await?;
+            notes.extend(note.map(|it| (it, self.table.url(&object.path))));
+        }
+        Ok(notes)
     }
 
-    /// The URLs of the folders that have been noted, each with that of its record.
-    pub async fn noted_folders(&self) -> Result<BTreeMap<String, String>> {
-        let mut urls = BTreeMap::new();
-        for object in self.table.objects(FOLDER).await? {
-            let record: Option<(String, String)> = read_record(&self.table, &object.path).await?;
-            let own = record.filter(|it| it.0 == self.table.url(""));
-            urls.extend(own.map(|it| (it.1, self.table.url(&object.path))));
+    /// Whether the table's sorts lie elsewhere than in its own `data/`.
+    pub fn lie_elsewhere(&self) -> bool {
+        self.data.url("") != self.table.url(DATA)
+    }
+
+    /// The folder of the table that the sort with this `id` in `folder` says it is of.
+    pub async fn home_of(folder: &Store, id: &str) -> Result<Option<String>> {
+        read_record(folder, &format!("{id}/{}", home_name())).await
+    }
+
+    /// Whether this table has begun the batch with this `id`, and has not merely been copied with its record. A sort that
+    /// names no home proves nothing, and is left to `expire`.
+    pub async fn has_begun(&self, id: &str) -> Result<bool> {
+        if !self.lie_elsewhere() {
+            return Ok(true);
         }
-        Ok(urls)
+        let home = Self::home_of(&self.data, id).await?;
+        Ok(home == Some(self.table.url("")))
     }
 }

@@ -110,6 +110,7 @@ impl Batches {
             if folders.contains(&format!("{id}/"))
                 && (self.lost_mark(id).await?).is_some_and(|it| it.is_of(Some(table)))
                 && self.table.objects(&format!("{OPEN}{id}")).await?.is_empty()
+                && self.has_begun(id).await?
             {
                 ids.push(id.to_owned());
             }
@@ -121,9 +122,10 @@ impl Batches {
         create(&self.table, &offer.name(), Vec::new(), |_| true).await
     }
 
-    /// Deletes the mark of an `offer` that is known not to win.
-    pub async fn unmark_offer(&self, offer: &Offer) -> Result<()> {
-        Ok(self.table.delete(&[offer.name()]).await?)
+    /// Deletes the marks of `offers` that are known not to win.
+    pub async fn unmark_offers(&self, offers: &[Offer]) -> Result<()> {
+        let names = Vec::from_iter(offers.iter().map(Offer::name));
+        Ok(self.table.delete(&names).await?)
     }
 
     /// The offers of the batches whose ids start with `prefix`.
@@ -141,13 +143,12 @@ impl Batches {
 
     /// Deletes the marks of the offers of batches that have been closed.
     pub async fn forget_offers(&self) -> Result<()> {
-        let offers = self.offers("").await?;
+        let mut offers = self.offers("").await?;
         if offers.is_empty() {
             return Ok(());
         }
         let open = self.open_ids().await?;
-        let closed = offers.iter().filter(|it| !open.contains(&it.batch));
-        let names = Vec::from_iter(closed.map(Offer::name));
-        Ok(self.table.delete(&names).await?)
+        offers.retain(|it| !open.contains(&it.batch));
+        self.unmark_offers(&offers).await
     }
 }

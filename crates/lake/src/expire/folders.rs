@@ -1,11 +1,16 @@
 //! Listing the folders that a table keeps data and manifests in, or once has.
+//!
+//! Outside its location, a sort that names another home is never the table's. In a folder that the table has left, or has
+//! from the one that it is a copy of, only a sort that names this home is.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use skysort_engine::store::{Object, Store};
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_engine::store::{Object, READS_AT_ONCE, Store};
 use skysort_engine::{ErrorKind, Result};
 
-use crate::batch::{Batches, is_id};
+use super::origin;
+use crate::batch::{Batches, FolderNote, home_name, is_id};
 use crate::session::Session;
 use crate::settings;
 
@@ -15,7 +20,7 @@ pub struct Listing {
     pub objects: Vec<Object>,
     /// The names of those `objects` that have been deleted, and of which the bucket keeps old versions.
     pub hidden: HashSet<String>,
-    /// Whether it has only the table's own sorts, since the table has left the folder.
+    /// Whether it leaves out objects that are not known to be the table's, which has left the folder or shares it.
     pub is_partial: bool,
 }
 
@@ -35,18 +40,28 @@ impl Listing {
         })
     }
 
-    /// Only the sorts that name the table of `batches` as their home. A copy of a table has once had its original's
-    /// properties, and lists its files.
-    async fn of_table(mut self, batches: &Batches) -> Result<Self> {
-        let mut own = HashSet::new();
-        for id in BTreeSet::from_iter(self.of_sorts().map(|it| it.0)) {
-            if batches.is_home_of(&self.store, id).await? {
-                own.insert(id.to_owned());
-            }
-        }
-        (self.objects).retain(|it| it.path.split_once('/').is_some_and(|it| own.contains(it.0)));
-        self.is_partial = true;
-        Ok(self)
+    /// The home that each of its sorts names, by the sort's id. Those of releases up to 0.11.0 name none.
+    async fn homes(&self) -> Result<HashMap<String, String>> {
+        let name = home_name();
+        let ids = self.of_sorts().filter(|it| it.1 == name).map(|it| it.0);
+        let read = async |id: &str| {
+            let home = Batches::home_of(&self.store, id).await?;
+            Result::<_>::Ok(home.map(|it| (id.to_owned(), it)))
+        };
+        let reads = stream::iter(Vec::from_iter(ids.map(read))).buffered(READS_AT_ONCE);
+        let homes: Vec<_> = reads.try_collect().await?;
+        Ok(homes.into_iter().flatten().collect())
+    }
+
+    /// Only the sorts whose `homes` are `own`, and unless it `needs_home`, the objects that name none.
+    fn of_table(mut self, homes: &HashMap<String, String>, own: &str, needs_home: bool) -> Self {
+        let count = self.objects.len();
+        self.objects.retain(|object| {
+            let home = object.path.split_once('/').and_then(|it| homes.get(it.0));
+            home.map_or(!needs_home, |it| it == own)
+        });
+        self.is_partial = needs_home || self.objects.len() < count;
+        self
     }
 
     /// Its objects that lie in a sort's folder, each with the sort's id and its name in there.
@@ -58,37 +73,91 @@ impl Listing {
     }
 }
 
-/// The folders that the table of `session` has today by its properties, and that are not its usual ones.
-pub fn unusual(session: &Session<'_>) -> Result<Vec<Store>> {
-    let table = &session.version.metadata;
-    let mut urls = vec![
-        settings::data_folder(table),
-        settings::metadata_folder(table),
-    ];
-    urls.retain(|it| !settings::usual_folders(table).contains(it));
-    urls.iter().map(|it| session.objects.folder(it)).collect()
+/// The folders of one table.
+pub struct Folders {
+    /// Those in its location, and those outside that its properties name today.
+    inner: Vec<Store>,
+    outer: Vec<Store>,
+    /// Which table has written to which folder, each with the URL of its record if that was there before.
+    notes: BTreeMap<FolderNote, String>,
+    is_preview: bool,
 }
 
-/// Lists the present and former folders of the table of `session`. Gives the former ones that may not be listed too, each
-/// with the URL of its record.
-pub async fn list(session: &Session<'_>) -> Result<(Vec<Listing>, BTreeMap<String, String>)> {
-    let usual = settings::usual_folders(&session.version.metadata);
-    let mut present = unusual(session)?;
-    for url in usual {
-        present.push(session.objects.folder(&url)?);
-    }
-    let (mut listings, mut seen) = (Vec::new(), BTreeSet::new());
-    for store in present.into_iter().filter(|it| seen.insert(it.url(""))) {
-        listings.push(Listing::of(store, "").await?);
-    }
-    let mut unlisted = BTreeMap::new();
-    for (url, record) in session.batches.noted_folders().await? {
-        if !seen.contains(&url) {
-            match Listing::of(session.objects.folder(&url)?, "").await {
-                Err(error) if error.kind() == ErrorKind::Setup => unlisted.extend([(url, record)]),
-                listing => listings.push(listing?.of_table(&session.batches).await?),
+impl Folders {
+    /// Those of the table of `session`. Unless this `is_preview`, the table remembers what its metadata says of them.
+    pub async fn of(session: &Session<'_>, is_preview: bool) -> Result<Self> {
+        let (table, batches) = (&session.version.metadata, &session.batches);
+        let usual = settings::usual_folders(table);
+        let named = [settings::data_folder, settings::metadata_folder].map(|it| it(table));
+        let mut folders = Self {
+            inner: Vec::new(),
+            outer: Vec::new(),
+            notes: batches.folder_notes().await?,
+            is_preview,
+        };
+        let mut seen = HashSet::new();
+        for url in named.iter().chain(&usual) {
+            let store = session.objects.folder(url)?;
+            if !usual.contains(url) {
+                folders.note(batches, batches.note_of(&store)).await?;
+            }
+            if seen.insert(store.url("")) {
+                match store.url("").starts_with(&batches.table.url("")) {
+                    true => folders.inner.push(store),
+                    false => folders.outer.push(store),
+                }
             }
         }
+        for note in origin::logged(session, &folders.outer).await? {
+            folders.note(batches, note).await?;
+        }
+        Ok(folders)
     }
-    Ok((listings, unlisted))
+
+    async fn note(&mut self, batches: &Batches, note: FolderNote) -> Result<()> {
+        if !self.is_preview && !self.notes.contains_key(&note) {
+            batches.note_folder(&note).await?;
+        }
+        self.notes.entry(note).or_default();
+        Ok(())
+    }
+
+    /// Lists what may be the table's in its present and former folders. Gives the former ones that may not be listed too,
+    /// each with the URL of its record.
+    pub async fn list(
+        &mut self,
+        session: &Session<'_>,
+    ) -> Result<(Vec<Listing>, BTreeMap<String, String>)> {
+        let (own, mut listings) = (session.batches.table.url(""), Vec::new());
+        for store in self.outer.clone() {
+            let (url, listing) = (store.url(""), Listing::of(store, "").await?);
+            let homes = listing.homes().await?;
+            // Only a copy has committed a sort that another table began.
+            for (_, home) in homes.iter().filter(|it| session.has_won(it.0)) {
+                (self.note(&session.batches, (home.clone(), url.clone()))).await?;
+            }
+            let is_shared = self.notes.keys().any(|it| it.0 != own && it.1 == url);
+            listings.push(listing.of_table(&homes, &own, is_shared));
+        }
+        for store in &self.inner {
+            listings.push(Listing::of(store.clone(), "").await?);
+        }
+        let present = HashSet::<_>::from_iter(listings.iter().map(|it| it.store.url("")));
+        let mut unlisted = BTreeMap::new();
+        for ((home, url), record) in &self.notes {
+            if *home == own && !present.contains(url) {
+                match Listing::of(session.objects.folder(url)?, "").await {
+                    Err(error) if error.kind() == ErrorKind::Setup => {
+                        unlisted.insert(url.clone(), record.clone());
+                    }
+                    listing => {
+                        let listing = listing?;
+                        let homes = listing.homes().await?;
+                        listings.push(listing.of_table(&homes, &own, true));
+                    }
+                }
+            }
+        }
+        Ok((listings, unlisted))
+    }
 }

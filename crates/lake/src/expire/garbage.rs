@@ -13,15 +13,13 @@ use skysort_core::names::{MANIFEST_INDEX, RECORDS, SUCCESS, WORK};
 use skysort_engine::result::{MANIFEST, REJECTED};
 use skysort_engine::store::Object;
 use skysort_engine::taken::plain_url;
+use uuid::Uuid;
 
 use super::folders::Listing;
 use crate::batch;
 use crate::checksums::CHECKSUMS;
 use crate::objects::with_single_slashes;
-use crate::snapshot::{Reach, is_past_draft};
-
-/// S3 tells ages in whole seconds.
-const AGE_STEP: Duration = Duration::from_secs(1);
+use crate::snapshot::{DraftName, Reach};
 
 /// The kinds of object, in the order in which they are deleted. Each kind is the proof that some earlier ones belong to the
 /// table, so a command that is killed leaves the next one all that it needs.
@@ -38,7 +36,7 @@ pub enum Kind {
     Manifest,
     /// A list of manifests, or a file of statistics.
     List,
-    /// A manifest or a list that no known snapshot leads to.
+    /// A manifest that no known snapshot leads to.
     Draft,
     /// What a sort's folder keeps for as long as it has rows.
     Remnant,
@@ -67,6 +65,8 @@ pub struct Evidence<'a> {
     /// Those of the batches that the table has committed, or has marked as lost.
     pub ended: HashSet<String>,
     pub table: &'a TableMetadata,
+    /// The UUIDs that it would have had, if other first commits had won.
+    pub unborn: HashSet<Uuid>,
     /// The URL of the folder with the list of taken files, which no expired snapshot takes with it.
     pub records: String,
     pub kept: Reach,
@@ -93,6 +93,20 @@ pub struct Garbage {
 }
 
 impl Evidence<'_> {
+    /// The kind of the object `name`, if it was written for a commit to this table that can no longer be made.
+    fn past_draft(&self, name: &str) -> Option<Kind> {
+        let draft = DraftName::of(name)?;
+        let is_past = match draft.table == self.table.uuid() {
+            true => draft.number <= self.table.last_sequence_number(),
+            false => draft.number == 1 && self.unborn.contains(&draft.table),
+        };
+        is_past.then_some(if draft.is_list {
+            Kind::List
+        } else {
+            Kind::Draft
+        })
+    }
+
     /// The garbage, if the records of a sort go at `least_age`, and its bad rows then go too if it `takes_rejected`.
     pub fn garbage(&self, least_age: Duration, takes_rejected: bool) -> Garbage {
         let (kept, expired) = (&self.kept, &self.expired);
@@ -114,15 +128,13 @@ impl Evidence<'_> {
         ] {
             dead.extend(urls.into_iter().map(|it| (identity(it), kind)));
         }
-        let is_old = |it: &Object| it.age.unwrap_or_default() + AGE_STEP >= least_age;
+        let is_old = |it: &Object| it.age.unwrap_or_default() >= least_age;
         // The manifests of offers that have lost hold bounds too.
         for Listing { store, objects, .. } in self.listings {
-            for draft in objects
-                .iter()
-                .filter(|it| is_old(it) && is_own_draft(self.table, &it.path))
-            {
-                dead.entry(identity(&store.url(&draft.path)))
-                    .or_insert(Kind::Draft);
+            for Object { path, .. } in objects.iter().filter(|it| is_old(it)) {
+                if let Some(kind) = self.past_draft(path) {
+                    dead.entry(identity(&store.url(path))).or_insert(kind);
+                }
             }
         }
         let (mark, records) = (
@@ -267,17 +279,6 @@ fn is_record(name: &str) -> bool {
             true => name.starts_with(it),
             false => name == *it,
         })
-}
-
-/// Whether `name` is that of a past draft of `table`, and not of a copy of one.
-fn is_own_draft(table: &TableMetadata, name: &str) -> bool {
-    let rest = (name.strip_prefix("snap-")).and_then(|it| {
-        it.trim_start_matches(|it: char| it.is_ascii_digit())
-            .strip_prefix('-')
-    });
-    rest.unwrap_or(name).starts_with(&table.uuid().to_string())
-        && !name.contains('/')
-        && is_past_draft(table, name)
 }
 
 /// Whether the object at `path` in a table's folder may hold rows, or their bounds.

@@ -72,18 +72,21 @@ impl Session<'_> {
                 self.client.notice("the sorted files are over a day old, and may be removed as orphans; sorting again".to_owned());
                 return Ok(false);
             }
-            let mark = sorted.map(|_| Offer {
-                batch: batch.id.clone(),
+            // To cancel a draft ends what follows from it, so this counts as an offer of each draft too.
+            let ids = sorted.map(|_| &batch.id).into_iter().chain(&self.drafts);
+            let marks = Vec::from_iter(ids.map(|it| Offer {
+                batch: it.clone(),
                 sequence_number: base.metadata.last_sequence_number(),
                 snapshot: id,
-            });
-            if let Some(mark) = &mark {
+            }));
+            for mark in &marks {
                 self.batches.mark_offer(mark).await?;
-                if self.batches.lost_mark(&batch.id).await?.is_some() {
-                    self.batches.unmark_offer(mark).await?;
-                    self.refresh().await?;
-                    continue;
-                }
+            }
+            let is_lost = sorted.is_some() && self.batches.lost_mark(&batch.id).await?.is_some();
+            if is_lost || self.cancelled_draft().await?.is_some() {
+                self.batches.unmark_offers(&marks).await?;
+                self.refresh().await?;
+                continue;
             }
             offered.push((id, new_columns));
             let next = next.build().map_err(unfit)?;
@@ -92,8 +95,8 @@ impl Session<'_> {
             if !self.has_won(&batch.id) {
                 // A catalog is sent each offer once, so its refusal is final too. A store's may be of a second try.
                 let is_final = |it: &Error| is_catalog && it.kind() != ErrorKind::Outage;
-                if let Some(mark) = mark.filter(|_| answer.as_ref().err().is_none_or(is_final)) {
-                    self.batches.unmark_offer(&mark).await?;
+                if answer.as_ref().err().is_none_or(is_final) {
+                    self.batches.unmark_offers(&marks).await?;
                 }
                 judge_offer((answer, self.version.url != base.url), &mut patience).await?;
                 self.refresh().await?;

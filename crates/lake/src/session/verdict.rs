@@ -127,12 +127,17 @@ impl Session<'_> {
 
     /// Fails if a user has cancelled a draft of this command's, which ends all that was to follow from it.
     pub(super) async fn check_drafts(&self) -> Result<()> {
+        (self.cancelled_draft().await?).map_or(Ok(()), |it| self.fail_as_cancelled(it))
+    }
+
+    /// The id of such a draft.
+    pub(super) async fn cancelled_draft(&self) -> Result<Option<&String>> {
         for id in &self.drafts {
             if (self.batches.lost_mark(id).await?).is_some_and(|it| it.is_cancelled) {
-                return self.fail_as_cancelled(id);
+                return Ok(Some(id));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn fail_as_cancelled(&self, id: &str) -> Result<()> {

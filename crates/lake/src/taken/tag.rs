@@ -4,7 +4,9 @@
 //! or tag holds. So a tag holds one snapshot, on no branch, that lists the list and its volumes as files of no rows.
 //! That snapshot lists no data, so it keeps no deleted row from being erased.
 
-use iceberg::spec::{DataContentType, DataFileBuilder, DataFileFormat, Struct, TableMetadata};
+use iceberg::spec::{
+    DataContentType, DataFileBuilder, DataFileFormat, Snapshot, Struct, TableMetadata,
+};
 use skysort_engine::Result;
 
 use super::PROPERTY;
@@ -16,14 +18,18 @@ pub const NAME: &str = "skysort-taken";
 /// A table that has this property as `false` gets no tag, for the catalogs that take none.
 const IS_WANTED: &str = "skysort.taken.tag";
 
-fn is_wanted(table: &TableMetadata) -> bool {
+pub fn is_wanted(table: &TableMetadata) -> bool {
     !(table.properties().get(IS_WANTED)).is_some_and(|it| it.eq_ignore_ascii_case("false"))
+}
+
+/// The URL of the list that `snapshot` keeps, if it is one of the tag's.
+pub fn list_in(snapshot: &Snapshot) -> Option<&String> {
+    snapshot.summary().additional_properties.get(PROPERTY)
 }
 
 /// Whether `table` has a list that its tag does not keep, as releases up to 0.9.1 left it.
 pub fn is_due(table: &TableMetadata) -> bool {
-    let tagged = table.snapshot_for_ref(NAME);
-    let kept = tagged.and_then(|it| it.summary().additional_properties.get(PROPERTY));
+    let kept = table.snapshot_for_ref(NAME).and_then(|it| list_in(it));
     let list = table.properties().get(PROPERTY);
     is_wanted(table) && list.is_some() && kept != list
 }
