@@ -17,6 +17,8 @@ import pytest
 from support import client, running
 
 MEBIBYTE = 1 << 20
+#: A calm job leaves this much for the code and the buffers of retries.
+SPARE_BYTES = 3 * MEBIBYTE
 
 
 def peaks(cloud):
@@ -59,7 +61,7 @@ def test_the_real_worker_sorts_and_verifies_within_its_memory(
         skysort(env, "gen", "s3://job/in/", "--size", "100MB", *data.split())
         skysort(env, "sort", "s3://job/in/", "s3://job/out/", *options.split())
         skysort(env, "verify", "s3://job/out/", "--input", "s3://job/in/")
-        assert max(peaks(cloud)) <= mebibytes * MEBIBYTE
+        assert max(peaks(cloud)) <= mebibytes * MEBIBYTE - SPARE_BYTES
     assert "out-of-memory" not in log.read_text()
 
 

@@ -50,32 +50,6 @@ pub(super) fn keep_at_most(bytes: u64) {
     trim_allocator();
 }
 
-/// Unmaps the pages of the program that earlier invocations have run. They would fill most of the smallest workers, and
-/// each invocation needs only some. The kernel maps those again from its cache.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "madvise has no safe form")]
-pub(super) fn release_program() {
-    unsafe extern "C" {
-        static __executable_start: u8;
-        static etext: u8;
-    }
-    let (start, end) = (&raw const __executable_start, &raw const etext);
-    let page_bytes = rustix::param::page_size();
-    let bytes = (end.addr() - start.addr()) / page_bytes * page_bytes;
-    // SAFETY: the linker puts only constants and code between these symbols. Nothing writes to those, so each page comes
-    // back from the file as it was.
-    let _ = unsafe {
-        rustix::mm::madvise(
-            start.cast_mut().cast(),
-            bytes,
-            rustix::mm::Advice::LinuxDontNeed,
-        )
-    };
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(super) fn release_program() {}
-
 /// glibc keeps what a thread has freed for that thread, and the next invocation has other threads.
 #[cfg(target_env = "gnu")]
 #[expect(unsafe_code, reason = "malloc_trim has no safe form")]

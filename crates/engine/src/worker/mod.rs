@@ -26,6 +26,8 @@ mod pieces;
 mod pool;
 mod probe;
 mod profile;
+#[cfg(target_os = "linux")]
+mod program;
 mod serve;
 mod sort;
 mod spills;

@@ -54,7 +54,8 @@ pub fn serve_lambda(is_deployed: bool) -> Result<()> {
             has_role: true,
         };
         if is_deployed && limits.memory_bytes <= SMALLEST_WORKER_BYTES {
-            memory::release_program();
+            #[cfg(target_os = "linux")]
+            super::program::release();
         }
         let worker = &worker;
         async move { worker.answer(event.payload.get(), limits).await }
