@@ -4,6 +4,9 @@
 //! reads the others', and works out its own [`Turn`]. The job with the least work left goes first,
 //! and each takes the slots that those before it do not want.
 //!
+//! A relay's standby is part of its job's turn, so a job that only waits holds one slot, for its driver. The
+//! last relay of the queue keeps its standby, and stands by for those that have none.
+//!
 //! The queue is advice. Lambda enforces the quota, and no result depends on an entry.
 
 use std::cmp::Ordering;
@@ -11,7 +14,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::names::JobId;
-use crate::relay::reserved_slots;
+use crate::relay::{Room, has_room};
 
 /// The folder of the entries, in the first scratch bucket.
 pub const QUEUE: &str = "_queue/";
@@ -19,6 +22,9 @@ pub const QUEUE: &str = "_queue/";
 /// A second of work left counts for as much as this many seconds of age. So a job is passed only by
 /// those that come within 32 times its own length after it, and none starves.
 const AGEING: f64 = 16.0;
+
+/// The last relays of the queue keep their standbys while they wait: one for each so many slots of the quota.
+const SLOTS_PER_WAITING_STANDBY: u32 = 32;
 
 /// What a job's driver tells the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +55,13 @@ pub struct Need {
     /// Whether it is no job, but a command whose cloud driver the quota has refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_call: bool,
+}
+
+impl Need {
+    /// Whether it is a job whose drivers are in functions.
+    pub fn is_relayed_job(&self) -> bool {
+        self.has_relay && !self.is_call
+    }
 }
 
 /// What the queue leaves one job.
@@ -83,21 +96,74 @@ impl QueueEntry {
     }
 
     /// This job's turn at a `quota`, beside the `others` whose drivers are at work.
-    pub fn turn<'a>(&self, others: impl IntoIterator<Item = &'a Self>, quota: u32) -> Turn {
-        let mut others = Vec::from_iter(others.into_iter().filter(|it| it.job != self.job));
-        others.sort_by(|a, b| a.order(b));
-        let ahead = &others[..others.partition_point(|it| it.order(self).is_lt())];
-        let sum = |entries: &[&Self], count: fn(&Need) -> u32| {
-            (entries.iter().map(|it| count(&it.need))).fold(0, u32::saturating_add)
-        };
-        let relays = others.iter().chain([&self]).filter(|it| it.need.has_relay);
-        let for_workers = (quota.saturating_sub(reserved_slots(relays.count() as u32))).max(1);
+    pub fn turn<'a>(&'a self, others: impl IntoIterator<Item = &'a Self>, quota: u32) -> Turn {
+        let (all, place) = self.among(others);
+        let others = all.iter().filter(|it| it.job != self.job);
         Turn {
-            slots: for_workers.saturating_sub(sum(ahead, |need| need.wanted)),
-            taken: sum(&others, |need| need.running),
-            ahead: ahead.iter().map(|it| it.output.clone()).collect(),
+            slots: deal(&all, quota)[place].workers,
+            taken: (others.map(|it| it.need.running)).fold(0, u32::saturating_add),
+            ahead: all[..place].iter().map(|it| it.output.clone()).collect(),
         }
     }
+
+    /// What the `others` leave of `quota` for this job's drivers.
+    pub fn room<'a>(&'a self, others: impl IntoIterator<Item = &'a Self>, quota: u32) -> Room {
+        let (all, place) = self.among(others);
+        let arrival = |it: &Self| ((it.since * 1e3).round(), it.job.0);
+        let is_earlier = |it: &&&Self| it.need.is_relayed_job() && arrival(it) < arrival(self);
+        if !has_room(all.iter().filter(is_earlier).count() as u32, quota) {
+            Room::Neither
+        } else if deal(&all, quota)[place].has_standby {
+            Room::Both
+        } else {
+            Room::One
+        }
+    }
+
+    /// Whether no relay of the `others` is behind this job. The last relay outlasts the rest, even one whose
+    /// driver has died, since it waits for that one's entry to lapse.
+    pub fn is_last_relay<'a>(&'a self, others: impl IntoIterator<Item = &'a Self>) -> bool {
+        let (all, place) = self.among(others);
+        all.iter().rposition(|it| it.need.is_relayed_job()) == Some(place)
+    }
+
+    /// The whole queue in its order, and this job's place there.
+    fn among<'a>(&'a self, others: impl IntoIterator<Item = &'a Self>) -> (Vec<&'a Self>, usize) {
+        let mut all = Vec::from_iter(others.into_iter().filter(|it| it.job != self.job));
+        all.sort_by(|a, b| a.order(b));
+        let place = all.partition_point(|it| it.order(self).is_lt());
+        all.insert(place, self);
+        (all, place)
+    }
+}
+
+/// What one job gets of the quota, beside a slot for its cloud driver.
+struct Share {
+    workers: u32,
+    has_standby: bool,
+}
+
+/// Deals `quota` out to the jobs of a `queue`, in order. The first may always run a worker.
+fn deal(queue: &[&QueueEntry], quota: u32) -> Vec<Share> {
+    let count = |is: fn(&Need) -> bool| queue.iter().filter(|it| is(&it.need)).count() as u32;
+    let (drivers, mut relays_left) = (count(|it| it.has_relay), count(Need::is_relayed_job));
+    let waiting_standbys = relays_left.min((quota / SLOTS_PER_WAITING_STANDBY).max(1));
+    // One more slot lets the next job's driver start, or a successor.
+    let reserved = drivers + waiting_standbys + drivers.min(1);
+    let mut free = quota.saturating_sub(reserved).max(1);
+    let share = |QueueEntry { need, .. }: &&QueueEntry| {
+        let is_relay = need.is_relayed_job();
+        let is_among_last = is_relay && relays_left <= waiting_standbys;
+        relays_left -= u32::from(is_relay);
+        let takes_standby = is_relay && !is_among_last && free > 1;
+        let workers = free - u32::from(takes_standby);
+        free = workers.saturating_sub(need.wanted);
+        Share {
+            workers,
+            has_standby: is_among_last || takes_standby,
+        }
+    };
+    queue.iter().map(share).collect()
 }
 
 #[cfg(test)]
@@ -132,6 +198,40 @@ mod tests {
         assert_eq!(slots(&entries), [100, 40, 0]);
         (entries[1].need.has_relay, entries[2].need.has_relay) = (true, true);
         assert_eq!(slots(&entries), [95, 35, 0]);
+    }
+
+    fn relays(count: u8, wanted: u32) -> Vec<QueueEntry> {
+        let mut entries = Vec::from_iter((0..count).map(|it| entry(it, it.into(), 1.0, wanted)));
+        entries.iter_mut().for_each(|it| it.need.has_relay = true);
+        entries
+    }
+
+    #[test]
+    fn a_relay_that_waits_holds_one_slot_and_the_last_stands_by_for_it() {
+        let entries = relays(17, 10);
+        let shares = |entries: &[QueueEntry]| {
+            let share = |it: &QueueEntry| (it.turn(entries, 32).slots, it.room(entries, 32));
+            Vec::from_iter(entries.iter().map(share))
+        };
+        let mut expected = vec![(13, Room::Both), (2, Room::Both)];
+        expected.extend([(0, Room::One); 13]);
+        expected.push((0, Room::Both));
+        assert_eq!(shares(&entries[..16]), expected);
+        assert_eq!(shares(&entries)[16], (0, Room::Neither));
+        let is_last = |it: &&QueueEntry| it.is_last_relay(&entries);
+        assert!(entries.iter().filter(is_last).eq(&entries[16..]));
+    }
+
+    #[test]
+    fn all_slots_but_one_go_to_drivers_that_run_or_to_workers() {
+        for (count, quota) in [(1, 16), (8, 16), (16, 32), (16, 1000), (128, 256)] {
+            let entries = relays(count, quota);
+            let used = |it: &QueueEntry| {
+                let drivers = 1 + u32::from(it.room(&entries, quota) == Room::Both);
+                drivers + it.turn(&entries, quota).slots
+            };
+            assert_eq!(entries.iter().map(used).sum::<u32>(), quota - 1);
+        }
     }
 
     #[test]

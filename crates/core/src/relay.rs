@@ -20,6 +20,8 @@ use crate::functions::DRIVER_MEMORY_MIB;
 
 /// The slots of the quota that a relay takes.
 pub const DRIVER_SLOTS: u32 = 2;
+/// The slots that the workers of a lone job leave free. One more lets the next job's driver start, and so join the queue.
+pub const RESERVED_SLOTS: u32 = DRIVER_SLOTS + 1;
 /// Under a smaller quota those slots would slow a job by more than an eighth.
 pub const LEAST_QUOTA: u32 = 16;
 /// Under a smaller quota, a command looks for [room](has_room) before it starts a relay.
@@ -130,12 +132,6 @@ pub fn keep_dying(deaths: &[Duration], now: Duration) -> bool {
         .checked_sub(count)
         .map(|first| &deaths[first..]);
     latest.is_some_and(|it| it[count - 1] < it[0] + time && now < it[count - 1] + time)
-}
-
-/// The slots that workers must leave to so many `relays`. One more lets the next job's driver start,
-/// and so join the queue.
-pub fn reserved_slots(relays: u32) -> u32 {
-    relays * DRIVER_SLOTS + relays.min(1)
 }
 
 /// What a relay is expected to use in so many `seconds`, beyond what any driver does.

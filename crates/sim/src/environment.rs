@@ -119,7 +119,11 @@ impl Drivers for Surroundings {
 
     async fn send(&self, payload: Vec<u8>) -> Result<Result<(), Reply>, Stop> {
         self.pass_request(&payload).await?;
-        drivers::enqueue(&self.machine.tenant, &payload);
+        let summons: serde_json::Value =
+            serde_json::from_slice(&payload).expect("a summons parses");
+        let (own, output) = (&self.machine.tenant, summons["drive"]["output"].as_str());
+        let neighbour = output.and_then(|it| own.neighbour_at(it));
+        drivers::enqueue(neighbour.as_ref().unwrap_or(own), &payload);
         self.pass_reply(0).await;
         Ok(Ok(()))
     }

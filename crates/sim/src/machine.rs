@@ -116,7 +116,9 @@ impl Machine {
     pub fn stores(self: &Arc<Self>, patience: Duration, notify: Notify) -> Stores {
         let machine = self.clone();
         let open = move |folder: &Location| -> Arc<dyn Backend> {
-            Arc::new(Folder::new(machine.clone(), folder))
+            let neighbour = machine.tenant.neighbour_at(&folder.to_string());
+            let machine = neighbour.map_or_else(|| machine.clone(), |it| Self::driver(&it));
+            Arc::new(Folder::new(machine, folder))
         };
         let seed = self.world().dice().random();
         Stores::with_backends(open, patience, notify, seed)

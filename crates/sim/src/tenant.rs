@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -118,7 +118,17 @@ impl Tenant {
             log: keeps_log.then(Mutex::default),
         };
         tenant.write_input(0);
-        Arc::new(tenant)
+        let tenant = Arc::new(tenant);
+        world.tenants.lock().push(Arc::downgrade(&tenant));
+        tenant
+    }
+
+    /// The other tenant whose OUTPUT has this `url`, if there is one.
+    pub fn neighbour_at(&self, url: &str) -> Option<Arc<Self>> {
+        let tenants = self.world.tenants.lock();
+        let mut others =
+            (tenants.iter().filter_map(Weak::upgrade)).filter(|it| it.number != self.number);
+        others.find(|it| url.strip_prefix("s3://") == Some(&it.output()))
     }
 
     /// What the keys of its input start with.

@@ -1,7 +1,7 @@
 //! What all the tasks of one simulation share.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -15,6 +15,7 @@ use tokio_util::task::TaskTracker;
 use crate::functions::Launcher;
 use crate::scenario::Scenario;
 use crate::store::{Objects, RateLimits};
+use crate::tenant::Tenant;
 use crate::time::sleep;
 
 /// Latency is log-normal, with the 95th percentile at 2.5 medians, and a rare tail far beyond that.
@@ -29,6 +30,7 @@ pub struct World {
     pub scenario: Scenario,
     /// The only objects that tenants share.
     pub tickets: Mutex<Objects>,
+    pub tenants: Mutex<Vec<Weak<Tenant>>>,
     pub limits: RateLimits,
     pub servers: Servers,
     pub launcher: Launcher,
@@ -82,6 +84,7 @@ impl World {
         let conditions = &scenario.conditions;
         Arc::new(Self {
             tickets: Mutex::default(),
+            tenants: Mutex::default(),
             limits: RateLimits::new(conditions),
             servers: Servers::new(conditions.seed),
             launcher: Launcher::new(&conditions.functions),

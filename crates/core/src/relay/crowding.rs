@@ -4,19 +4,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DRIVER_SLOTS, SILENT};
+use super::SILENT;
 
 /// How long a job is starved before its standby leaves, and before its other driver should.
 const STARVATION: (Duration, Duration) = (SILENT, Duration::from_secs(30));
 /// How long that standby's slot is left to workers, unless the quota has room again.
 const RESPITE: Duration = Duration::from_secs(30);
 
-/// Whether one more relay beside so many `others` leaves half the `quota` to workers.
+/// Whether one more relay's driver beside so many `others` leaves half the `quota` free.
 pub fn has_room(others: u32, quota: u32) -> bool {
-    (others + 1) * DRIVER_SLOTS <= quota / 2
+    others < quota / 2
 }
 
-/// What the relays that came before one in the queue leave it.
+/// What the [queue](crate::queue) leaves a relay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Room {
@@ -25,20 +25,16 @@ pub enum Room {
     Unknown,
     /// Slots for both its drivers.
     Both,
-    /// They take half the quota, so it gets a slot for one.
+    /// A slot for one, while its job waits for its turn.
     One,
-    /// They take three quarters.
+    /// None, since the drivers of earlier jobs take half the quota.
     Neither,
 }
 
 impl Room {
-    /// That which so many `earlier` relays leave of `quota`.
-    pub fn after(earlier: u32, quota: u32) -> Self {
-        match (has_room(earlier, quota), earlier < quota / 2) {
-            (true, _) => Self::Both,
-            (false, true) => Self::One,
-            (false, false) => Self::Neither,
-        }
+    /// Whether it has no slot for a standby.
+    pub fn lacks_standby(self) -> bool {
+        matches!(self, Self::One | Self::Neither)
     }
 }
 
@@ -71,7 +67,7 @@ impl Crowding {
 
     /// Whether the relay is to do without a standby.
     pub fn spares_standby(&self) -> bool {
-        matches!(self.room, Room::One | Room::Neither) || !self.respite.is_zero()
+        self.room.lacks_standby() || !self.respite.is_zero()
     }
 
     /// Whether a laptop that watches it is to drive in its place. If the queue shows room, it is not drivers

@@ -59,6 +59,8 @@ const CALL: &str = ".call.json";
 
 pub(super) struct Queue {
     clock: Clock,
+    /// When the turn was last worked out.
+    now: Duration,
     /// This job's entry as it was last written, once the job has joined.
     own: Option<QueueEntry>,
     first: Bucket,
@@ -96,7 +98,13 @@ struct View {
 struct Seen {
     entry: QueueEntry,
     etag: String,
-    lapses_at: Duration,
+    abandoned_at: Duration,
+}
+
+impl Seen {
+    fn lapses_at(&self) -> Duration {
+        self.abandoned_at.saturating_sub(ABANDONED - LAPSE)
+    }
 }
 
 impl Queue {
@@ -107,6 +115,7 @@ impl Queue {
         let mut first = Bucket::new(store);
         first.start_round(&clock, None);
         Self {
+            now: clock.now(),
             clock,
             own: None,
             first,
@@ -128,6 +137,7 @@ impl Queue {
     /// `need`. So an entry is renewed only while its driver is at work.
     pub fn turn(&mut self, need: Need, quota: u32, is_refused: bool) -> Option<Turn> {
         let now = self.clock.now();
+        self.now = now;
         self.first.update(now);
         if let Some(standby) = &mut self.standby {
             standby.update(now);
@@ -165,23 +175,33 @@ impl Queue {
         Some(turn)
     }
 
-    /// The newest entry of each other job.
-    fn others(&self) -> impl Iterator<Item = &QueueEntry> + Clone {
+    /// The newest entry of each other job, even if it has lapsed.
+    fn newest(&self) -> impl Iterator<Item = &Seen> + Clone {
         let buckets = self.standby.iter().chain([&self.first]);
         let mut seen = Vec::from_iter(buckets.flat_map(|it| &it.view.others));
-        seen.sort_by_key(|(name, it)| (*name, Reverse(it.lapses_at)));
+        seen.sort_by_key(|(name, it)| (*name, Reverse(it.abandoned_at)));
         seen.dedup_by_key(|(name, _)| *name);
-        seen.into_iter().map(|(_, it)| &it.entry)
+        seen.into_iter().map(|(_, it)| it)
     }
 
-    /// What the relays that joined before this job leave its own of `quota`.
+    /// The entries that count.
+    fn others(&self) -> impl Iterator<Item = &QueueEntry> + Clone {
+        (self.newest().filter(|it| self.now < it.lapses_at())).map(|it| &it.entry)
+    }
+
+    /// What the queue leaves of `quota` for this job's drivers.
     pub fn room(&self, quota: u32) -> Room {
-        let arrival = |it: &QueueEntry| ((it.since * 1e3).round(), it.job.0);
-        let own = self.own.as_ref().map(arrival);
-        let earlier = self
-            .others()
-            .filter(|it| it.need.has_relay && !it.need.is_call && Some(arrival(it)) < own);
-        Room::after(earlier.count() as u32, quota)
+        (self.own.as_ref()).map_or(Room::Unknown, |own| own.room(self.others(), quota))
+    }
+
+    /// The OUTPUTs whose drivers this job's is to replace: if its relay is the last, those whose entries have lapsed.
+    pub fn stranded(&self) -> Vec<String> {
+        if !(self.own.as_ref()).is_some_and(|own| own.is_last_relay(self.others())) {
+            return Vec::new();
+        }
+        let lapsed = self.newest().filter(|it| it.lapses_at() <= self.now);
+        let stranded = lapsed.filter(|it| it.entry.need.is_relayed_job());
+        stranded.map(|it| it.entry.output.clone()).collect()
     }
 
     /// Deletes the entry of the `job`, which has ended, once no write of it is under way.
@@ -208,7 +228,7 @@ impl Bucket {
         if let Some(view) = take_finished(&mut self.round) {
             self.view = view;
         }
-        self.view.others.retain(|_, it| now < it.lapses_at);
+        self.view.others.retain(|_, it| now < it.abandoned_at);
     }
 
     fn is_failing(&self, now: Duration) -> bool {
@@ -271,7 +291,7 @@ async fn round(
             briefly(store.delete(&litter)).await;
         }
         let see = async |object: Object| {
-            let left = LAPSE.checked_sub(object.age?)?;
+            let left = ABANDONED.checked_sub(object.age?)?;
             let entry = match view.others.get(&object.path) {
                 Some(known) if known.etag == object.etag => known.entry.clone(),
                 known => match briefly(read(&store, &object.path)).await {
@@ -282,7 +302,7 @@ async fn round(
             let seen = Seen {
                 entry,
                 etag: object.etag,
-                lapses_at: now + left,
+                abandoned_at: now + left,
             };
             Some((object.path, seen))
         };

@@ -12,7 +12,7 @@
 //!   [`waiting`] for someone else's job.
 //! - A driver is on [`standby`] and [`preparing`] until it takes the [`duty`]. Its [`meter`] puts both in the job's bill.
 //! - On duty it gathers the news of its [`shift`], and keeps [`publishing`] them.
-//! - Both laptops and drivers are [`summoning`] the next.
+//! - Both laptops and drivers are [`summoning`] the next. The queue's last relay is also [`rescuing`] those that have no standby.
 //! - A function's process is [`hosting`] it, and gathers its [`log`].
 
 mod command;
@@ -25,6 +25,7 @@ mod preparing;
 mod publishing;
 mod reading;
 mod records;
+mod rescuing;
 mod shift;
 mod standby;
 mod starting;

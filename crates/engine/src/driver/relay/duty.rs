@@ -181,6 +181,7 @@ impl<'a> Duty<'a> {
                 return Ok(None);
             }
             never = member.keep_standby(brief, &shift) => match never {},
+            never = member.stand_by_for_others(brief, &shift) => match never {},
             never = member.clear_earlier(&shift) => match never {},
         };
         let Some(end) = end else {
@@ -350,7 +351,12 @@ impl Member<'_> {
             }
             meter.note_look(answered.time - sent.time + BEAT);
             let has_standby = standby.is_some_and(|it| !it.has_left) && !silence.outlasts(limit);
-            let is_young = meter.tenure.age() < self.timetable.retires;
+            // A job that waits for its turn holds a second slot only for the moment of a handover.
+            let needs_successor = match shift.state().bulletin.crowding.room.lacks_standby() {
+                true => self.timetable.hands_over,
+                false => self.timetable.retires,
+            };
+            let is_young = meter.tenure.age() < needs_successor;
             let (needs_one, may_summon) = shift.note_standby(has_standby, is_young);
             if !needs_one {
                 (next_summons, pause) = (now, SUMMONS_PAUSE.0);

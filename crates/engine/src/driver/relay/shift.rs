@@ -43,6 +43,8 @@ pub(super) struct State {
     /// The relay's terms, as they were last read.
     pub terms: Terms,
     pub has_standby: bool,
+    /// The OUTPUTs of other jobs whose cloud drivers may have died with no standby.
+    pub stranded: Vec<String>,
     /// Whether a driver that is not of the relay leads the job.
     is_following: bool,
     /// Until when, by the meter's clock, no other driver can have taken the duty.
@@ -189,6 +191,7 @@ impl Shift {
                 bulletin,
                 terms,
                 has_standby: false,
+                stranded: Vec::new(),
                 is_following: false,
                 term_end: Duration::ZERO,
                 events: Vec::new(),
@@ -271,14 +274,10 @@ impl Shift {
         dollars(self.state().bulletin.slowness.stopping_time())
     }
 
-    /// Takes in what `room` the queue has for the relay.
-    pub fn note_room(&self, room: Room) {
-        let was = std::mem::replace(&mut self.state().bulletin.crowding.room, room);
-        if room == Room::One && was != room {
-            let notice =
-                "the job has no standby driver while other jobs' drivers take half the quota";
-            self.hear(Event::Notice(notice.to_owned()));
-        }
+    /// Takes in what `room` the queue has for the relay, and the `stranded` OUTPUTs whose drivers it is to replace.
+    pub fn note_queue(&self, room: Room, stranded: Vec<String>) {
+        let mut state = self.state();
+        (state.bulletin.crowding.room, state.stranded) = (room, stranded);
     }
 
     /// Takes in the `number` of the limits that the work keeps to.

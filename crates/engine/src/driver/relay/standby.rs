@@ -187,7 +187,11 @@ impl Member<'_> {
                     return Ok(None);
                 } else if is_dead || last.is_vacant {
                     break;
-                } else if last.spares_standby && !meter.tenure.is_on_laptop() {
+                } else if last.spares_standby
+                    && !meter.tenure.is_on_laptop()
+                    // Only a driver that has been heard since is known to do without one.
+                    && Some(last.version()) != version
+                {
                     return Ok(None);
                 }
                 to_prepare.send_replace(self.prospect(last, silence.length(), terms));

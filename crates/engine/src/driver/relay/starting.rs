@@ -235,7 +235,7 @@ impl Settings {
     }
 }
 
-/// Fails if so many jobs share a small quota that one more relay would leave their workers under half.
+/// Fails if so many jobs share a small quota that one more relay would leave under half of it free.
 async fn check_room(access: &Access, fleet: &Fleet) -> Result<()> {
     let quota = fleet.platform.quota();
     let entries = access.output().store.first_of(&fleet.scratch);

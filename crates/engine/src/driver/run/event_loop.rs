@@ -241,7 +241,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         {
             self.scheduler.take_turn(&turn);
             if let Some(shift) = &self.client.shift {
-                shift.note_room(queue.room(quota));
+                shift.note_queue(queue.room(quota), queue.stranded());
             }
         }
     }

@@ -171,3 +171,98 @@ fn they_keep_one_relay_beside_the_leader_if_they_detach_or_a_laptop_leads() {
         });
     }
 }
+
+/// How the sorts of [`last_commit`] are run.
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    OnLaptop,
+    Watched,
+    Detached,
+}
+
+/// When the last of 16 sorts that start together commits, in seconds. Each could use the whole `quota`.
+fn last_commit(way: Way, quota: u32, timeout_s: u32) -> f64 {
+    run(async {
+        let cloud = format!("--concurrency {quota} --timeout {timeout_s}s --scratch-buckets 4");
+        let world = World::new(Scenario {
+            jobs: 16,
+            bytes: 20_000_000,
+            workers: None,
+            passes: None,
+            worker_link: Some(1e6),
+            ..scenario_at(&format!("--link 1MB {cloud}"))
+        });
+        let all = Vec::from_iter((0..16).map(|number| Tenant::new(&world, number, false)));
+        let commit = async |job| {
+            match way {
+                Way::OnLaptop => drop(on_laptop(job).sort(false).await.unwrap()),
+                Way::Watched => drop(Command::new(job).sort(false).await.unwrap()),
+                Way::Detached => Command::new(job).detach().await.unwrap(),
+            }
+            await_commit(job).await
+        };
+        let ends = within(600 * SECOND, join_all(all.iter().map(commit))).await;
+        let last = ends.expect("all should commit").into_iter().max();
+        last.unwrap().as_secs_f64()
+    })
+}
+
+async fn await_commit(job: &Tenant) -> Duration {
+    loop {
+        match job.committed_at() {
+            Some(moment) => return moment,
+            None => sleep(SECOND).await,
+        }
+    }
+}
+
+#[test]
+fn jobs_that_wait_for_their_turn_leave_their_standbys_slots_to_workers() {
+    let on_laptop = last_commit(Way::OnLaptop, 32, 900);
+    for (way, timeout_s, most) in [(Way::Watched, 900, 1.35), (Way::Detached, 30, 1.75)] {
+        let seconds = last_commit(way, 32, timeout_s);
+        assert!(
+            seconds < most * on_laptop,
+            "{way:?}: {seconds} s for {on_laptop}"
+        );
+    }
+}
+
+/// A known issue: the driver of each job that waits still holds a slot.
+#[test]
+#[should_panic(expected = "known issue")]
+fn jobs_that_fill_half_the_quota_with_drivers_end_as_soon_as_on_laptops() {
+    let [here, away] = [Way::OnLaptop, Way::Detached].map(|way| last_commit(way, 32, 900));
+    assert!(away < 1.1 * here, "known issue: {} s later", away - here);
+}
+
+#[test]
+fn the_last_relay_replaces_the_dead_driver_of_a_job_that_waits_with_no_standby() {
+    run(async {
+        let arrival = |bytes| Arrival {
+            bytes,
+            at: Duration::ZERO,
+        };
+        let kill = "--kill-first-drivers 1 --strike-drivers-after 30s";
+        let world = World::new(Scenario {
+            bytes: 800_000_000,
+            also: vec![arrival(200_000_000), arrival(800_000_000)],
+            workers: None,
+            worker_link: Some(1e6),
+            ..scenario_at(&format!(
+                "--link 1MB --concurrency 16 --scratch-buckets 4 {kill}"
+            ))
+        });
+        let all = [0, 1, 2].map(|number| Tenant::new(&world, number, false));
+        for job in &all {
+            Command::new(job).detach().await.unwrap();
+        }
+        let waiting = &all[0];
+        sleep(29 * SECOND - world.elapsed()).await;
+        assert_eq!(waiting.drivers.len(), 1, "it should have no standby");
+        sleep(2 * SECOND).await;
+        assert_eq!(waiting.drivers.len(), 0, "its driver should be dead");
+        let commits = join_all(all.iter().map(|it| await_commit(it)));
+        assert!(within(600 * SECOND, commits).await.is_some());
+    });
+}
