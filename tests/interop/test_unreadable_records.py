@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -47,9 +48,9 @@ def until(condition):
 
 
 @contextlib.contextmanager
-def started(env, *arguments):
+def started(env, *arguments, stderr=None):
     command = [os.environ["SKYSORT"], *arguments, "--json"]
-    with subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(command, env=env, stdout=subprocess.PIPE, stderr=stderr, text=True) as process:
         try:
             yield process
         finally:
@@ -114,6 +115,19 @@ def test_wait_gives_the_result_of_a_job_whose_last_bulletin_is_damaged(stand_in,
     body[len(body) // 2] ^= 1
     s3.put_object(Bucket="lake", Key=key, Body=bytes(body))
     assert run(stand_in, "wait", "s3://lake/out/") is None
+    assert_result(s3, "lake", "out/", expected)
+
+
+def test_ctrl_c_does_not_wait_for_a_bulletin_that_is_misread(stand_in, s3, expected):
+    set_faults(s3, "--flip-byte 100% --fault-keys bulletin")
+    with started(stand_in, *SORT, stderr=subprocess.PIPE) as sort:
+        until(lambda: keys(s3, "bulletin"))
+        sort.send_signal(signal.SIGINT)
+        said = sort.communicate(timeout=HANG_SECONDS)[1]
+    # That note is given only when the wait for the store runs out.
+    assert sort.returncode == 130 and "did not answer" not in said, said
+    set_faults(s3, "")
+    assert run(stand_in, *SORT) is None
     assert_result(s3, "lake", "out/", expected)
 
 

@@ -443,7 +443,7 @@ async fn withdraw(
     // A command that has written the control record is known to have drivers, which is worth a longer wait.
     let time = TIME_TO_ANSWER + command.map_or(Duration::ZERO, |_| SILENT);
     timeout(time, store.objects(RELAYS)).await.ok()?.ok();
-    let found = Found::at(&store).await.ok()?;
+    let found = Found::look(&store, true).await.ok()?;
     let is_meant = |order: &&Order<Brief>| match (job.zip(found.job()), spec) {
         (Some((own, its)), _) => own == its,
         (_, Some(spec)) => order.brief.spec == *spec,

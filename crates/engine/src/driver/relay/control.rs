@@ -76,13 +76,21 @@ pub(in crate::driver) async fn read_control(store: &Store) -> Result<Control> {
 
 impl Found {
     pub async fn at(store: &Store) -> Result<Self> {
+        Self::look(store, false).await
+    }
+
+    /// What a command finds, which takes only a [glimpse](Relay::glimpse) of the bulletin if it `is_interrupted`.
+    pub(super) async fn look(store: &Store, is_interrupted: bool) -> Result<Self> {
         let objects = store.objects(RELAYS).await?;
         let listed = |name: &str| objects.iter().find(|it| it.path == name);
         let mut found = Self::with(store, listed(CONTROL).map(|it| it.etag.clone())).await?;
         let bulletin =
             (found.relay()).and_then(|it| listed(&it.name(Relay::BULLETIN)).zip(Some(it)));
         if let Some((_, relay)) = &bulletin {
-            found.bulletin = relay.bulletin().await?;
+            found.bulletin = match is_interrupted {
+                true => relay.glimpse().await?,
+                false => relay.bulletin().await?,
+            };
         }
         let latest = bulletin.map(|it| it.0).or(listed(CONTROL));
         found.age = latest.and_then(|it| it.age).unwrap_or_default();

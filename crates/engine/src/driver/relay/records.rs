@@ -273,6 +273,11 @@ impl Relay {
             .sound())
     }
 
+    /// The bulletin for an interrupted command, which cannot wait out misreads, and so takes them for damage.
+    pub(super) async fn glimpse(&self) -> Result<Option<Bulletin>> {
+        self.read(Self::BULLETIN).await
+    }
+
     pub(super) async fn bulletins_etag(&self) -> Result<Option<String>> {
         Ok((self.store.head(&self.name(Self::BULLETIN)).await?).map(|it| it.etag))
     }

@@ -332,9 +332,13 @@ impl<'a> Watcher<'a> {
     async fn look(&mut self, pause: Duration) -> Result<bool> {
         let (relay, mut sent) = (self.relay.clone(), self.moment());
         sent.time += pause;
+        let is_interrupted = self.client.interrupt.is_cancelled();
         let mut read = Box::pin(async {
             sleep(pause).await;
-            relay.bulletin().await
+            match is_interrupted {
+                true => relay.glimpse().await,
+                false => relay.bulletin().await,
+            }
         });
         let bulletin = tokio::select! {
             biased;
