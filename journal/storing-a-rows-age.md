@@ -48,3 +48,8 @@ A sort by the event's id loses the order of equal keys, and the second sort coul
 
 An age is a file's, not a row's. Rows that were in different partitions when a `compact` merged their runs have the ages of those runs. If the partitions are later joined, equal keys from the two come run by run.
 `compact --by` is a stable sort of the runs in turn, so rows that had different keys in one run come in that run's order.
+
+No rule for whole files can mend the first. Let one partition get rows in the first and the third commit, and another in the second. Once the first is compacted, nothing says which of its rows are the late ones.
+Release 0.11.0 dated that run by its newest rows, and this one by its oldest. So each is right in just the cases in which the other is wrong. The expected failure in `test_iceberg_ages.py` has both, and 0.11.0 fails the one that passes now (measured).
+With unchanged partitions, both releases kept the same rows under new keys in 36 of 36 random histories (measured).
+Only an age for each row would mend either, which is the hidden column above. A refusal would stop every `--unique-by` after such a change, even of identical rows, and has no way on that finds the older row.

@@ -272,13 +272,15 @@ def test_a_nested_key_may_have_a_dot_in_its_own_name(isolated, tmp_path):
         lake.compact()
 
 
-@known_issue
-def test_rows_of_compacted_partitions_keep_their_age_once_those_are_joined(isolated, tmp_path):
+@pytest.mark.parametrize(
+    ("keys", "order"), [((1, 1, 2), [0, 1, 2]), pytest.param((2, 1, 1), [1, 2, 0], marks=known_issue)]
+)
+def test_rows_of_compacted_partitions_keep_their_age_once_those_are_joined(isolated, tmp_path, keys, order):
     feed = Feed(lake := Lake(isolated, tmp_path), "--partition-by=p")
-    for k, partition in [(2, "a"), (1, "b"), (1, "a")]:
+    for k, partition in zip(keys, "aba", strict=True):
         feed.append([k], p=lambda _, partition=partition: partition)
     lake.compact()
     other(lake).update_spec().remove_field("p").commit()
     lake.compact()
     assert lake.ids() == [0, 1, 2]
-    expect(ids(lake) == [1, 2, 0])
+    expect(ids(lake) == order)

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
+from killing import deliver, kill_at
 from lakes import Lake, outcome
 from other_writer import other
-from support import expect, known_issue
 
 
 def set_folders(lake, **folders):
@@ -91,20 +91,32 @@ def test_another_engines_files_go_from_a_folder_that_is_the_tables_alone(lake, t
     assert not files_in(tmp_path / "files")
 
 
-def test_a_clone_leaves_a_sort_that_was_open_when_it_was_copied(lake, tmp_path):
-    set_folders(lake, data=tmp_path / "files")
-    lake.put("1.csv", "id\n1\n2,bad\n")
-    lake.refusal("--max-bad-rows=0")
-    assert outcome(lake.start("status", *lake.table))["open_jobs"]
-    clone = clone_of(lake)
-    lake.append("--max-bad-rows=1")
-    outcome(clone.start("append", lake.raw, *clone.table, "--max-bad-rows=1"))
+def test_a_clone_leaves_a_sort_that_was_open_when_it_was_copied(stand_in, tmp_path):
+    lake, clone = Lake(stand_in, tmp_path), Lake(stand_in, tmp_path, bucket="clone")
+
+    def store(table, name, content):
+        table.s3.put_object(Bucket=table.bucket, Key=f"web/clicks/{name}", Body=content)
+
+    add(lake, 0, "--local")
+    version = json.loads(lake.stored()["metadata/v1.metadata.json"])
+    version["properties"]["write.data.path"] = f"s3://{lake.bucket}/files"
+    store(lake, "metadata/v1.metadata.json", json.dumps(version))
+    lake.put("1.csv", "id\n1\n")
+    offer = kill_at(r"PUT .*v2\.metadata", stand_in, "append", lake.raw, lake.location, "--local")
+    for name, content in lake.stored().items():
+        if name.startswith("_skysort/open-") or name.endswith("hint.text"):
+            store(clone, name, content)
+    store(clone, "metadata/v1.metadata.json", json.dumps(version | {"location": clone.location}))
+    assert deliver(offer, stand_in) == 200
+    outcome(clone.start("append", lake.raw, clone.location, "--local"))
     clone.expire()
-    assert lake.ids() == clone.ids() == [0, 1]
+    assert [it["id"] for it in lake.cat()] == clone.ids() == [0, 1]
 
 
-@known_issue
-def test_the_bad_rows_in_a_folder_that_only_an_earlier_release_wrote_to_go_or_are_told_of(lake, tmp_path):
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_what_stays_in_a_folder_that_only_an_earlier_release_wrote_to_is_told_of_each_time(
+    lake, skysort, tmp_path, is_erased
+):
     set_folders(lake, data=tmp_path / "files")
     lake.put("1.csv", "id\n1\n2,bad\n")
     lake.append("--max-bad-rows=1")
@@ -112,4 +124,13 @@ def test_the_bad_rows_in_a_folder_that_only_an_earlier_release_wrote_to_go_or_ar
     # Releases up to 0.11.0 stored neither record.
     for record in [*Path(lake.location).glob("_skysort/folder-*"), *tmp_path.rglob("input-home.list")]:
         record.unlink()
-    expect(any(lake.expire("--rejected")["kept"].values()) or not list(tmp_path.glob("files/*/_rejected/*")))
+    if is_erased:
+        lake.delete("id = 1")
+    left = files_in(tmp_path / "files") - {Path(it.file_path) for it in lake.files()}
+    for week, options in enumerate([["--dry-run"], ["--rejected"], [], []], 3):
+        assert lake.expire(*options)["kept"]["outside_files"] == len(left) > 0
+        add(lake, week)
+    assert f"{tmp_path}/files/" in skysort(lake.env, "expire", lake.location, "--older-than=0s").stderr
+    for file in left:
+        file.unlink()
+    assert not any(lake.expire()["kept"].values()) and (1 in lake.ids()) != is_erased

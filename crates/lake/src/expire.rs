@@ -23,7 +23,7 @@ use skysort_engine::taken::fingerprint;
 use skysort_engine::{Error, ErrorKind, Result};
 use uuid::Uuid;
 
-use self::folders::{Folders, Listing};
+use self::folders::{Folders, Listing, in_sort};
 use self::garbage::{Evidence, Garbage, Kind};
 use self::retention::Retention;
 use crate::Lake;
@@ -86,7 +86,7 @@ pub struct Kept {
     pub young_snapshots: u64,
     /// How many files of bad rows.
     pub rejected_files: u64,
-    /// How many files outside the table's folders that only expired snapshots listed.
+    /// How many files outside the table's folders that its sorts or expired snapshots have left.
     pub outside_files: u64,
     /// The OUTPUT of each sort that may yet be committed.
     pub open_jobs: Vec<String>,
@@ -233,7 +233,7 @@ impl Lake<'_> {
 
         let mut records = read_records(&store).await?;
         // The listings must have the files of every record, and the version must lack no snapshot that has none.
-        let (listings, unlisted_folders, open) = loop {
+        let (listings, unlisted_folders, open, survey) = loop {
             let (listings, unlisted) = folders.list(&session).await?;
             let open = session.batches.open_ids().await?;
             if !how.is_preview {
@@ -241,17 +241,22 @@ impl Lake<'_> {
             }
             let earlier = std::mem::replace(&mut records, read_records(&store).await?);
             if records.keys().all(|it| earlier.contains_key(it)) {
-                break (listings, unlisted, open);
+                let due = retention(&session.version.metadata)?.expired;
+                let due = if how.is_preview { due } else { BTreeSet::new() };
+                let survey = Survey::of(&session, &records, &due).await?;
+                let reaches = [&survey.kept, &survey.expired].into_iter();
+                let files = reaches.flat_map(|it| it.files.iter().chain(&it.removed));
+                if !folders.trace(&session, files).await? {
+                    break (listings, unlisted, open, survey);
+                }
             }
         };
-        let due = retention(&session.version.metadata)?.expired;
-        let due = if how.is_preview { due } else { BTreeSet::new() };
         let Survey {
             kept,
             expired,
             snapshots,
             finished,
-        } = Survey::of(&session, &records, &due).await?;
+        } = survey;
         let table = &session.version.metadata;
         let Retention { held_by, young, .. } = retention(table)?;
         let unsettled = open.iter().filter(|id| !session.has_won(id));
@@ -268,6 +273,11 @@ impl Lake<'_> {
             expired,
         };
         let garbage = evidence.garbage(least_age, how.takes_rejected);
+        for folder in &garbage.outside_folders {
+            self.client.notice(format!(
+                "the table's sorts have left files in {folder}, where it deletes nothing that may be another table's"
+            ));
+        }
         if !how.is_preview {
             // These records have had conditions, and their old versions may have been refused before.
             let (open, replacing) =
@@ -323,8 +333,9 @@ fn of_expired(error: Error) -> Error {
 
 /// The ids of those sorts in the `listings` that the table of `session` has committed or marked as lost.
 async fn ended_sorts(session: &Session<'_>, listings: &[Listing]) -> Result<HashSet<String>> {
-    let ids = listings.iter().flat_map(Listing::of_sorts);
-    let (ids, mut ended) = (HashSet::<_>::from_iter(ids.map(|it| it.0)), HashSet::new());
+    let objects = (listings.iter()).flat_map(|it| it.objects.iter().chain(&it.spared));
+    let ids = objects.filter_map(|it| Some(in_sort(it)?.0));
+    let (ids, mut ended) = (HashSet::<_>::from_iter(ids), HashSet::new());
     for id in ids.into_iter().map(str::to_owned) {
         if has_ended(session, &id).await? {
             ended.insert(id);

@@ -175,9 +175,7 @@ fn print_expired(expired: &Expired, is_preview: bool) {
     }
     if kept.outside_files > 0 {
         let files = human::count(kept.outside_files, "file");
-        println!(
-            "Left alone, outside the table's folders: {files} that only expired snapshots listed."
-        );
+        println!("Left alone, outside the table's folders: {files} that no kept snapshot lists.");
     }
     for output in &kept.open_jobs {
         println!(

@@ -19,17 +19,28 @@ const FOLDER: &str = "_skysort/folder-";
 /// The URL of a table's own folder, and that of another which it has written to from there.
 pub type FolderNote = (String, String);
 
+fn name_of(note: &FolderNote) -> String {
+    format!("{FOLDER}{}", fingerprint(&seal(note)))
+}
+
 impl Batches {
     /// The note that this table writes to `folder`.
     pub fn note_of(&self, folder: &Store) -> FolderNote {
         (self.table.url(""), folder.url(""))
     }
 
+    /// The URL that the record of `note` gets.
+    pub fn record_of(&self, note: &FolderNote) -> String {
+        self.table.url(&name_of(note))
+    }
+
     /// Has the table remember `note`.
     pub async fn note_folder(&self, note: &FolderNote) -> Result<()> {
         let record = seal(note);
-        let name = format!("{FOLDER}{}", fingerprint(&record));
-        create(&self.table, &name, record.clone(), |it| it == record).await
+        create(&self.table, &name_of(note), record.clone(), |it| {
+            it == record
+        })
+        .await
     }
 
     /// The notes that the table has, each with the URL of its record.

@@ -3,12 +3,14 @@
 //! Outside its location, a sort that names another home is never the table's. In a folder that the table has left, or has
 //! from the one that it is a copy of, only a sort that names this home is.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_engine::store::{Object, READS_AT_ONCE, Store};
 use skysort_engine::{ErrorKind, Result};
 
+use super::garbage::identity;
 use super::origin;
 use crate::batch::{Batches, FolderNote, home_name, is_id};
 use crate::session::Session;
@@ -22,6 +24,8 @@ pub struct Listing {
     pub hidden: HashSet<String>,
     /// Whether it leaves out objects that are not known to be the table's, which has left the folder or shares it.
     pub is_partial: bool,
+    /// The objects that it leaves out.
+    pub spared: Vec<Object>,
 }
 
 impl Listing {
@@ -37,6 +41,7 @@ impl Listing {
             objects,
             hidden: names,
             is_partial: false,
+            spared: Vec::new(),
         })
     }
 
@@ -55,22 +60,26 @@ impl Listing {
 
     /// Only the sorts whose `homes` are `own`, and unless it `needs_home`, the objects that name none.
     fn of_table(mut self, homes: &HashMap<String, String>, own: &str, needs_home: bool) -> Self {
-        let count = self.objects.len();
-        self.objects.retain(|object| {
-            let home = object.path.split_once('/').and_then(|it| homes.get(it.0));
+        (self.objects, self.spared) = self.objects.into_iter().partition(|object| {
+            let home = in_sort(object).and_then(|it| homes.get(it.0));
             home.map_or(!needs_home, |it| it == own)
         });
-        self.is_partial = needs_home || self.objects.len() < count;
+        self.is_partial = needs_home || !self.spared.is_empty();
         self
     }
 
     /// Its objects that lie in a sort's folder, each with the sort's id and its name in there.
     pub fn of_sorts(&self) -> impl Iterator<Item = (&str, &str, &Object)> {
         self.objects.iter().filter_map(|object| {
-            let (id, name) = object.path.split_once('/').filter(|it| is_id(it.0))?;
+            let (id, name) = in_sort(object)?;
             Some((id, name, object))
         })
     }
+}
+
+/// The id of the sort in whose folder `object` lies, and its name in there.
+pub fn in_sort(object: &Object) -> Option<(&str, &str)> {
+    object.path.split_once('/').filter(|it| is_id(it.0))
 }
 
 /// The folders of one table.
@@ -78,7 +87,7 @@ pub struct Folders {
     /// Those in its location, and those outside that its properties name today.
     inner: Vec<Store>,
     outer: Vec<Store>,
-    /// Which table has written to which folder, each with the URL of its record if that was there before.
+    /// Which table has written to which folder, each with the URL of its record.
     notes: BTreeMap<FolderNote, String>,
     is_preview: bool,
 }
@@ -118,8 +127,39 @@ impl Folders {
         if !self.is_preview && !self.notes.contains_key(&note) {
             batches.note_folder(&note).await?;
         }
-        self.notes.entry(note).or_default();
+        self.notes
+            .entry(note)
+            .or_insert_with_key(|it| batches.record_of(it));
         Ok(())
+    }
+
+    /// Notes each folder in which one of these `files` shows a sort that the table has committed, and says whether any is
+    /// new. Releases up to 0.11.0 noted none. A copy's files lead to its original, so this proves nothing to be the table's.
+    pub async fn trace(
+        &mut self,
+        session: &Session<'_>,
+        files: impl Iterator<Item = &String>,
+    ) -> Result<bool> {
+        let sorts = BTreeSet::from_iter(files.filter_map(|url| {
+            let mut folders = successors(url.rsplit_once('/'), |it| it.0.rsplit_once('/'));
+            folders.find(|it| is_id(it.1))
+        }));
+        let sorts = sorts
+            .into_iter()
+            .filter(|it| session.has_won(&it.1.to_owned()));
+        let mut is_any_new = false;
+        for url in BTreeSet::from_iter(sorts.map(|it| it.0)) {
+            let Ok(store) = session.objects.folder(url) else {
+                continue;
+            };
+            let note = session.batches.note_of(&store);
+            let is_it = |it: &Store| identity(&it.url("")) == identity(&note.1);
+            if !self.inner.iter().chain(&self.outer).any(is_it) && !self.notes.contains_key(&note) {
+                self.note(&session.batches, note).await?;
+                is_any_new = true;
+            }
+        }
+        Ok(is_any_new)
     }
 
     /// Lists what may be the table's in its present and former folders. Gives the former ones that may not be listed too,

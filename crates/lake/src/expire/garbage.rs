@@ -15,7 +15,7 @@ use skysort_engine::store::Object;
 use skysort_engine::taken::plain_url;
 use uuid::Uuid;
 
-use super::folders::Listing;
+use super::folders::{Listing, in_sort};
 use crate::batch;
 use crate::checksums::CHECKSUMS;
 use crate::objects::with_single_slashes;
@@ -88,8 +88,10 @@ pub struct Garbage {
     pub leaves_hidden: bool,
     /// How many files of bad rows stay.
     pub rejected_files: u64,
-    /// How many files and manifests only expired snapshots list, and lie outside the table's folders.
+    /// How many objects outside the table's folders only expired snapshots list, or its ended sorts have left.
     pub outside_files: u64,
+    /// The folders that have any of the latter.
+    pub outside_folders: BTreeSet<String>,
 }
 
 impl Evidence<'_> {
@@ -168,7 +170,7 @@ impl Evidence<'_> {
                 let is_anothers = |it: &Left| it.name != mark && it.name.starts_with(any_mark);
                 if objects
                     .iter()
-                    .any(|it| it.is_made_by_sort() && !it.is_hidden)
+                    .any(|it| is_made_by_sort(it.name) && !it.is_hidden)
                     && !objects.iter().any(is_anothers)
                 {
                     garbage.unknown_sorts.push(url);
@@ -243,8 +245,19 @@ impl Evidence<'_> {
         };
         let outside =
             (expired.files.iter().chain(&expired.manifests)).filter(|url| !is_inside(url));
-        let outside = BTreeSet::from_iter(outside.map(|it| identity(it)));
-        garbage.outside_files = outside.iter().filter(|it| dead.contains_key(*it)).count() as u64;
+        let mut outside = BTreeSet::from_iter(outside.map(|it| identity(it)));
+        outside.retain(|it| dead.contains_key(it));
+        for Listing { store, spared, .. } in self.listings {
+            let is_left = |(id, name)| self.ended.contains(id) && is_made_by_sort(name);
+            for object in spared.iter().filter(|it| in_sort(it).is_some_and(is_left)) {
+                let url = identity(&store.url(&object.path));
+                if !live.contains(&url) {
+                    outside.insert(url);
+                    garbage.outside_folders.insert(store.url(""));
+                }
+            }
+        }
+        garbage.outside_files = outside.len() as u64;
         garbage
     }
 }
@@ -259,10 +272,9 @@ struct Left<'a> {
     is_old: bool,
 }
 
-impl Left<'_> {
-    fn is_made_by_sort(&self) -> bool {
-        is_sorted_file(self.name) || is_record(self.name) || self.name.starts_with(REJECTED)
-    }
+/// Whether a sort has written what has this `name` in its folder.
+fn is_made_by_sort(name: &str) -> bool {
+    is_sorted_file(name) || is_record(name) || name.starts_with(REJECTED)
 }
 
 /// Whether `name`, in a sort's folder, is that of a part in the folders of its partition.
