@@ -73,8 +73,8 @@ pub use splits::{Input, Lanes, Selection, Splits};
 pub use stretch::{Stretch, StretchTask};
 pub use survey::{Finding, Sample, Sampled, Survey, SurveyTask};
 pub use table_log::{
-    HUDI_PARTITION, LOG_FOLDERS, TableLogs, check_hive_neighbours, check_hive_targets,
-    is_log_folder, may_be_hudis, sure_hive_folder,
+    HUDI_PARTITION, LOG_FOLDERS, OWN_LOG_FOLDERS, TableLogs, check_hive_neighbours,
+    check_hive_targets, is_log_folder, may_be_hudis, sure_hive_folder,
 };
 pub use testimony::{Doubts, Portion, Testimony};
 pub use waivers::Waivers;

@@ -25,6 +25,10 @@ pub const LOG_FOLDERS: [(&str, &[&str]); 4] = [
     (SPARK, &["0"]),
 ];
 
+/// Those that a table has which this program writes to. Only the second is there before its first commit.
+pub const OWN_LOG_FOLDERS: [(&str, &[&str]); 2] =
+    [(ICEBERG, &["v1.metadata.json"]), (TABLE_RECORDS, &[])];
+
 /// Whether `name` alone shows that a folder is a log, whatever it holds.
 pub fn is_log_folder(name: &str) -> bool {
     format_of_log(&format!("{name}/*")).is_some()

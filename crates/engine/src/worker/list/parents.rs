@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use skysort_core::input::{LOG_FOLDERS, TableLogs};
+use skysort_core::input::{LOG_FOLDERS, OWN_LOG_FOLDERS, TableLogs};
 use tracing::info;
 
 use super::SurveyError;
@@ -15,6 +15,20 @@ const NAMES: u32 = 20;
 
 /// Refuses `inputs` if a folder above any of them holds a table with a log.
 pub(super) async fn check(stores: &Stores, inputs: &[Location]) -> Result<(), SurveyError> {
+    check_logs(stores, inputs, &LOG_FOLDERS).await
+}
+
+/// The same for `inputs` that have a sort which was made for a table. Its manifest does not tell whether the table has
+/// committed its rows, or has deleted them since.
+pub(super) async fn check_sorts(stores: &Stores, inputs: &[Location]) -> Result<(), SurveyError> {
+    check_logs(stores, inputs, &OWN_LOG_FOLDERS).await
+}
+
+async fn check_logs(
+    stores: &Stores,
+    inputs: &[Location],
+    logs: &[(&str, &[&str])],
+) -> Result<(), SurveyError> {
     let parents: BTreeMap<_, _> = inputs
         .iter()
         .flat_map(|input| successors(input.parent(), Location::parent))
@@ -23,7 +37,7 @@ pub(super) async fn check(stores: &Stores, inputs: &[Location]) -> Result<(), Su
     let checks: Vec<_> = parents
         .values()
         .flat_map(|parent| {
-            LOG_FOLDERS.map(|(log, usual)| check_log(stores.open(parent), log, usual))
+            (logs.iter()).map(|(log, usual)| check_log(stores.open(parent), log, usual))
         })
         .collect();
     stream::iter(checks)

@@ -186,7 +186,7 @@ impl Inputs {
         let results = named::check_parts(stores, all.collect(), (names, &matcher), layout).await?;
         let (mut non_results, mut targets, mut apart) = (Vec::new(), Vec::new(), Vec::new());
         for (at, (location, roster)) in locations.iter().zip(&rosters).enumerate() {
-            // A result's own manifest says which files are current, wherever it lies.
+            // A result's own manifest says which files are current, wherever it lies, unless it is a table's.
             let is_result = are_results[at] || are_files[at] && roster.files[0].proof.is_some();
             if !is_result && !layout.is_fixed() {
                 non_results.push(location.clone());
@@ -201,6 +201,15 @@ impl Inputs {
         check_hive_targets(&Vec::from_iter(targets.iter().map(Location::to_string)))?;
         non_results.extend(targets.iter().cloned());
         parents::check(stores, &non_results).await?;
+        let has_sort = |all: &Results| {
+            all.iter()
+                .any(|it| it.1.form.table().is_some_and(|it| it.target.is_some()))
+        };
+        let sorts =
+            (locations.iter().zip(&rosters).zip(&are_files)).filter(|((_, roster), is_file)| {
+                has_sort(if **is_file { &results } else { &roster.results })
+            });
+        parents::check_sorts(stores, &Vec::from_iter(sorts.map(|it| it.0.0.clone()))).await?;
         let firsts = (rosters.iter().filter(|_| !layout.is_fixed()))
             .filter_map(|it| Some((&it.folder, it.files.iter().find(|it| it.proof.is_none())?)))
             .map(|(folder, file)| format!("{folder}{}", file.path));
