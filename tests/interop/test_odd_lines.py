@@ -86,6 +86,18 @@ def test_a_second_header_in_another_order_is_refused(place, header, options):
     assert "is the header in another order" in place.refusal(f"--by sender {options}")
 
 
+@pytest.mark.parametrize("header", ["receiver,sender,note", "note,receiver,sender", "payee,sender,memo"])
+def test_so_is_one_that_renames_a_column_too(place, header):
+    place.put("a.csv", f"{FIRST}{header}\nflo,ed,gift\n")
+    assert "is the header in another order" in place.refusal("--by sender --max-bad-rows 5")
+
+
+def test_a_row_may_have_names_in_their_own_places_or_few_of_them(place):
+    rows = "bob,Red,Green,Blue\ncy,Red,,Blue\nRed,x,y,z\nGreen,Red,Red,Red\n"
+    place.put("a.csv", "name,Red,Green,Blue\n" + rows)
+    assert sorted(place.text("--by name --header").splitlines()[1:]) == sorted(rows.splitlines())
+
+
 def test_it_is_read_once_it_starts_a_file_or_is_named_as_a_row(place):
     second = "receiver,sender,memo\nflo,ed,gift\n"
     place.put("a.csv", FIRST + second)

@@ -127,8 +127,9 @@ pub fn repeats_header(table: &Table, record: &[u8]) -> bool {
         && !is_row_of_numbers(dialect, syntax, record)
 }
 
-/// Refuses the `record` `at` this byte if it has the names of its file's `header` in another order. It cannot be set aside, since the rows
-/// below it would have their columns swapped. Numbers, which pandas names columns by, are a row in any other order.
+/// Refuses the `record` `at` this byte if it has the names of its file's `header` in another order, or most of them beside new
+/// ones. It cannot be set aside, since the rows below it would have their columns swapped. Numbers, which pandas names columns
+/// by, are a row in any other order.
 #[inline]
 pub fn check_order(
     header: Option<(Syntax, &[String])>,
@@ -139,22 +140,19 @@ pub fn check_order(
         return Ok(());
     };
     let record = record.strip_prefix(BOM).unwrap_or(record);
-    let first = Field::new(&record[..syntax.field_bytes(record)], syntax.quote);
-    let first = first.text.trim_ascii();
-    if !names
-        .iter()
-        .any(|it| first.eq_ignore_ascii_case(it.as_bytes()))
-    {
-        return Ok(());
-    }
-    let fields = syntax.fields(record);
-    let mut found = Vec::from_iter(fields.map(|it| it.text.trim_ascii().to_ascii_lowercase()));
-    let mut wanted = Vec::from_iter(names.iter().map(|it| it.as_bytes().to_ascii_lowercase()));
-    let is_word = |name: &Vec<u8>| !name.is_empty() && value::integer(name).is_none();
-    let may_be_reordered = found != wanted && found.iter().any(is_word);
-    found.sort();
-    wanted.sort();
-    if !may_be_reordered || found != wanted {
+    let starts_with_one_of = |text: &[u8], names: &[String]| {
+        let first = Field::new(&text[..syntax.field_bytes(text)], syntax.quote);
+        (names.iter()).any(|it| first.text.trim_ascii().eq_ignore_ascii_case(it.as_bytes()))
+    };
+    // A new name may stand first. Nearly every row is told by its first two fields, and by the first alone if that is a figure.
+    let second = || {
+        record
+            .get(syntax.field_bytes(record) + 1..)
+            .unwrap_or_default()
+    };
+    let may_be_header = starts_with_one_of(record, names)
+        || !record.first().is_some_and(u8::is_ascii_digit) && starts_with_one_of(second(), names);
+    if !may_be_header || !is_reordered(syntax, names, record) {
         return Ok(());
     }
     Err(Stop::fault(
@@ -165,6 +163,30 @@ pub fn check_order(
             excerpt(record)
         ),
     ))
+}
+
+/// Whether `record` is a header that has moved some of the `names`.
+#[cold]
+fn is_reordered(syntax: Syntax, names: &[String], record: &[u8]) -> bool {
+    let fields = syntax.fields(record);
+    let found = Vec::from_iter(fields.map(|it| it.text.trim_ascii().to_ascii_lowercase()));
+    let wanted = Vec::from_iter(names.iter().map(|it| it.as_bytes().to_ascii_lowercase()));
+    let is_word = |name: &Vec<u8>| !name.is_empty() && value::integer(name).is_none();
+    let [found_in_order, wanted_in_order] = [&found, &wanted].map(|it| {
+        let mut all = Vec::from_iter(it);
+        all.sort();
+        all
+    });
+    if found_in_order == wanted_in_order {
+        return found != wanted && found.iter().any(is_word);
+    }
+    // A survey's export repeats each name that is ticked, but in its own place.
+    let is_old = |name: &&Vec<u8>| wanted_in_order.binary_search(name).is_ok();
+    let has_moved = (found.iter().zip(&wanted)).any(|(own, other)| own != other && is_old(&own));
+    has_moved
+        && found.iter().all(is_word)
+        && found_in_order.windows(2).all(|it| it[0] != it[1])
+        && 2 * found.iter().filter(is_old).count() > wanted.len()
 }
 
 /// Whether `record` has only bare numbers, and the header of `dialect` starts with a quote.
