@@ -12,7 +12,7 @@ Each shortcut already asked the one evaluator. What went wrong was the value tha
 | --- | --- |
 | a verdict that is cached for a stretch of numbers | the column meets no pattern |
 | a row group's or a file's bounds | the other side is a literal of that order, or a bound of the same kind; never for floats or JSON |
-| a folder | every value that its text can stand for fails, and [no sampled row has the column](bugs/own-value-in-a-skipped-folder.md) |
+| a folder | every value that its text can stand for fails, and [the row lacks the column](own-values-and-folders.md) |
 
 Deleting them all was the other option (reasoned, not built). A `delete` of one day would then read the whole table.
 
@@ -43,6 +43,6 @@ All must give DuckDB's rows. Each seed also tries one pair that cannot be compar
 | case | before | now |
 | --- | --- | --- |
 | `sort` of one week in 52 folders of JSON whose rows repeat `week` (rows read, measured) | 2,000 | 104,000, or 2,000 with `--include` |
-| the same, if only the folders have it (measured) | 2,000 | 2,000 |
+| the same, if only the folders have it | 2,000 | [all are searched](own-values-and-folders.md#what-it-costs) |
 | a column of figures against one of strings, or `delete` by a column of JSON (reasoned) | some files, wrongly chosen | all files |
 | `LIKE` on booleans (reasoned) | one verdict for a row group | one for each row |

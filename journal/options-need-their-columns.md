@@ -37,10 +37,8 @@ The laws of conversion in `crates/tables/tests/laws` still break on 26 and 16 of
 
 ## Also open
 
-An independent tester (a model) found these. The first two have tests in `test_needed_columns.py` that are expected to fail.
+An independent tester (a model) found these. The first has a test in `test_needed_columns.py` that is expected to fail.
 
-- Past 31 results, or 15 under a condition of three columns, they share bits. One that lacks a column then loses its rows.
 - The bad rows of an earlier result count as a share of the new files alone. A higher `--max-bad-rows` goes on with no work done again.
 - The rules refuse some sound jobs: a batch of JSON in which no row has an optional member of `--where` or `--unique`, and a week whose text codes all look like numbers. `--where` on a folder also reads an old day of another schema, if the rows have that column.
-- A result that an older release made with the same `--where` keeps all its rows, even those that a fixed bug had let through.
 - One misread of a file's first bytes, if it comes twice alike, makes a merge of Parquet and text fail.

@@ -257,7 +257,7 @@ def test_a_result_whose_unnamed_columns_were_rearranged_does_not_name_those_of_r
 
 @pytest.mark.parametrize("kind", ["csv", "jsonl", "parquet"])
 @pytest.mark.parametrize("odd", [0, 1], ids=["sampled", "unsampled"])
-def test_a_rows_own_value_wins_over_its_folder_or_stops_the_job(place, kind, odd):
+def test_a_rows_own_value_wins_over_its_folder(place, kind, odd):
     def put(folder, n, **own):
         frame = pd.DataFrame([{"id": n} | own])
         forms = {"csv": frame.to_csv(index=False), "jsonl": frame.to_dict("records"), "parquet": frame.to_dict("list")}
@@ -271,10 +271,7 @@ def test_a_rows_own_value_wins_over_its_folder_or_stops_the_job(place, kind, odd
     assert place.table(options, output="alike")["id"].to_pylist() == list(peer.df()["id"]) == list(range(9))
     put(2, odd, day=3)
     put(3, 9, day=2)
-    if odd == 0:
-        assert place.table(options, output="own")["id"].to_pylist() == list(range(1, 10))
-    else:
-        assert "own `day` differs from its folder `day=2`" in place.refusal(options)
+    assert place.table(options, output="own")["id"].to_pylist() == [it for it in range(10) if it != odd]
     assert place.table(options, "--no-folder-columns", "--restart")["id"].to_pylist() == [9]
 
 

@@ -3,6 +3,7 @@
 import pyarrow as pa
 import pytest
 from lakes import Lake, outcome
+from old_releases import unpack
 
 KINDS = ["csv", "jsonl", "parquet"]
 HUMANS = "--by id --where bot=false"
@@ -152,18 +153,19 @@ def test_a_merge_skips_no_period_of_a_result_that_its_condition_has_made(place, 
     assert place.ids(options, inputs=["old", "in/1"]) == [2, 1, 3]
 
 
-FORGETS = pytest.mark.xfail(strict=True, reason="a result remembers only one value of a root folder")
-
-
-@pytest.mark.parametrize("second", [1, pytest.param(2, marks=FORGETS)])
-def test_a_merge_of_results_remembers_their_root_folders(place, second):
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("second", [1, 2])
+def test_a_merge_of_results_remembers_their_root_folders(place, second, kind):
     for number, day in enumerate([1, second]):
-        place.put(f"{number}/dt={day}/a.jsonl", [{"id": number}])
+        place.put(f"{number}/dt={day}/a.{kind}", content(kind, id=[number], n=[0]))
         place.sort("--by id", inputs=[f"in/{number}/dt={day}"], output=f"to{number}")
-    place.put("new/dt=3/a.jsonl", [{"id": 2}])
+    place.put(f"new/dt=3/a.{kind}", content(kind, id=[2], n=[0]))
     place.sort("--by id", inputs=["to0", "to1"], output="old")
     assert place.ids("--by dt:desc,id:desc", inputs=["old", "in/new/dt=3"]) == [2, 1, 0]
     assert place.ids("--by dt,id", inputs=["old", "in/new/dt=3"], output="up") == [0, 1, 2]
+    assert (
+        place.ids(f"--by id --where dt={second}", inputs=["old", "in/new/dt=3"], output="day") == [0, 1][second - 1 :]
+    )
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -193,12 +195,33 @@ def test_a_folder_may_have_a_short_name_of_its_rows_period(place, period, right,
     assert "is not in the period" in place.refusal(options, inputs=[f"in/{wrong}"], output="refused")
 
 
-@pytest.mark.xfail(strict=True, reason="past 31 results, they share the bits that tell their columns")
-def test_a_result_among_many_that_lacks_the_column_is_refused(place):
-    for number in range(33):
-        place.put(f"{number}/a.csv", f"id,{'bot' if number else 'robot'}\n{number},false\n")
-        place.run("sort", f"in/{number}", f"old/{number:02}", "--by=id", "--workers=1")
-    assert "has no `bot`" in place.refusal(HUMANS, inputs=["old"])
+def put_many_results(place, kind):
+    """More than have bits of their own under a condition, or keys, of seven columns. They are returned in order."""
+    for number in range(10):
+        place.put(f"{number}/a.{kind}", content(kind, id=[number], **{name: [number] for name in "abcdefg"}))
+        place.sort("--by id", inputs=[f"in/{number}"], output=f"to{number}")
+    place.put(f"odd/a.{kind}", content(kind, id=[10, 11], **{name: [10, 10] for name in "abcdef"}, h=[10, 11]))
+    place.sort("--by id", inputs=["in/odd"], output="odd")
+    return [f"to{number}" for number in range(10)]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_result_among_many_that_lacks_the_column_is_refused(place, kind):
+    results = put_many_results(place, kind)
+    where = ["--by id", "--where", " AND ".join(f"{name} > 0" for name in "abcdefg")]
+    unique = ["--by a,b,c,d,e,f,g --unique"]
+    for name, options, ids in [("where", where, range(1, 10)), ("unique", unique, range(10))]:
+        assert place.ids(*options, inputs=results, output=name) == list(ids)
+        assert "has no `g`" in place.refusal(*options, inputs=["odd", *results], output=f"{name}-first")
+        assert "has no `g`" in place.refusal(*options, inputs=[*results, "odd"], output=f"{name}-last")
+
+
+def test_a_result_among_many_whose_member_only_some_parts_have_is_merged_with_fewer(place):
+    results = put_many_results(place, "jsonl")
+    place.sort("--by id --partition-by id", inputs=["to9", "odd"], output="sparse")
+    where = ["--by id", "--where", " AND ".join(f"{name} > 0" for name in "abcdefg")]
+    assert "at most 7 results" in place.refusal(*where, inputs=[*results[:9], "sparse"], output="refused")
+    assert place.ids(*where, inputs=[*results[3:9], "sparse"]) == list(range(3, 10))
 
 
 @pytest.mark.xfail(strict=True, reason="the bad rows of a result count against the rows of the new files")
@@ -209,10 +232,18 @@ def test_the_bad_rows_of_a_result_are_no_share_of_the_new_files(place):
     assert len(place.ids("--by v:number --max-bad-rows 1%", inputs=["old", "in/1"])) == 1001
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-def test_a_folder_above_a_result_is_judged_though_the_same_condition_has_made_it(place):
+def test_a_result_that_an_earlier_release_has_filtered_wrongly_is_filtered_again(place, tmp_path):
+    """0.11.0 made it with this condition, and kept all of the rows 0, 1 and 2, of which the last is not paid."""
+    unpack("misfiltered", "0.11.0", tmp_path / "old")
+    place.put("a.parquet", {"id": [3, 4], "paid": [True, False]})
+    assert place.ids("--by id", "--where", "paid ILIKE 'true'", inputs=["old", "in"]) == [0, 1, 3]
+
+
+def test_a_folder_above_a_result_may_not_fail_the_condition_that_has_made_it(place):
     options = "--by id --where env='prod'"
     for number, name in enumerate(["test", "prod"]):
         place.put(f"{name}/a.csv", f"id,env\n{number},prod\n")
         place.sort(f"{options} --drop env", inputs=[f"in/{name}"], output=f"results/env={name}")
-    assert place.ids(options, inputs=["results"]) == [1]
+    assert "a folder above that result fails it" in place.refusal(options, inputs=["results"])
+    assert place.ids(options, "--exclude=env=test/*", inputs=["results"]) == [1]
+    assert place.ids("--by id", inputs=["results"], output="both") == [0, 1]

@@ -8,7 +8,6 @@ import pytest
 from lakes import Lake
 from other_writer import other
 from pyiceberg.types import StringType
-from support import expect, known_issue
 
 NOON = datetime(2026, 1, 1, 12, tzinfo=UTC)
 UUID = uuid.UUID("a0000000-0000-0000-0000-000000000001")
@@ -127,6 +126,19 @@ def test_a_row_may_have_a_dotted_name_as_a_nested_field(place):
     assert "`a.b` is a nested field here" in place.refusal("--by id --where a.b=1 --restart", inputs=["in/files"])
 
 
+@pytest.mark.parametrize("odd", [{"u.id": {"x": 1}}, {"u": {"id.x": 1}}])
+@pytest.mark.parametrize("kind", ["jsonl", "parquet"])
+def test_a_field_that_is_nested_at_other_dots_is_no_null(place, kind, odd):
+    def content(row):
+        return [row] if kind == "jsonl" else {name: [value] for name, value in row.items()}
+
+    place.put_unsampled(kind, content({"id": 0, "u": {"id": {"x": 1}}}), content({"id": 1} | odd))
+    for options in ["--by id --where u.id.x=1", "--by u.id.x --unique", "--by id --select id,u.id.x"]:
+        assert "`u.id.x` is nested as" in place.refusal(options, "--restart")
+    place.put(f"1.{kind}", content({"id": 1, "u": {"id": {"x": 1}}}))
+    assert kept(place, "u.id.x = 1") == [0] * 8 + [1]
+
+
 @pytest.mark.parametrize("kind", ["csv", "jsonl", "parquet"])
 def test_a_row_whose_own_value_passes_is_kept_though_its_folder_does_not(place, kind):
     for folder, ids, days in [(1, [1, 2], [1, 2]), (2, [3], [2])]:
@@ -138,21 +150,6 @@ def test_a_row_whose_own_value_passes_is_kept_though_its_folder_does_not(place, 
         }
         place.put(f"dt={folder}/a.{kind}", forms[kind])
     assert kept(place, "dt = 2") == [2, 3]
-
-
-@known_issue
-def test_so_is_one_whose_column_only_the_skipped_files_have(place):
-    place.put("dt=1/a.csv", "id,dt\n1,1\n2,2\n")
-    place.put("dt=2/a.csv", "id\n3\n")
-    expect(kept(place, "dt = 2") == [2, 3])
-
-
-@known_issue
-def test_so_is_one_that_is_appended(lake):
-    lake.put("dt=1/a.csv", "id,dt\n1,1\n2,2\n")
-    lake.put("dt=2/a.csv", "id,dt\n3,2\n")
-    lake.append("--where=dt = 2")
-    expect(lake.ids() == [2, 3])
 
 
 def test_a_dropped_name_may_have_any_of_its_dots_in_a_members_name(place):

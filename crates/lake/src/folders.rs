@@ -1,4 +1,6 @@
 //! Leaving out of a batch the files that the condition rules out by their `name=value` folders, so that they stay new.
+//!
+//! A row's own value wins over its folder, so a probe first searches those that may have such values.
 
 use skysort_core::input::taken::{Folder, List};
 use skysort_core::input::{InputFile, Roster};
@@ -9,6 +11,7 @@ use skysort_tables::{Listing, Pruner};
 
 use crate::batch::Batch;
 use crate::session::Session;
+use crate::taken::urls;
 
 /// The batch of those `new` files that `job` would read, unless there are none. A probe comes first, if only their rows
 /// can tell whether the condition rules some out.
@@ -53,7 +56,7 @@ pub async fn narrow(
             .map(|it| (it.clone(), all.folder_values(&it).cloned().collect()))
             .collect();
     }
-    let batch_of = |roster: &Roster| {
+    let batch_for = |job: &JobSpec, roster: &Roster| {
         Batch::new(
             asked,
             job.clone(),
@@ -62,6 +65,7 @@ pub async fn narrow(
             session.restart,
         )
     };
+    let batch_of = |roster: &Roster| batch_for(&job, roster);
     let sample = async |batch: Batch| {
         let planned = session.preview(Some((batch, asked.clone())), SortOptions::default());
         Result::<_>::Ok(
@@ -73,6 +77,9 @@ pub async fn narrow(
     };
     // Files that the condition rules out by their folders stay new. The batch is narrowed until its very own
     // job rules out none, so its files are those that the job reads and those that are taken.
+    let mut by_path = Pruner::before_sampling(&all);
+    let is_skipped = |it: &mut InputFile| by_path.skips(&it.table_path());
+    let mut skipped = Vec::from_iter(new.files.extract_if(.., is_skipped));
     let mut doubted = Vec::new();
     while asked.transform.condition.is_some() && !new.files.is_empty() {
         let listing = listing(&job, &new)?;
@@ -94,6 +101,7 @@ pub async fn narrow(
             let path = file.table_path();
             let is_skipped = pruner.skips(&path);
             if !is_skipped || sure.skips(&path) {
+                skipped.extend(is_skipped.then(|| file.clone()));
                 return is_skipped;
             }
             doubted.push(file.clone());
@@ -105,9 +113,31 @@ pub async fn narrow(
             break;
         }
     }
-    if session.probe_found_rows.is_none() && !doubted.is_empty() {
-        new.files = doubted;
-        return Ok(Some(batch_of(&new).into_probe()));
+    let mut searched = Roster {
+        files: skipped,
+        ..new.clone()
+    };
+    if session.probe_found_rows == Some(false) {
+        searched.files.clear();
+    }
+    let columns = |it: &InputFile| by_path.columns_in_doubt(&it.table_path());
+    let stores = &session.objects.stores;
+    (session
+        .client
+        .keep_files_in_doubt(&job, &mut searched, columns, stores))
+    .await?;
+    if session.probe_found_rows.is_none() && !(searched.files.is_empty() && doubted.is_empty()) {
+        let mut search = job.clone();
+        (search.sink.target.iter_mut()).for_each(|it| it.is_search = doubted.is_empty());
+        searched.files.append(&mut doubted);
+        return Ok(Some(batch_for(&search, &searched).into_probe()));
+    }
+    if let Some((first, _)) = urls(&searched).next() {
+        return Err(ErrorKind::Input.error(format!(
+            "--where rules out files such as {first} by their folders, but a row among them satisfies it with a value of \
+             its own, and a file is taken only once. To judge every row by its own values and take all the files, pass \
+             --no-folder-columns. To leave those files for a later run, choose the others with --include"
+        )));
     }
     Ok((!new.files.is_empty()).then(|| batch_of(&new)))
 }

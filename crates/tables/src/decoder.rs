@@ -11,7 +11,7 @@ use crate::census::Counter;
 use crate::infer::is_parquet;
 use crate::partitions::Partitioner;
 use crate::transform::{Account, Pruner};
-use crate::{Error, File, Rows, parquet, text};
+use crate::{Error, File, Naming, OwnValues, Rows, parquet, text};
 
 /// The first place at or after `offset` where `file` can be divided, or else its end. `offset`
 /// must lie strictly inside the file. The answer depends on nothing but the file's bytes, so the
@@ -88,11 +88,22 @@ impl Decoder {
         body: &mut dyn BufRead,
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
-        // `verify` lists such files, and so does a survey that is divided among workers.
-        if self.pruner.skips(file.path()) {
+        let is_ruled_out = self.pruner.skips(file.path());
+        let doubted = match is_ruled_out {
+            true => self.pruner.columns_in_doubt(file.path()),
+            false => Vec::new(),
+        };
+        // `verify` lists such files, and a job keeps one if it has no other.
+        if is_ruled_out
+            && (doubted.is_empty()
+                || Naming::of_table(&self.table).look_into(file.as_ref(), &doubted)?
+                    == OwnValues::None)
+        {
             return Ok(io::copy(body, &mut io::sink()).map(drop)?);
         }
         self.was_parquet = reads_as_parquet(&self.table, file.as_ref())?;
+        let is_json = self.table.format == Format::Jsonl && !self.was_parquet;
+        self.account.sought = if is_json { doubted } else { Vec::new() };
         self.account.begin_stretch(&self.table, file.as_ref());
         let (stretch, count, before) = (range.clone(), rows.count, self.account.sifted);
         let notes = (&mut self.counter, &mut self.account);
@@ -104,12 +115,17 @@ impl Decoder {
             Some(partitioner) => partitioner.pass(file.as_ref(), rows, decode),
             None => decode(rows),
         }?;
-        if let Some(listed) = file.proof().and_then(|it| it.listed_rows(&self.table)) {
+        if is_ruled_out {
+            // Its other rows count no more than those of a file that is not read.
+            self.account.sifted.filtered = before.filtered;
+            if rows.count == count {
+                return Ok(());
+            }
+        } else if let Some(listed) = file.proof().and_then(|it| it.listed_rows(&self.table)) {
             let sifted = &mut self.account.sifted;
             let found = rows.count - count + sifted.records() - before.records();
             sifted.missed += (listed * u64::from(stretch.start == 0)) as i64 - found as i64;
         }
-        let is_json = self.table.format == Format::Jsonl && !self.was_parquet;
         let stretch = (file.as_ref(), stretch, is_json);
         (self.account).end_stretch(&self.table, stretch, (rows.count - count, before));
         Ok(())

@@ -97,6 +97,7 @@ pub fn infer_in(
     listing: &Listing,
     samples: &[Sample],
 ) -> Result<Inferred, Error> {
+    listing.check_folders_above_results()?;
     let folders = &listing.folders;
     let parquet = samples.iter().find(|sample| sample.is_parquet());
     let other = samples.iter().find(|sample| !sample.is_parquet());

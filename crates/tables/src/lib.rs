@@ -17,6 +17,7 @@ mod generate;
 mod infer;
 mod io;
 mod listing;
+mod own_values;
 mod parquet;
 mod partitions;
 mod print;
@@ -36,6 +37,7 @@ pub use generate::{clicks_profile, clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer, infer_empty, infer_in};
 pub use io::{File, Rows};
 pub use listing::Listing;
+pub use own_values::{Naming, OwnValues};
 
 pub use parquet::{
     BlockChecksums, Calendar, FileStatistics, Fitted, LeafStatistics, Plain, Profiler, ResultFile,

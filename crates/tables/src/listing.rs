@@ -84,6 +84,10 @@ impl Listing {
             ..Self::default()
         };
         for folder in &mut listing.folders.all {
+            // A search keeps no row for the sake of its folder, so that need not fit the column.
+            if request.target.iter().any(|it| it.is_search) {
+                folder.values.clear();
+            }
             let others = request
                 .target
                 .as_ref()

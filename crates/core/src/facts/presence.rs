@@ -4,10 +4,13 @@
 //! result does, it has been renamed or left out, and `--where` or `--unique` would drop sound rows. A sample cannot
 //! show that no row has a column, so the first pass notes which columns it has met.
 
+mod groups;
+
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
 
+use self::groups::{Groups, Lack, room};
 use crate::table::Description;
 
 const BITS: usize = u64::BITS as usize;
@@ -21,13 +24,12 @@ pub struct Presence {
     new_keys: u64,
     /// A bit for each key that some file lacks, though rows of it were kept.
     lacked_keys: u64,
-    /// Some bits for the new files, and then for each [unfiltered result](crate::table::Schema::unfiltered_results):
-    /// whether the condition has left out any of their rows, and which of its columns they have.
-    compared: u64,
-    /// Some bits for each [rekeyed result](crate::table::Schema::rekeyed_results): whether any of its rows was kept, and
-    /// which of the identifying keys its rows have.
-    #[serde(default)]
-    rekeyed: u64,
+    /// Which of the condition's columns the new files have, and then each
+    /// [unfiltered result](crate::table::Schema::unfiltered_results). They need those if it has left out a row of theirs.
+    compared: Groups,
+    /// Which of the identifying keys each [rekeyed result](crate::table::Schema::rekeyed_results) has. It needs those if a
+    /// row of it was kept.
+    rekeyed: Groups,
 }
 
 /// What one stretch of a file has shown.
@@ -55,47 +57,48 @@ impl Presence {
         let (schema, job) = (&table.schema, stretch.job.unwrap_or_default());
         let result = schema.unfiltered_results.iter().position(|it| it == job);
         let is_judged = stretch.records > 0 && !schema.filtered_results.iter().any(|it| it == job);
-        let compared = [stretch.has_filtered]
-            .into_iter()
-            .chain(schema.compared.iter().map(has));
-        let identifying = table.identifying_keys().iter().map(|it| has(&it.name));
-        let own = bits([stretch.has_kept].into_iter().chain(identifying));
+        let compared = Vec::from_iter(schema.compared.iter().map(has));
+        let identifying = Vec::from_iter(keys().take(table.identifying_keys().len()));
         let rekeyed = schema.rekeyed_results.iter().position(|it| it == job);
         Self {
             new_records: stretch.records * u64::from(is_new),
             new_keys: bits(keys()) * u64::from(is_new),
             lacked_keys: bits(keys().map(|it| !it))
                 * u64::from(stretch.has_kept && stretch.shows_lack),
-            compared: (bits(compared) * u64::from(is_judged)) << first_bit(table, result),
-            rekeyed: rekeyed.map_or(0, |it| own << first_rekeyed_bit(table, it)),
+            compared: match is_judged {
+                true => Groups::of(
+                    result.map_or(0, |it| it + 1),
+                    stretch.has_filtered,
+                    &compared,
+                ),
+                false => Groups::default(),
+            },
+            rekeyed: (rekeyed.map(|it| Groups::of(it, stretch.has_kept, &identifying)))
+                .unwrap_or_default(),
         }
     }
 
     /// Fails if all the new files of `table`, or all those of a result, lack a column that they need: one of the
     /// condition, the time of a period, or if the job `is_unique`, a key that tells a duplicate.
     pub fn check(&self, table: &Description, is_unique: bool) -> Result<(), String> {
-        let results = table.schema.unfiltered_results.iter().enumerate();
-        for result in [None].into_iter().chain(results.map(Some)) {
-            let own = self.compared >> first_bit(table, result.map(|it| it.0));
-            let mut columns = (1..BITS).zip(&table.schema.compared);
-            let lacked = columns.find(|it| own & 1 == 1 && own >> it.0 & 1 == 0);
-            match (lacked, result) {
-                (Some((_, name)), Some((_, job))) => {
-                    return Err(format!(
-                        "the earlier result with the files part-{job}-* has no `{name}`, and was not made with this \
-                         very --where, which would leave out its rows. Sort the new files alone with these options, \
-                         and merge the two results without them"
-                    ));
+        let (columns, results) = (&table.schema.compared, &table.schema.unfiltered_results);
+        if let Some(lack) = self.compared.first_lack(columns.len()) {
+            let name = &columns[lack.column];
+            return Err(match lack.group.checked_sub(1) {
+                Some(result) => {
+                    let (subject, advice) =
+                        wording(&lack, &results[result], room(columns.len()) - 1);
+                    format!(
+                        "{subject} has no `{name}`, and was not made with this very --where, which would leave out its \
+                         rows. Sort the new files alone with these options, and merge the two results without them{advice}"
+                    )
                 }
-                (Some((_, name)), None) => {
-                    return Err(format!(
-                        "no new file has `{name}`, so --where would leave out their rows as nulls. If the column has \
-                         been renamed or is gone, pass a --where that fits them, and to a table --no-inherit too. \
-                         Beside an earlier result, sort them alone with it, and merge the two results without it"
-                    ));
-                }
-                (None, _) => {}
-            }
+                None => format!(
+                    "no new file has `{name}`, so --where would leave out their rows as nulls. If the column has been \
+                     renamed or is gone, pass a --where that fits them, and to a table --no-inherit too. Beside an \
+                     earlier result, sort them alone with it, and merge the two results without it"
+                ),
+            });
         }
         let is_period = |at: usize| {
             table
@@ -118,15 +121,13 @@ impl Presence {
 
     /// Why no row of `table` may be dropped as a duplicate of a null, if a whole file or result lacks a key.
     pub fn objection_to_equal_nulls(&self, table: &Description) -> Option<String> {
-        for (result, job) in table.schema.rekeyed_results.iter().enumerate() {
-            let own = self.rekeyed >> first_rekeyed_bit(table, result);
-            let mut keys = (1..BITS).zip(table.identifying_keys());
-            if let Some((_, key)) = keys.find(|it| own & 1 == 1 && own >> it.0 & 1 == 0) {
-                let lack = format!("the earlier result with the files part-{job}-* has no");
-                return Some(keyless(&lack, &key.name));
-            }
+        let keys = table.identifying_keys();
+        if let Some(lack) = self.rekeyed.first_lack(keys.len()) {
+            let job = &table.schema.rekeyed_results[lack.group];
+            let (subject, advice) = wording(&lack, job, room(keys.len()));
+            return Some(keyless(&format!("{subject} has no"), &keys[lack.column].name) + &advice);
         }
-        let mut keys = (0..BITS).zip(table.identifying_keys());
+        let mut keys = (0..BITS).zip(keys);
         let (_, key) = keys.find(|it| self.lacked_keys >> it.0 & 1 == 1)?;
         Some(keyless("some file has no", &key.name))
     }
@@ -159,18 +160,16 @@ fn bits(flags: impl Iterator<Item = bool>) -> u64 {
     numbered.map(|(bit, flag)| u64::from(flag) << bit).sum()
 }
 
-/// Where [`Presence::compared`] has the bits of the new files, or of the `result` with this number. Results that find no
-/// room share the bits of others.
-fn first_bit(table: &Description, result: Option<usize>) -> usize {
-    let width = 1 + table.schema.compared.len();
-    let places = (BITS / width).saturating_sub(1);
-    let place = result.and_then(|it| it.checked_rem(places));
-    place.map_or(0, |it| (it + 1) * width)
-}
-
-/// Where [`Presence::rekeyed`] has the bits of the `result` with this number. Results that find no room share the bits of
-/// others.
-fn first_rekeyed_bit(table: &Description, result: usize) -> usize {
-    let width = 1 + table.identifying_keys().len();
-    result.checked_rem(BITS / width).unwrap_or(0) * width
+/// What to call the result of `job` that has this `lack`, and any further advice, if so many results have `room`.
+fn wording(lack: &Lack, job: &str, room: usize) -> (String, String) {
+    let result = format!("the earlier result with the files part-{job}-*");
+    match lack.is_partial {
+        true => (
+            format!("some or all of {result}"),
+            format!(
+                ". If it is JSON whose other rows have that member, merge at most {room} results at a time"
+            ),
+        ),
+        false => (result, String::new()),
+    }
 }

@@ -199,8 +199,8 @@ pub struct Table {
     /// The levels of its partitions whose columns the user has named among those that tell a duplicate.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub identifying_levels: Vec<usize>,
-    /// The columns of the condition that only folders gave it. Files whose folders rule out all their rows are
-    /// not read.
+    /// The columns of the condition that folders give it. Of a file that those rule out, only the rows that have such a
+    /// column themselves are judged.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pruning: Vec<String>,
     /// What a user might not expect: the lines that are left out as a title, and the values for
@@ -248,6 +248,9 @@ pub struct Target {
     pub last_id: i32,
     /// Whether the input is its own files, whose columns are then found by id and not by name.
     pub is_source: bool,
+    /// Whether the job only searches for a row that satisfies the condition, and commits nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_search: bool,
     /// The record under OUTPUT that has the [`Deletes`](crate::deletes::Deletes) of those files, if any apply.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deletes: Option<String>,
@@ -466,6 +469,15 @@ impl Table {
     pub fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
         change(&mut self);
         self
+    }
+
+    /// The [folders](Self::pruning) that no row may contradict. An Iceberg table takes a file whole and only once, so a
+    /// later run would never get a row that its folder has misplaced.
+    pub fn binding_folders(&self) -> &[String] {
+        match self.target.as_ref().is_some_and(|it| !it.is_search) {
+            true => &self.pruning,
+            false => &[],
+        }
     }
 
     /// It without anything that only its sample showed.

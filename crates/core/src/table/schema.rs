@@ -57,12 +57,19 @@ pub struct Schema {
     /// job in its parts' names.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub dropped_from_strings: BTreeMap<String, Vec<String>>,
+    /// Whether there is a condition, and no shortcut can have let a row through that fails it. Releases before 0.12.0 had such.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_filtered_exactly: bool,
     /// The jobs of the results in the input that this very condition has made. All their rows are kept.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub filtered_results: Vec<String>,
     /// The jobs of the other results, if there is a condition. Each must [have its columns](crate::facts::Presence).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unfiltered_results: Vec<String>,
+    /// Those [folders that rule files out](super::Table::pruning) which are partitions of all the results in the input, so
+    /// that no row of a part contradicts them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub partition_folders: Vec<String>,
     /// The jobs of the results of JSON that were not sorted by every key. Only their rows tell
     /// [whether they have those](crate::facts::Presence).
     #[serde(skip_serializing_if = "Vec::is_empty")]

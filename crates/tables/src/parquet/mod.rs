@@ -55,7 +55,7 @@ pub(crate) use profile::spellings_of_text;
 pub use profile::{columns, merge_files, merge_profiles};
 pub use read::result::{ResultFile, profile_of_result};
 pub(crate) use read::{
-    Decoder, align, bounding_seconds, infer, paths_in_samples, wanted_tail_bytes,
+    Decoder, align, bounding_seconds, column_names, infer, paths_in_samples, wanted_tail_bytes,
 };
 pub use target::{Fitted, decimal_storage, named_as_partition, target};
 pub(crate) use target::{check_new_name, column_in, paths_in_target, type_in_target};

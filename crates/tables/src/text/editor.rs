@@ -37,6 +37,8 @@ pub struct Editor {
     typed: Vec<(GivenType, Place)>,
     /// The nested fields that no record of JSON may have in place of a column.
     namesakes: Vec<Namesake>,
+    /// The same for the condition's columns, but for those that it [reads](Place::nested) instead.
+    compared_namesakes: Vec<Namesake>,
     /// Each name to drop that delimited text may lack, and where it has a field that could hold that as JSON.
     outers: Vec<(String, Place)>,
     projection: Projection,
@@ -188,6 +190,12 @@ impl Editor {
                 place: Place::new(&table, name),
                 is_exact: pin.has_twin,
             });
+        let in_json =
+            (filter.iter().flat_map(Filter::columns)).filter(|_| table.format == Format::Jsonl);
+        let compared_namesakes = Vec::from_iter(in_json.filter_map(|(name, _)| {
+            let nested = Namesake::path_of(table.path(name));
+            Namesake::of(&table, name, |path| nested.as_deref() != Some(path))
+        }));
         let typed = table
             .types
             .iter()
@@ -221,6 +229,7 @@ impl Editor {
             filter,
             typed,
             namesakes,
+            compared_namesakes,
             order: (projection.arrange(names.map(String::as_str)).iter())
                 .map(|it| it.0)
                 .collect(),
@@ -267,13 +276,14 @@ impl Editor {
         if is_rewritten || self.filter.is_some() {
             self.divide(bytes);
         }
+        let has = |path: &[String]| json::find(bytes, path).is_some_and(|it| it.value != b"null");
+        (self.compared_namesakes.iter()).try_for_each(|it| it.check(has))?;
         if !self.satisfies_condition(bytes)? {
             account.sifted.filtered += 1;
             return Ok(None);
         }
         self.check_types(bytes)?;
         self.check_outers(bytes)?;
-        let has = |path: &[String]| json::find(bytes, path).is_some_and(|it| it.value != b"null");
         self.namesakes.iter().try_for_each(|it| it.check(has))?;
 
         let has_half_pair =

@@ -178,30 +178,6 @@ pub fn is_own_column(table: &Table, name: &str, heads: &[Head<'_>]) -> Result<bo
     Ok(heads.any(|head| head.own_table(table).dialect.as_ref().is_some_and(has_name)))
 }
 
-/// Has `table` skip no file by a folder whose column the rows have, if its input has only results and such folders are
-/// not their partitions. Its files start with these `heads`.
-pub fn doubt_folders_above_results(
-    table: &mut Table,
-    listing: &Listing,
-    heads: &[Head<'_>],
-) -> Result<(), Error> {
-    if listing.has_new_files || listing.request.target.is_some() {
-        return Ok(());
-    }
-    let mut bare = Table::new(table.format);
-    bare.edits.sets_aside = table.edits.sets_aside;
-    for name in std::mem::take(&mut table.pruning) {
-        let dialects = listing.results.iter().flat_map(|it| &it.table.dialect);
-        let mut names = dialects.flat_map(|it| &it.names);
-        let is_doubted = !listing.has_only_partitions(&name)
-            && (names.any(|own| is_same_name(own, &name))
-                || table.format == Format::Jsonl
-                    && find_member(&bare, &name, heads.iter())?.is_some());
-        table.pruning.extend((!is_doubted).then_some(name));
-    }
-    Ok(())
-}
-
 /// Whether the files of `table` may differ in their headers or their widths, so that [`own_table`] needs their start.
 pub fn needs_start(table: &Table) -> bool {
     has_header(table) || is_named(table)

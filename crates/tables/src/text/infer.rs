@@ -121,8 +121,7 @@ pub fn infer(
         });
     }
     check_spellings(&table).map_err(in_file)?;
-    table.pruning = Pruner::folders_to_go_by(&table, listing);
-    super::folders::doubt_folders_above_results(&mut table, listing, heads)?;
+    table.pruning = Pruner::folders_to_go_by(listing);
     listing.note_history(&mut table);
     name_edits(&mut table, request, &known, heads)?;
     table.target.clone_from(&request.target);

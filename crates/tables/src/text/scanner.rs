@@ -13,6 +13,7 @@ use super::resume::end_of_malformed;
 use super::{csv, joined, json, lines};
 use crate::MAX_RECORD_BYTES;
 use crate::listing::job_of;
+use crate::own_values::mentions_member;
 use crate::transform::Account;
 
 /// The most that can be left after the last whole record: the longest one, and a CR.
@@ -215,10 +216,16 @@ impl Scanner {
                 Some(bytes) if bytes <= MAX_REST_BYTES + 1 => {
                     let range =
                         start..start + lines::without_line_feed(&text[start..start + bytes]).len();
-                    self.bad.push(Bad { range, at, what });
+                    if account.sought.is_empty()
+                        || mentions_member(&text[range.clone()], &account.sought)
+                    {
+                        self.bad.push(Bad { range, at, what });
+                    }
                     start += bytes;
                 }
-                None if (self.sets_aside || self.skips_directives)
+                None if (self.sets_aside
+                    || self.skips_directives
+                    || !account.sought.is_empty())
                     && text.len() - start <= MAX_REST_BYTES =>
                 {
                     break Ok(start);
@@ -331,6 +338,10 @@ impl Scanner {
             };
             check_order(header, record.bytes(), at)?;
             if self.format == Format::Jsonl {
+                let has = |name| json::find(record.bytes(), std::slice::from_ref(name)).is_some();
+                if !account.sought.is_empty() && !account.sought.iter().any(has) {
+                    return Ok(());
+                }
                 account.meet(|path| json::find(record.bytes(), path).is_some());
             }
             let record = match &mut self.completer {

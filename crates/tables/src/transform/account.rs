@@ -48,6 +48,8 @@ pub struct Account {
     pub(crate) outers: Vec<(usize, Outer)>,
     /// The paths of the keys and the condition's columns that the stretch in hand has yet to show.
     unmet: Vec<Vec<String>>,
+    /// The members of which a record of the file in hand needs one to be read at all, if its folders rule out the others.
+    pub(crate) sought: Vec<String>,
     /// A line of JSON for each bad row.
     lines: Vec<u8>,
     /// That of the decoder. Without any, rows are only counted.

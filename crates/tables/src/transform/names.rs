@@ -10,6 +10,9 @@ use crate::{Listing, parquet};
 /// A split tells with one word which unseen columns it has found. At least two bits are left for kinds of values.
 const MAX_UNSEEN: usize = u64::BITS as usize - 2;
 
+/// Each dot in a name doubles its [namesakes](Namesake), so later ones are taken for a part of the last word.
+const MAX_DOTS: usize = 8;
+
 /// The columns of a sample.
 pub struct Known {
     /// Their names, each after those of the objects that it is in.
@@ -104,10 +107,12 @@ impl Rival {
     }
 }
 
-/// A nested field that has the name of a column, such as `a.b`, where an option has taken that name for the column.
+/// Another field that has the name which an option has given a column, as the nested `a.b` has that of the column `a.b`.
 pub struct Namesake {
-    name: String,
-    path: Vec<String>,
+    /// The path of the column that was meant.
+    meant: Vec<String>,
+    /// Those of the other fields.
+    paths: Vec<Vec<String>>,
     is_only_selected: bool,
 }
 
@@ -124,30 +129,58 @@ impl Namesake {
     pub fn all(table: &Table, compared: &[String]) -> Vec<Self> {
         let kept = Projection::of(table);
         let read = table.keys.iter().map(|it| &it.name).chain(compared);
-        let selected = table.edits.select.iter().map(|it| (it, true));
-        let all = read.map(|it| (it, false)).chain(selected);
-        let all = all.filter_map(|(name, is_only_selected)| {
-            let path = Self::path_of(table.path(name))?;
-            (!table.is_result && (!is_only_selected || !kept.keeps(&path))).then(|| Self {
-                name: path.join("."),
-                path,
-                is_only_selected,
-            })
+        let read = read.filter_map(|it| Self::of(table, it, |_| true));
+        let selected = (table.edits.select.iter())
+            .filter_map(|it| Self::of(table, it, |path| !kept.keeps(path)));
+        let selected = selected.map(|it| Self {
+            is_only_selected: true,
+            ..it
         });
-        all.collect()
+        read.chain(selected).collect()
     }
 
-    /// Fails if a row or a file `has` the nested field and not the column, since its value would pass for a null.
+    /// That of the column `name` of `table`, if any of the other paths that spell it is `wanted`. The one of a single
+    /// name is left to [`Rival`].
+    pub fn of(table: &Table, name: &String, wanted: impl Fn(&[String]) -> bool) -> Option<Self> {
+        let meant = table.path(name);
+        let whole = meant.join(".");
+        let mut words = whole.splitn(MAX_DOTS + 1, '.');
+        let mut paths = vec![vec![words.next()?.to_owned()]];
+        for word in words {
+            let mut joined = paths.clone();
+            (joined.iter_mut().flat_map(|it| it.last_mut()))
+                .for_each(|last| *last = format!("{last}.{word}"));
+            paths.iter_mut().for_each(|it| it.push(word.to_owned()));
+            paths.append(&mut joined);
+        }
+        paths.retain(|it| it.len() > 1 && it != meant && wanted(it));
+        (!table.is_result && !paths.is_empty()).then(|| Self {
+            meant: meant.to_vec(),
+            paths,
+            is_only_selected: false,
+        })
+    }
+
+    /// Fails if a row or a file `has` another field and not the column, since its value would pass for a null.
     #[inline]
     pub fn check(&self, has: impl Fn(&[String]) -> bool) -> Result<(), String> {
-        let name = &self.name;
-        if has(std::slice::from_ref(name)) || !has(&self.path) {
+        if has(&self.meant) {
             return Ok(());
         }
+        let Some(path) = self.paths.iter().find(|it| has(it)) else {
+            return Ok(());
+        };
+        let name = path.join(".");
         let way = match self.is_only_selected {
-            true => format!("To keep both, name `{}` in --select too", self.path[0]),
+            true => format!("To keep both, name `{}` in --select too", path[0]),
             false => "Write all the rows in one of the two forms".to_owned(),
         };
+        if self.meant.len() > 1 {
+            return Err(format!(
+                "`{name}` is nested as {path:?} here, and as {:?} in other rows. {way}",
+                self.meant
+            ));
+        }
         Err(format!(
             "`{name}` is a nested field here, and other rows have a column of that very name. {way}"
         ))
@@ -184,6 +217,13 @@ impl Known {
                 && !self.paths.iter().any(is_it)
             {
                 self.paths.push(path);
+            }
+        }
+        // The files that are only searched may be from before any of the columns.
+        for name in (wanted.iter()).filter(|_| request.target.iter().any(|it| it.is_search)) {
+            if self.find(name)?.is_none() {
+                self.paths
+                    .push(name.split('.').map(str::to_owned).collect());
             }
         }
         Ok(self)

@@ -3,7 +3,7 @@
 
 use skysort_core::cost::Bill;
 use skysort_core::input::taken::Sieve;
-use skysort_core::input::{Roster, SurveyTask};
+use skysort_core::input::{Files, InputFile, Roster, SurveyTask};
 use skysort_core::spec::JobSpec;
 use tokio::time::Instant;
 
@@ -13,7 +13,7 @@ use crate::driver::{Client, SortOptions, SortRequest};
 use crate::error::Result;
 use crate::store::Stores;
 use crate::taken::{VOLUMES_AT_ONCE, sift};
-use crate::worker::list::Capacity;
+use crate::worker::list::{Capacity, RuledOut};
 
 impl Client {
     /// Those files that `spec` would sort which pass `sieve`, and the bill of any workers that have found
@@ -42,6 +42,23 @@ impl Client {
         // Even a file that is an INPUT itself would be taken again under its final name.
         roster.check_endings(&spec.source.filter.matcher()?)?;
         Ok((roster, bill))
+    }
+
+    /// Leaves only those of the `ruled_out` files of `spec` whose rows may contradict their folders in these `columns`. If
+    /// they are too many to look at from here, all stay, since the survey of a job on them looks too.
+    pub async fn keep_files_in_doubt(
+        &self,
+        spec: &JobSpec,
+        ruled_out: &mut Roster,
+        columns: impl Fn(&InputFile) -> Vec<String>,
+        stores: &Stores,
+    ) -> Result<()> {
+        if ruled_out.files.len() <= Files::MOST_INLINE {
+            let request = spec.table_request().unwrap_or_default();
+            let found = RuledOut::all(stores, ruled_out, columns, &request).await?;
+            ruled_out.files.retain(|it| found.is_read(it));
+        }
+        Ok(())
     }
 
     async fn sift_on_workers(

@@ -204,7 +204,9 @@ impl Inquiry {
         let (roster, shares) = Testimony::judge(all, self.task.filter.matcher()?)?;
         let origin = Origin::new(stores, &roster.folder)?;
         let (layout, table) = (&self.task.layout, self.task.table.as_ref());
-        let mut sample = sample::examine(&origin, &roster, layout, table, waivers).await?;
+        let ruled_out = Box::pin(super::RuledOut::among(&origin, &roster, table)).await?;
+        let mut sample =
+            sample::examine(&origin, (&roster, &ruled_out), layout, table, waivers).await?;
         let difference = self.difference.flatten();
         let results = results.judged(&roster.results, &mut sample);
         Ok(Survey {

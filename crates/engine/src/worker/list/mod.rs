@@ -12,6 +12,7 @@ mod names;
 mod neighbours;
 mod parents;
 mod roster;
+mod ruled_out;
 mod sample;
 mod scout;
 mod settle;
@@ -26,6 +27,7 @@ pub(crate) use inquiry::Inquiry;
 pub(crate) use names::Capacity;
 pub use roster::Inputs;
 pub(crate) use roster::fetch_url;
+pub(crate) use ruled_out::RuledOut;
 use skysort_core::input::{
     Files, Finding, FoundResults, InputFile, Piece, Refusal, Roster, Sample, Share, StoredList,
     Survey, SurveyTask, UNLOAD_HEAD_BYTES, Waivers, Window, check_readable, difference,
@@ -159,17 +161,22 @@ impl Examined {
             settle::settle(&mut roster).await;
         }
         check_unloads(&origin, &roster).await?;
+        let ruled_out = Box::pin(RuledOut::among(&origin, &roster, inputs.table.as_ref())).await?;
         let (sample, reread_share) = futures::try_join!(
-            sample::examine(&origin, &roster, layout, inputs.table.as_ref(), waivers),
+            sample::examine(
+                &origin,
+                (&roster, &ruled_out),
+                layout,
+                inputs.table.as_ref(),
+                waivers
+            ),
             async { Ok(sample::reread_share(&origin, &roster.files).await) },
         )?;
         let sample = Sample {
             reread_share,
             ..sample
         };
-        if let Some(table) = &sample.table {
-            table::prune(&mut roster.files, skysort_tables::Pruner::new(table), true);
-        }
+        ruled_out.prune(&mut roster.files, true);
         info!(
             files = roster.files.len(),
             sample.lz4_ratio, sample.zstd_ratio, "examined the input"

@@ -14,7 +14,7 @@ use skysort_core::input::{
 use skysort_core::records::Layout;
 use skysort_core::table::Request;
 
-use super::SurveyError;
+use super::{RuledOut, SurveyError};
 use crate::store::StoreError;
 use crate::worker::pieces::{Origin, check_protected, has_checksum, is_read_twice, judge};
 
@@ -30,7 +30,7 @@ const ZSTD_HEAD_BYTES: u64 = 120_000;
 /// `layout`, or the `table` that is asked for.
 pub(super) async fn examine(
     origin: &Origin,
-    roster: &Roster,
+    roster: (&Roster, &RuledOut),
     layout: &Layout,
     table: Option<&Request>,
     waivers: Waivers,
@@ -43,7 +43,7 @@ pub(super) async fn examine(
 
 async fn take(
     origin: &Origin,
-    roster: &Roster,
+    (roster, ruled_out): (&Roster, &RuledOut),
     layout: &Layout,
     table: Option<&Request>,
     waivers: Waivers,
@@ -53,7 +53,7 @@ async fn take(
         if let Some(first) = files.first() {
             check_guarded(origin, first, waivers).await?;
         }
-        return super::table::examine(origin, &files, &roster.results, request).await;
+        return super::table::examine(origin, (&files, ruled_out), &roster.results, request).await;
     }
     // Whoever knows the table already needs only the list.
     if !layout.is_fixed() {

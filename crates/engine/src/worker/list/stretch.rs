@@ -10,11 +10,10 @@ use skysort_core::input::{
     is_part, witnesses,
 };
 use skysort_core::names::{MANIFEST, PART, RECORDS, split_partition};
-use skysort_tables::Listing;
 
 use super::names::first_names;
 use super::{
-    Capacity, SurveyError, Surveyor, check_unloads, keep_list, read_pinned, sample, scout, table,
+    Capacity, SurveyError, Surveyor, check_unloads, keep_list, read_pinned, sample, scout,
 };
 use crate::store::{Location, Query, Store, StoreError};
 use crate::taken::{read, sift};
@@ -178,27 +177,8 @@ impl Surveyor<'_> {
         }
         check_readable(&roster.folder, &roster.files)?;
         let origin = Origin::new(self.stores, &roster.folder)?;
-        if let Some(request) = request {
-            let listing_of = |are_empty: bool| {
-                let files = roster
-                    .files
-                    .iter()
-                    .filter(|it| (it.bytes == 0) == are_empty);
-                Listing::new(
-                    &roster.folder,
-                    &Vec::from_iter(files),
-                    &roster.results,
-                    request,
-                )
-            };
-            // Empty files refuse no input, but their folders may be all that a stretch has to go by.
-            let listing = match roster.files.iter().all(|it| it.bytes == 0) {
-                true => listing_of(true).unwrap_or_default(),
-                false => listing_of(false).map_err(|error| Refusal::Table(error.to_string()))?,
-            };
-            let pruner = table::pruner_of_stretch(&origin, &roster, &listing, request).await?;
-            table::prune(&mut roster.files, pruner, task.keeps_a_file);
-        }
+        let ruled_out = Box::pin(super::RuledOut::among(&origin, &roster, request)).await?;
+        ruled_out.prune(&mut roster.files, task.keeps_a_file);
         check_unloads(&origin, &roster).await?;
         let (list, bytes) = StoredList::encode_stretch(&roster.files);
         roster.results.append(&mut chosen.results.clone());

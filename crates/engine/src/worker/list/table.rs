@@ -8,13 +8,13 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::{
-    Findings, InputFile, Piece, Refusal, Results, Roster, Sample, is_part, job_of_part,
+    Findings, InputFile, Piece, Refusal, Results, Sample, is_part, job_of_part,
 };
 use skysort_core::records::{Layout, Row, RowEstimate};
-use skysort_core::table::{FileProfile, Format, Request, Table};
-use skysort_tables::{self as tables, Inferred, Listing, Pruner};
+use skysort_core::table::{FileProfile, Format, Request};
+use skysort_tables::{self as tables, Inferred, Listing, OwnValues};
 
-use super::SurveyError;
+use super::{RuledOut, SurveyError};
 use crate::store::{READS_AT_ONCE, StoreError};
 use crate::worker::pieces::Origin;
 
@@ -33,21 +33,10 @@ const MAGIC_BYTES: u64 = 4;
 /// Clicks shrink this many times with Zstandard, and about its square root with LZ4.
 const USUAL_RATIO: f64 = 3.0;
 
-/// What `files`, which all hold bytes, show of the table that `request` asks for.
+/// What `files`, which all hold bytes and of which some are `ruled_out`, show of the table that `request` asks for.
 pub(super) async fn examine(
     origin: &Origin,
-    files: &[&InputFile],
-    results: &Results,
-    request: &Request,
-) -> Result<Sample, SurveyError> {
-    examine_after(None, origin, files, results, request).await
-}
-
-/// As [`examine`]. The table of a `first` sample decides which files are skipped, if there has been one.
-async fn examine_after(
-    first: Option<&Table>,
-    origin: &Origin,
-    files: &[&InputFile],
+    (files, ruled_out): (&[&InputFile], &RuledOut),
     results: &Results,
     request: &Request,
 ) -> Result<Sample, SurveyError> {
@@ -58,12 +47,15 @@ async fn examine_after(
     {
         return Ok(summarize(inferred));
     }
+    let all_read = those(files, |it| ruled_out.is_read(it));
+    let is_searched = |it: &InputFile| ruled_out.get(it) == Some(OwnValues::InRecords);
+    // Few rows of such files are kept, if any, and a broken one may be ruled out with its folder.
+    let sets_aside = request.edits.sets_aside;
+    let request = &mut request.clone();
+    request.edits.sets_aside |= all_read.iter().all(|it| is_searched(it));
+    let request = &*request;
     let mut listing = Listing::new(&origin.url(""), files, results, request).map_err(refuse)?;
-    let mut pruner = first.map_or_else(|| Pruner::before_sampling(&listing), Pruner::new);
-    let (wanted, skipped): (Vec<_>, Vec<&InputFile>) =
-        files.iter().partition(|it| !pruner.skips(&it.path));
-    let all = files;
-    let files = if wanted.is_empty() { files } else { &wanted };
+    let files = &those(&all_read, |it| !is_searched(it));
     let mut chosen = spread(FILES, files.len());
     // Parquet and text may be mixed, and the sample must show that.
     for is_parquet in [true, false] {
@@ -111,22 +103,14 @@ async fn examine_after(
         inferred = tables::infer_in(request, &listing, &samples);
     }
     let mut inferred = inferred.map_err(refuse)?;
-    let mut pruner = Pruner::new(&inferred.table);
-    match first {
-        Some(first) => inferred.table.pruning.clone_from(&first.pruning),
-        // Rows have a folder's column themselves, so more files are to be read than were sampled from.
-        None if skipped.iter().any(|it| !pruner.skips(&it.path)) => {
-            return Box::pin(examine_after(
-                Some(&inferred.table),
-                origin,
-                all,
-                results,
-                request,
-            ))
-            .await;
-        }
-        None => {}
+    inferred.table.edits.sets_aside = sets_aside;
+    if let count @ 1.. = all_read.iter().filter(|it| is_searched(it)).count() {
+        inferred.table.notes.push(format!(
+            "--where rules out {count} of the files by their folders, but any record of JSON may have such a column \
+             itself, so they are read. To spare that, choose the files with --include"
+        ));
     }
+    let files = &all_read;
     // Files are planned whole only if no plain one is larger than all that must be read so.
     // A result is seldom sorted, so the new files decide.
     let new = files.iter().filter(|it| results.of(it).is_none());
@@ -196,54 +180,24 @@ fn add_findings(
     }
 }
 
+/// Those of `files` that are `wanted`, or else all.
+fn those<'a>(files: &[&'a InputFile], wanted: impl Fn(&InputFile) -> bool) -> Vec<&'a InputFile> {
+    let some = Vec::from_iter(files.iter().copied().filter(|it| wanted(it)));
+    if some.is_empty() {
+        files.to_vec()
+    } else {
+        some
+    }
+}
+
 /// Up to `count` places among so many `files`, with the first and the last.
 fn spread(count: usize, files: usize) -> BTreeSet<usize> {
     let places = (0..count).map(|number| number * files.saturating_sub(1) / (count - 1));
     places.filter(|&at| at < files).collect()
 }
 
-/// What rules out files of `roster`, which is one stretch of a large input and has this `listing`. The job's sample
-/// comes later, so if any file would be skipped, the stretch takes its own to see which columns the rows have.
-pub(super) async fn pruner_of_stretch(
-    origin: &Origin,
-    roster: &Roster,
-    listing: &Listing,
-    request: &Request,
-) -> Result<Pruner, SurveyError> {
-    let mut pruner = Pruner::before_sampling(listing);
-    let files = Vec::from_iter(roster.files.iter().filter(|it| it.bytes > 0));
-    let is_sure = listing
-        .folder_names()
-        .all(|it| listing.has_only_partitions(&it));
-    let is_doubted = |it: &&InputFile| !is_sure && pruner.skips(&it.path);
-    if request.target.is_some() || !files.iter().any(is_doubted) {
-        return Ok(pruner);
-    }
-    match examine(origin, &files, &roster.results, request).await {
-        Ok(sample) => Ok(sample.table.as_ref().map_or(pruner, Pruner::new)),
-        // A stretch may lack columns that others have, so only the job's sample can refuse the input.
-        Err(SurveyError::Refused(_)) => Ok(pruner),
-        Err(error) => Err(error),
-    }
-}
-
-/// Removes those of `files` that `pruner` skips. A job has input, so one stays if it `keeps_one`.
-pub(super) fn prune(files: &mut Vec<InputFile>, mut pruner: Pruner, keeps_one: bool) {
-    let smallest = files
-        .iter()
-        .filter(|it| it.bytes > 0)
-        .min_by_key(|it| it.bytes)
-        .cloned();
-    files.retain(|file| !pruner.skips(&file.path));
-    if keeps_one
-        && files.iter().all(|it| it.bytes == 0)
-        && let Some(file) = smallest
-    {
-        *files = vec![file];
-    }
-}
-
-async fn sample(
+/// The first `head_bytes` of `file`, and any footer.
+pub(super) async fn sample(
     origin: &Origin,
     file: &InputFile,
     head_bytes: u64,

@@ -15,7 +15,7 @@ use crate::transform::{Account, Condition, Pruner};
 /// Tells from their statistics which row groups have no row that satisfies the condition.
 pub(super) struct Screen {
     condition: Option<Condition>,
-    /// Its columns that folders give. If a file has one itself, each row must be compared with its folder.
+    /// The [binding folders](Table::binding_folders). If a file has such a column, each row must be compared with its folder.
     folders: Vec<String>,
 }
 
@@ -23,7 +23,7 @@ impl Screen {
     pub fn new(table: &Table) -> Result<Self> {
         Ok(Self {
             condition: Condition::of(table).map_err(Fault::Refused)?,
-            folders: table.pruning.clone(),
+            folders: table.binding_folders().to_vec(),
         })
     }
 

@@ -1,0 +1,141 @@
+"""A folder rules out only the rows that have no value of their own in its column."""
+
+import gzip
+import json
+
+import pyarrow as pa
+import pytest
+from lakes import Lake
+
+KINDS = ["csv", "jsonl", "parquet"]
+SECOND = "--by id --where dt=2"
+
+
+@pytest.fixture
+def lake(isolated, tmp_path):
+    return Lake(isolated, tmp_path)
+
+
+def put(where, name, kind, **columns):
+    rows = [dict(zip(columns, it, strict=True)) for it in zip(*columns.values(), strict=True)]
+    as_csv = "".join(",".join(map(str, line)) + "\n" for line in [columns, *(it.values() for it in rows)])
+    stored = pa.table(columns) if isinstance(where, Lake) else columns
+    where.put(f"{name}.{kind}", {"csv": as_csv, "jsonl": rows, "parquet": stored}[kind])
+
+
+def put_days(where, kind, own):
+    """Nine files of the first day, of which one that no sample takes has its `own` days, and one of the second."""
+    for number in range(9):
+        put(where, f"dt=1/{number}", kind, id=[10 + number], n=[0])
+    put(where, "dt=1/1", kind, id=[1, 2], n=[0, 0], DT=own)
+    put(where, "dt=2/a", kind, id=[3], n=[0])
+
+
+def with_a_late_member():
+    """Megabytes of records, of which only the last has a day."""
+    rows = [{"id": 10 + it, "n": "x" * 100} for it in range(30_000)] + [{"id": 2, "dt": 2}]
+    return "".join(json.dumps(it) + "\n" for it in rows).encode()
+
+
+@pytest.mark.parametrize("to", ["", "--to parquet"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_row_is_kept_whose_column_only_a_file_that_is_ruled_out_has(place, kind, to):
+    put_days(place, kind, [1, 2])
+    assert place.ids(f"{SECOND} --select id {to}") == [2, 3]
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.gz"])
+def test_so_is_the_one_record_of_a_file_that_has_the_member(place, name):
+    place.put(f"dt=1/{name}", gzip.compress(with_a_late_member()) if name == "a.gz" else with_a_late_member())
+    place.put("dt=2/a.jsonl", [{"id": 3}])
+    assert place.ids(f"{SECOND} --to parquet") == [2, 3]
+    assert "--include" in place.said
+
+
+def test_so_is_one_under_a_header_that_is_long_and_late(place):
+    names = ",".join(f"column_number_{it}" for it in range(3000))
+    place.put("dt=1/a.csv", f'A title\n\nid,{names},"dt"\n2{",0" * 3000},2\n')
+    place.put("dt=2/a.csv", f"id,{names}\n3{',0' * 3000}\n")
+    assert place.ids(f"{SECOND} --select id,dt") == [2, 3]
+
+
+def test_so_is_one_whose_column_the_user_has_named(place):
+    place.put("dt=1/a.csv", "1,1\n2,2\n")
+    place.put("dt=2/a.csv", "3,2\n")
+    assert place.text(f"{SECOND} --names id,dt") == "2,2\n3,2\n"
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_so_is_one_of_a_result_beside_new_files(place, kind):
+    put(place, "old/a", kind, id=[1, 2], dt=[1, 2])
+    place.sort("--by id", inputs=["in/old"], output="days/dt=1")
+    put(place, "dt=2/a", kind, id=[3], n=[0])
+    assert place.ids(f"{SECOND} --select id", inputs=["days", "in/dt=2"]) == [2, 3]
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_a_file_whose_header_or_footer_lacks_the_column_is_not_read(place, kind):
+    place.put(f"dt=1/a.{kind}", "id,width\n1,2,3\n" if kind == "csv" else {"other": [["x"]]})
+    place.put("dt=1/cut.parquet", b"PAR1\x15\x00 and no footer")
+    put(place, "dt=2/a", kind, id=[3], n=[0])
+    assert place.ids(SECOND) == [3]
+
+
+def test_a_broken_record_is_ruled_out_with_its_folder_unless_it_names_the_column(place):
+    place.put("dt=1/a.jsonl", '{"id": 1, "dt": 1}\n{"id": broken\n{"id": 2, "dt": 2}\n{"id": "cut')
+    place.put("dt=2/a.jsonl", [{"id": 3, "dt": 2}])
+    assert place.ids(SECOND) == [2, 3]
+    place.put("dt=1/b.jsonl", '{"dt": 2, "id": broken\n')
+    assert "dt=1/b.jsonl" in place.refusal(SECOND, output="refused")
+
+
+def test_files_that_are_ruled_out_do_not_hide_that_the_others_lack_a_column(place):
+    place.put("dt=1/a.jsonl", [{"id": 1, "dt": 1, "bot": False}])
+    place.put("dt=2/a.jsonl", [{"id": 2, "dt": 2, "robot": False}])
+    assert "`bot`" in place.refusal("--by id", "--where", "dt = 2 AND bot = false")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_append_stops_at_a_row_that_passes_in_a_file_that_it_would_leave(lake, kind):
+    put(lake, "dt=1/a", kind, id=[1, 2], dt=[1, 2])
+    put(lake, "dt=2/a", kind, id=[3], dt=[2])
+    assert "satisfies it with a value of its own" in lake.refusal("--where=dt = 2")
+    lake.append("--where=dt = 2", "--include=dt=2/*")
+    assert lake.ids() == [3]
+    lake.append("--where=dt = 2", "--no-folder-columns")
+    assert lake.ids() == [2, 3]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_so_it_does_if_only_that_file_has_the_column(lake, kind):
+    put_days(lake, kind, [1, 2])
+    assert "satisfies it with a value of its own" in lake.refusal("--where=dt = 2")
+
+
+def test_so_it_does_if_only_one_record_has_the_member(lake):
+    lake.put("dt=1/a.jsonl", with_a_late_member())
+    lake.put("dt=2/a.jsonl", [{"id": 3}])
+    assert "satisfies it with a value of its own" in lake.refusal("--where=dt = 2", "--max-bad-rows=10")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_files_that_an_append_has_searched_in_vain_stay_new(lake, kind):
+    put_days(lake, kind, [1, 1])
+    put(lake, "dt=0/a", kind, id=[0], n=[0], dt=[-1])
+    for _ in range(2):
+        lake.append("--where=dt = 2")
+        assert lake.ids() == [3]
+    lake.append("--where=dt = 1", "--no-inherit")
+    assert lake.ids() == [1, 2, 3, 10, *range(12, 19)]
+
+
+@pytest.mark.parametrize(
+    "old",
+    ['{"id": broken\n', '{"key": 1}\n', '{"id": "x", "n": {"a": 1}}\n', '{"id": "x", "n": [1], "dt": 1}\n', "null\n"],
+)
+def test_old_records_of_another_shape_do_not_stop_an_append(lake, old):
+    lake.put("dt=1/a.jsonl", old)
+    for day in (2, 3):
+        lake.put(f"dt={day}/a.jsonl", [{"id": day, "n": 1}])
+        lake.append("--where=dt >= 2 AND n = 1")
+    assert lake.ids() == [2, 3]
