@@ -576,7 +576,7 @@ def test_a_tables_own_files_are_not_added_to_it(lake):
     lake.put("1.jsonl", clicks(0))
     lake.append()
     own = lake.files()[0].file_path.removeprefix("file://").rsplit("/", 1)[0] + "/"
-    assert "the table's own files" in outcome(lake.start("append", own, *lake.table, "--by", "id"), fails=True)
+    assert "holds a table of Iceberg" in outcome(lake.start("append", own, *lake.table, "--by", "id"), fails=True)
     assert lake.rows() == clicks(0)
 
 

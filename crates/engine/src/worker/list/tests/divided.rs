@@ -450,15 +450,15 @@ async fn a_sieve_passes_the_late_files_and_refuses_a_changed_one() {
 async fn no_stretch_keeps_a_file_that_is_ruled_out_unless_all_are() {
     let cloud = Cloud::default();
     for number in 0..60 {
-        let name = format!("day={}/{number}.jsonl", ["a", "b", "c"][number % 3]);
-        cloud.put(&name, b"{\"id\":1}\n");
-        cloud.put(&format!("day=d/{number}.jsonl"), b"");
+        let name = format!("day={}/{number}.csv", ["a", "b", "c"][number % 3]);
+        cloud.put(&name, b"id,n\n1,2\n");
+        cloud.put(&format!("day=d/{number}.csv"), b"");
     }
     for (day, count) in [("b", 20), ("x", 1)] {
         let words = format!("in/ where day='{day}'");
         let (survey, files) = cloud.survey(&words, None, FEW_FILES).await.unwrap();
         assert_eq!(files.len(), count);
-        cloud.put(&format!("day=c/{day}.jsonl"), b"{}\n");
+        cloud.put(&format!("day=c/{day}.csv"), b"id,n\n");
         let again = cloud.survey(&words, Some(&survey.files), FEW_FILES).await;
         assert_eq!(again.unwrap().0.difference, None);
     }
