@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::policy::{Backoff, DOWNLOAD_SILENCE, Op, Policy, within};
+use super::policy::{Backoff, DOWNLOAD_SILENCE, Policy, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::describe;
 use crate::http::Arrivals;
@@ -258,7 +258,9 @@ impl Reader {
             return Ok(Wait::Silent);
         };
         self.download = download;
-        policy.hedging.note_win(Op::Get, 0, false);
+        if !policy.has_slow_link() {
+            policy.hedging.note_win(false);
+        }
         if let Sink::Buffer(buffer) = sink {
             buffer[0] = byte;
         }

@@ -1,8 +1,8 @@
 //! When a request that is slow may get a second try beside the first.
 //!
 //! A second try passes a first that has stalled. At a server with a queue it passes none, and only adds
-//! to the load. So a client goes by who was answered first. A *win* of the later try earns further tries, and
-//! earlier ones. A long wait that the first try ends shows a queue, and stops them.
+//! to the load. So each is paid for beforehand from a budget, and a client goes by who was answered first. A *win* of
+//! the later try gets back what was paid, and earns earlier tries. A long wait that the first try ends shows a queue, and stops them.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -119,13 +119,17 @@ impl Hedging {
         }
     }
 
-    /// Takes in that a later try has been answered before an earlier one, which took so many `hedges`.
-    /// That shows a stall, unless the later one has only found that the earlier `took_effect`.
-    pub fn note_win(&self, op: Op, hedges: u32, took_effect: bool) {
+    /// Gives back the `hedges` that a request has paid for, since one of them has won.
+    pub(super) fn repay(&self, op: Op, hedges: u32) {
         let mut seen = lock(&self.seen);
-        seen.wins += u64::from(!took_effect);
         let budget = seen.budget(op);
-        budget.hedges = budget.hedges.saturating_sub(u64::from(hedges) + 1);
+        budget.hedges = budget.hedges.saturating_sub(hedges.into());
+    }
+
+    /// Takes in that a later try has been answered before an earlier one, and not by luck.
+    /// That shows a stall, unless the later one has only found that the earlier `took_effect`.
+    pub fn note_win(&self, took_effect: bool) {
+        lock(&self.seen).wins += u64::from(!took_effect);
         lock(&self.signs).last_win = Some(Instant::now());
     }
 

@@ -14,8 +14,6 @@ use crate::http::{Departure, Link};
 
 /// So many tries in a row whose connections broke show that the store was down, and served none.
 const OUTAGE_TRIES: usize = 8;
-/// A rate is measured over this long, so that bytes which were waiting in buffers add little to it.
-const RATE_WINDOW: Duration = Duration::from_secs(2);
 
 /// A client's traffic so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,9 +56,6 @@ struct Counts {
     /// Those of them that are billed at its next answer, unless an outage is shown first.
     doubtful: Vec<Op>,
     traffic: Traffic,
-    /// When the present measurement of the reads' rate began, and how much had been read by then.
-    window: Option<(Instant, u64)>,
-    peak_read_rate: f64,
     /// How many requests are held up, and since when there have been any.
     holdups: u32,
     held_up_since: Option<Instant>,
@@ -114,20 +109,7 @@ impl Meter {
     }
 
     pub fn add_read(&self, bytes: u64) {
-        let mut counts = lock(&self.counts);
-        counts.traffic.read_bytes += bytes;
-        let (now, all_bytes) = (Instant::now(), counts.traffic.read_bytes);
-        let (since, bytes_before) = *counts.window.get_or_insert((now, all_bytes));
-        if now >= since + RATE_WINDOW {
-            let rate = (all_bytes - bytes_before) as f64 / (now - since).as_secs_f64();
-            counts.peak_read_rate = rate.max(counts.peak_read_rate);
-            counts.window = Some((now, all_bytes));
-        }
-    }
-
-    /// The most bytes a second that it has read for some time, which its link can therefore carry.
-    pub fn peak_read_rate(&self) -> f64 {
-        lock(&self.counts).peak_read_rate
+        lock(&self.counts).traffic.read_bytes += bytes;
     }
 
     pub fn add_written(&self, bytes: u64) {

@@ -34,8 +34,8 @@ use pacer::Pacer;
 use race::{After, Race};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use silence::SilenceLimit;
 pub(super) use silence::within;
+use silence::{SilenceLimit, is_crowded};
 use tokio::time::Instant;
 pub(super) use upload::Upload;
 use window::{Turn, Window};
@@ -106,7 +106,7 @@ pub(super) struct Policy {
     pub download_silence: SilenceLimit,
     /// Each download that has been silent for a while holds a reference.
     pub silent_downloads: Arc<()>,
-    /// Each large upload that is under way holds a reference.
+    /// Each try of a large upload that is under way holds a reference.
     uploads: Arc<()>,
     upload_silence: SilenceLimit,
     /// Listings and deletions are answered only when all their keys have crossed the link, which
@@ -299,6 +299,13 @@ impl Policy {
     /// How long a download may be silent before it is opened again.
     pub fn harmless_pause(&self) -> Duration {
         (self.download_silence).get(self.hedging.hastened(DOWNLOAD_SILENCE, 2))
+    }
+
+    /// Whether the link has so far been too slow to give each stream a turn in a second. A stream may then wait behind
+    /// bytes that nobody has read yet, so that a new one is first by luck, though the link seems idle.
+    pub fn has_slow_link(&self) -> bool {
+        let bytes_per_s = self.meter.arrived_bytes() as f64 / self.started.elapsed().as_secs_f64();
+        is_crowded(bytes_per_s as u64)
     }
 
     /// Takes in that one try `took` so long over its `answer`.

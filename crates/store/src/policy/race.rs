@@ -6,6 +6,7 @@
 //! A large upload gets another only after a whole time limit, unless many requests stall (`journal/uploads-in-vain.md`).
 
 use std::future::poll_fn;
+use std::mem::replace;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -64,6 +65,10 @@ pub(super) struct Race<'a, 'r, T, A> {
     hedges: u32,
     /// How many tries of any request had ended by then.
     tries_before: u64,
+    /// The most large bodies that have shared the link since then. What the first try lost to them is not made up when they end.
+    bodies: usize,
+    /// Whether the link was crowded while the newest hedge was awaited, so that luck decides which try is answered first.
+    was_crowded: bool,
     /// How long the first try has been silent, whatever the later one has done.
     first_silence: Duration,
     /// Held while the request is silent for longer than is harmless.
@@ -89,6 +94,8 @@ where
             is_late: false,
             hedges: 0,
             tries_before: 0,
+            bodies: 0,
+            was_crowded: false,
             first_silence: Duration::ZERO,
             stall: None,
         }
@@ -103,11 +110,12 @@ where
         if self.answer.is_none() {
             self.start_round(backoff);
         }
-        let limit = self.limit(backoff);
+        let mut limit = self.limit(backoff);
         let [mut took, mut silence, mut unhedged] = [Duration::ZERO; 3];
         let (mut arrived_bytes, mut deadline) = (self.policy.meter.arrived_bytes(), limit);
+        let mut unhedged_since = arrived_bytes;
         loop {
-            let harmless = self.harmless_silence(limit);
+            let mut harmless = self.harmless_silence(limit);
             // Each step wakes the process, and counts as its length even if the process was suspended in it.
             let step = match self.upload {
                 _ if !self.is_watched => limit,
@@ -124,6 +132,12 @@ where
                     return (self.settle(unhedged, harmless), (took + more).min(limit));
                 }
                 () = sleep(step) => took += step,
+            }
+            // Its own body and others may have set out during the step.
+            if self.upload.is_some() && self.policy.bodies() > self.bodies {
+                self.bodies = self.policy.bodies();
+                limit = limit.max(self.limit(backoff));
+                (deadline, harmless) = (limit, self.harmless_silence(limit));
             }
             if self.has_moved(step, harmless) {
                 (silence, unhedged) = Default::default();
@@ -151,6 +165,8 @@ where
                 if silence >= harmless + self.price_of_try() && self.may_hedge(unhedged, harmless) {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
+                    let bytes = self.policy.meter.arrived_bytes();
+                    self.was_crowded = is_crowded(bytes - replace(&mut unhedged_since, bytes));
                 }
             }
         }
@@ -198,12 +214,13 @@ where
 
     fn start_round(&mut self, backoff: &Backoff<'_>) {
         if self.first.is_none() || !self.may_overlap() {
-            let after = std::mem::replace(&mut self.after, After::Nothing);
+            let after = replace(&mut self.after, After::Nothing);
             self.is_watched = match self.upload {
                 Some(upload) => upload.backend.shows_progress(),
                 None => !matches!(self.op, Op::Put | Op::Chore),
             };
             (self.is_late, self.hedges, self.first_silence) = (false, 0, Duration::ZERO);
+            (self.bodies, self.was_crowded) = (self.policy.bodies(), false);
             self.tries_before = self.policy.hedging.tries();
             self.first = Some(self.start(after));
         } else if !self.keeps_its_place(backoff) {
@@ -227,9 +244,14 @@ where
         if is_later && self.settles(&answer) {
             let took_effect = self.op == Op::Put && answer.is_err();
             // Of two bodies that both wait for their server, either may be stored first.
-            match self.is_costly() && is_long(silence, harmless) {
-                true => self.policy.hedging.note_queue(),
-                false => (self.policy.hedging).note_win(self.op, self.hedges, took_effect),
+            let hedging = &self.policy.hedging;
+            if self.is_costly() && is_long(silence, harmless) {
+                hedging.note_queue();
+            } else {
+                hedging.repay(self.op, self.hedges);
+                if !self.was_crowded {
+                    hedging.note_win(took_effect);
+                }
             }
         } else if self.settles(&answer) {
             self.learn_silence(harmless);
@@ -271,7 +293,7 @@ where
         let has_sent = |it: &mut Option<Try<'a, T>>| {
             it.as_mut().is_some_and(|Try { sent, .. }| {
                 let bytes = sent.0.bytes();
-                std::mem::replace(&mut sent.1, bytes) != bytes
+                replace(&mut sent.1, bytes) != bytes
             })
         };
         if has_sent(&mut self.first) {
@@ -300,7 +322,7 @@ where
         let limit = backoff.within_patience(self.policy.limit(self.op, backoff.failures));
         match (self.op, self.upload) {
             (_, Some(upload)) if self.is_watched => {
-                upload.silence_limit(self.policy, backoff, limit)
+                upload.silence_limit(self.policy, backoff, limit, self.bodies)
             }
             (_, Some(upload)) => limit + upload.longest_time(),
             (Op::Get, _) => backoff.within_doubt(limit, Duration::ZERO),
@@ -320,7 +342,9 @@ where
         match (self.upload, &self.first) {
             (Some(upload), Some(first)) => {
                 let own = (first.sent.0.bytes(), first.started.elapsed());
-                upload.harmless_silence(self.policy, own).min(limit / 2)
+                upload
+                    .harmless_silence(self.policy, own, self.bodies)
+                    .min(limit / 2)
             }
             _ => self.policy.harmless_silence(self.op),
         }

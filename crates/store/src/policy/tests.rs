@@ -272,6 +272,43 @@ async fn a_small_write_that_passes_at_once_does_not_make_a_slow_link_seem_fast()
 }
 
 #[tokio::test(start_paused = true)]
+async fn uploads_that_share_a_slow_link_are_each_sent_once() {
+    for finding in [None, Some(Silence::Stalls)] {
+        // Three bodies of 360 kB start a second apart, on a link of 128 kB/s.
+        let drains = [6300, 7300, 6400].map(|it| Fate::AnswersAfter(Duration::from_millis(it)));
+        let (stores, store) = Scripted::new(drains, Fate::Trickles(FOR_EVER)).client(0);
+        stores.hear(finding);
+        // What has gathered in the sockets is read faster than the link has carried it.
+        for (seconds, bytes) in [(8, 0), (2, 1_280_000)] {
+            sleep(seconds * SECOND).await;
+            stores.policy.meter.add_read(bytes);
+        }
+        let upload = async |seconds| {
+            sleep(seconds * SECOND).await;
+            create(&store, 360_000).await
+        };
+        try_join_all([0, 1, 2].map(upload)).await.unwrap();
+        let requests = stores.usage().requests;
+        assert_eq!((requests.put, requests.get), (3, 0), "{finding:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_win_on_a_crowded_link_is_no_sign_of_stalls() {
+    let (late, dead) = (Fate::AnswersAfter(SECOND), Fate::Trickles(FOR_EVER));
+    let stalls = Some(Silence::Stalls);
+    for (bytes_per_s, finding) in [(0, stalls), (128 << 10, None), (75 << 20, stalls)] {
+        for fate in [late, dead] {
+            let (stores, store) = Scripted::new([fate], Fate::Served).client(0);
+            receive_beside(&stores, bytes_per_s);
+            read(&store, 1).await.unwrap();
+            assert_eq!(stores.usage().requests.get, 2);
+            assert_eq!(stores.finding(), finding, "{bytes_per_s}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn refused_reads_do_not_keep_a_silent_upload_from_further_tries() {
     let silent = Fate::Trickles(FOR_EVER);
     let next = [
@@ -384,18 +421,23 @@ async fn what_has_arrived_counts_as_downloaded_unless_it_was_read_aside() {
     assert_eq!(stores.downloaded_bytes(), 3900);
 }
 
-/// How long a read takes, whose first try and its hedge meet `fate`, while the client's other sockets
-/// receive `bytes_per_s`.
-async fn read_beside(fate: Fate, bytes_per_s: u64) -> Duration {
-    let (stores, store) = Scripted::new([Fate::Served, fate, fate], Fate::Served).client(0);
+/// Has the other sockets of a client receive `bytes_per_s` from now on.
+fn receive_beside(stores: &crate::Stores, bytes_per_s: u64) {
     let link = Link::default();
     stores.policy.meter.watch(link.clone());
     tokio::spawn(async move {
         loop {
-            sleep(SECOND / 10).await;
-            link.add(bytes_per_s / 10);
+            sleep(SECOND / 100).await;
+            link.add(bytes_per_s / 100);
         }
     });
+}
+
+/// How long a read takes, whose first try and its hedge meet `fate`, while the client's other sockets
+/// receive `bytes_per_s`.
+async fn read_beside(fate: Fate, bytes_per_s: u64) -> Duration {
+    let (stores, store) = Scripted::new([Fate::Served, fate, fate], Fate::Served).client(0);
+    receive_beside(&stores, bytes_per_s);
     read(&store, 1).await.unwrap();
     let (result, took) = timed(read(&store, 1)).await;
     result.unwrap();

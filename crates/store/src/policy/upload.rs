@@ -48,7 +48,6 @@ impl Policy {
     ) -> Result<String> {
         let attempt = |after, progress| upload.send(self, after, progress).boxed();
         let race = Race::new(self, Op::Put, Some(upload), attempt);
-        let _under_way = (upload.payload.bytes() > SMALL_BYTES).then(|| self.uploads.clone());
         let started = Instant::now();
         let etag = (self.finish(race, Backoff::new(self).doubting(doubt), url)).await?;
         let bytes = upload.payload.bytes();
@@ -64,6 +63,11 @@ impl Policy {
             self.slowest_upload.fetch_min(rate as u64, Relaxed);
         }
         Ok(etag)
+    }
+
+    /// How many large bodies share the link.
+    pub(super) fn bodies(&self) -> usize {
+        Arc::strong_count(&self.uploads) - 1
     }
 }
 
@@ -98,6 +102,7 @@ impl Upload<'_> {
             progress,
             ..self.payload.clone()
         };
+        let _under_way = self.is_large().then(|| policy.uploads.clone());
         let put = self.backend.put(self.name, &payload, self.condition);
         policy.counted(Op::Put, put).await
     }
@@ -122,14 +127,15 @@ impl Upload<'_> {
         }
     }
 
-    /// The silence after which a try counts as failed, which is at most `limit`.
+    /// The silence after which a try counts as failed, which is at most `limit`, while so many `bodies` share the link.
     pub(super) fn silence_limit(
         &self,
         policy: &Policy,
         backoff: &Backoff<'_>,
         limit: Duration,
+        bodies: usize,
     ) -> Duration {
-        let least = self.harmless_silence(policy, Default::default()) * SILENCES;
+        let least = self.harmless_silence(policy, Default::default(), bodies) * SILENCES;
         let limit = limit.min(policy.patience.max(SHORTEST_LIMIT));
         // A worker's record that moved would leave a stale one in its first home, and the worker would seem silent.
         match self.payload.bytes() <= SMALL_BYTES {
@@ -145,19 +151,19 @@ impl Upload<'_> {
     }
 
     /// How long an upload that is well may seem to stand still, if it has `sent` so many bytes in such a time. Its
-    /// progress shows only as bytes enter buffers, and on a slow link those take long to drain.
-    pub(super) fn harmless_silence(&self, policy: &Policy, sent: (u64, Duration)) -> Duration {
+    /// progress shows only as bytes enter buffers, and on a slow link those take long to drain, beside so many `bodies`.
+    pub(super) fn harmless_silence(
+        &self,
+        policy: &Policy,
+        sent: (u64, Duration),
+        bodies: usize,
+    ) -> Duration {
         let traffic = policy.meter.traffic();
         let moved_bytes = traffic.read_bytes.max(traffic.written_bytes) as f64;
-        // The link is at least as fast as this, and is shared by the uploads that are under way.
+        // The link is at least as fast as this.
         let mean = moved_bytes / policy.started.elapsed().as_secs_f64();
-        let uploads = (Arc::strong_count(&policy.uploads) - 1).max(1);
-        let mut link = mean.max(policy.fastest_upload.load(Relaxed) as f64);
-        // Stalls lower both. The peak of the reads is too high only if the link is slower upwards.
-        if policy.hedging.expects_many_stalls() {
-            link = link.max(policy.meter.peak_read_rate());
-        }
-        let shared = link / uploads as f64;
+        let link = mean.max(policy.fastest_upload.load(Relaxed) as f64);
+        let shared = link / bodies.max(1) as f64;
         let own = sent.0.saturating_sub(MOST_BUFFERED_BYTES) as f64 / sent.1.as_secs_f64();
         let bytes_per_s = shared.max(own).max(SLOWEST_BYTES_PER_S as f64);
         let draining = self.payload.bytes().min(BUFFERED_BYTES) as f64 / bytes_per_s;
