@@ -3,6 +3,7 @@
 //! One rule serves reads, writes, listings and deletions. When a request has been silent for longer than is
 //! harmless, a later try starts beside its first, if [`Hedging`](super::Hedging) allows, and more follow, the
 //! sooner the more they have won. The first try is never dropped for silence, since it may have a place in a queue.
+//! The tries beside a large completion or copy share its server, so they run for only a part of its time.
 //! A large upload gets another only after a whole time limit, unless many requests stall (`journal/uploads-in-vain.md`).
 
 use std::future::poll_fn;
@@ -11,6 +12,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use skysort_core::pieces::LEAST_PIECE_BYTES;
 use tokio::time::{Instant, sleep};
 
 use super::meter::Holdup;
@@ -24,6 +26,8 @@ use crate::{Fault, Progress};
 const CROWDED_LIMITS: u32 = 4;
 /// A request that has been silent for this long, and for twice what is harmless, is jammed.
 const JAM: Duration = Duration::from_secs(1);
+/// After a few that pass a stall, the tries beside heavy work run for one part in so many of its time.
+const SHARED_PARTS: u32 = 4;
 const STALLED: &str = "an upload stalled";
 
 /// What went before a try.
@@ -71,6 +75,8 @@ pub(super) struct Race<'a, 'r, T, A> {
     was_crowded: bool,
     /// How long the first try has been silent, whatever the later one has done.
     first_silence: Duration,
+    /// For how much of that a later try has run beside it, if it is heavy work.
+    shared: Duration,
     /// Held while the request is silent for longer than is harmless.
     stall: Option<Holdup<'r>>,
 }
@@ -97,6 +103,7 @@ where
             bodies: 0,
             was_crowded: false,
             first_silence: Duration::ZERO,
+            shared: Duration::ZERO,
             stall: None,
         }
     }
@@ -144,6 +151,12 @@ where
                 self.stall = None;
             } else {
                 (silence, unhedged) = (silence + step, unhedged + step);
+            }
+            if self.later.is_some() && self.is_heavy() {
+                self.shared += step;
+                if !self.can_share(Duration::ZERO) {
+                    self.later = None;
+                }
             }
             // An answer that trickles in is still a failure of the store, in the end.
             if self.upload.is_none() && took >= limit.max(self.policy.time_limit()) {
@@ -221,9 +234,10 @@ where
             };
             (self.is_late, self.hedges, self.first_silence) = (false, 0, Duration::ZERO);
             (self.bodies, self.was_crowded) = (self.policy.bodies(), false);
+            self.shared = Duration::ZERO;
             self.tries_before = self.policy.hedging.tries();
             self.first = Some(self.start(after));
-        } else if !self.keeps_its_place(backoff) {
+        } else if !self.keeps_its_place(backoff) && self.can_start_beside() {
             self.later = Some(self.start(After::Silence));
         }
     }
@@ -255,7 +269,8 @@ where
             }
         } else if self.settles(&answer) {
             self.learn_silence(harmless);
-            if is_long(self.first_silence, harmless) && self.later.is_some() {
+            let had_rival = self.later.is_some() || !self.shared.is_zero();
+            if is_long(self.first_silence, harmless) && had_rival {
                 self.policy.hedging.note_queue();
             }
         }
@@ -356,6 +371,22 @@ where
         self.upload.is_some_and(Upload::is_large) && !self.policy.hedging.expects_many_stalls()
     }
 
+    /// Whether the store works through many bytes for each try, so that two at once take twice as long.
+    fn is_heavy(&self) -> bool {
+        matches!(self.op, Op::Post { bytes } | Op::Copy { bytes } if bytes >= LEAST_PIECE_BYTES)
+    }
+
+    /// Whether later tries may run beside heavy work for so much `longer`. One that passes a stall needs little time.
+    fn can_share(&self, longer: Duration) -> bool {
+        let first_tries = self.policy.harmless_silence(self.op) * SILENCES;
+        self.shared + longer < first_tries + self.first_silence / SHARED_PARTS
+    }
+
+    /// Whether a later try that starts now would be left enough time to win.
+    fn can_start_beside(&self) -> bool {
+        !self.is_heavy() || self.can_share(self.policy.harmless_silence(self.op))
+    }
+
     /// About the time that a further try would take from the link or from the store. It is made only after as
     /// long a wait, so neither a slow store nor a stall costs much over twice the least that it could.
     fn price_of_try(&self) -> Duration {
@@ -394,6 +425,7 @@ where
         };
         unhedged >= harmless * (1 << doublings.min(8))
             && self.may_overlap()
+            && self.can_start_beside()
             && hedging.try_take(self.op)
     }
 

@@ -1,5 +1,6 @@
 //! The policy as a whole, against a backend that does as each test says, in virtual time.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -748,5 +749,56 @@ async fn a_second_upload_that_wins_shows_a_stall_only_if_it_is_quick() {
         let fates = [20, second].map(|it| Fate::AnswersAfter(it * SECOND));
         let (_, _, stores) = tries_of_upload(false, &fates, 20).await;
         assert_eq!(stores.finding(), Some(finding));
+    }
+}
+
+/// When a completion ends whose tries share a server, at which one alone takes so many `seconds`. The first
+/// so many tries are `hung`, and take none of its time.
+async fn shared_completion(
+    seconds: u32,
+    hung: usize,
+    finding: Option<Silence>,
+) -> Option<Duration> {
+    let (stores, store) = Scripted::new([], Fate::Served).client(0);
+    stores.hear(finding);
+    let (server, tries) = (Arc::new(()), AtomicUsize::new(0));
+    let complete = || {
+        futures::FutureExt::boxed(async {
+            if tries.fetch_add(1, Relaxed) < hung {
+                sleep(FOR_EVER).await;
+            }
+            let (_share, mut left) = (server.clone(), seconds * SECOND);
+            while !left.is_zero() {
+                sleep(SECOND / 10).await;
+                let sharers = Arc::strong_count(&server) as u32 - 1;
+                left = left.saturating_sub(SECOND / 10 / sharers);
+            }
+            Ok(())
+        })
+    };
+    let op = super::Op::Post { bytes: 65_000_000 };
+    let (result, took) = timed(store.policy().run(op, String::new, complete)).await;
+    result.ok().map(|()| took)
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_tries_never_starve_a_slow_completion() {
+    for finding in [None, Some(Silence::Stalls)] {
+        for seconds in [10, 43, 60] {
+            let took = shared_completion(seconds, 0, finding).await;
+            let most = seconds * SECOND * 7 / 6 + 2 * SECOND;
+            assert!(took.is_some_and(|it| it < most), "{seconds} s: {took:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_completion_is_passed_even_at_a_slow_server() {
+    for (seconds, hung, most) in [(1, 1, 6), (1, 2, 40), (8, 1, 50)] {
+        let took = shared_completion(seconds, hung, None).await;
+        assert!(
+            took.is_some_and(|it| it < most * SECOND),
+            "{seconds} s: {took:?}"
+        );
     }
 }
