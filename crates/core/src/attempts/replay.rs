@@ -12,6 +12,7 @@ use super::roster::Roster;
 use super::table::{AttemptTable, Event};
 use crate::formats::session::{AttemptEntry, Fate, Launch, Running, Session, Unlisted};
 use crate::report::{Phase, Report};
+use crate::task::Stop;
 use crate::tuning::{VANISHED, renewal_pause};
 
 impl AttemptTable {
@@ -174,6 +175,11 @@ impl AttemptTable {
         }
         let attempt = &self.open[&ticket];
         if !attempt.has_ended() && report.elapsed > attempt.report.elapsed {
+            if let Some(stop @ Stop::Outlasted(_)) = &report.stop
+                && age < VANISHED
+            {
+                self.outlasted.push((launch, stop.clone()));
+            }
             self.apply(ticket, Event::Heard(report));
             let attempt = self.open.get_mut(&ticket).expect("it is still open");
             attempt.heard = self.now.min(written + CLOCK_SLACK);

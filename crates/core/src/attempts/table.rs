@@ -22,6 +22,7 @@ use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::report::Report;
 use crate::scheduler::{Reply, Shortages, TICK};
 use crate::step::Kind;
+use crate::task::Stop;
 use crate::tuning::VANISHED;
 
 /// A longer gap means that the laptop slept, which says nothing of the services or the workers.
@@ -113,6 +114,8 @@ pub struct AttemptTable {
     pub outage: Option<Duration>,
     /// Which of this command's workers may have had too little memory.
     pub(crate) shortages: Shortages,
+    /// The workers that have lately run out of time at their first cells while no driver followed them, and their stops.
+    pub(crate) outlasted: Vec<(Launch, Stop)>,
     pub(super) peers: Peers,
 }
 
@@ -149,6 +152,7 @@ impl AttemptTable {
             exhausted_dollars: 0.0,
             outage: None,
             shortages: Shortages::default(),
+            outlasted: Vec::new(),
             peers: Peers::default(),
         }
     }

@@ -231,6 +231,7 @@ impl<'t> Scheduler<'t> {
         scheduler.concurrency.begin(scheduler.now);
         scheduler.admission.begin(scheduler.now);
         scheduler.adopt(scheduler.table.open.keys().copied().collect());
+        scheduler.judge_outlasted();
         scheduler
     }
 

@@ -222,6 +222,24 @@ impl Scheduler<'_> {
         }
     }
 
+    /// Judges the workers that ran out of time between two drivers. Their rows were closed without a verdict, and
+    /// where workers and drivers live equally long, that can happen to one after another.
+    pub(super) fn judge_outlasted(&mut self) {
+        for (launch, stop) in std::mem::take(&mut self.table.outlasted) {
+            let cell = launch.first_cell;
+            let step = launch.series.and_then(|it| self.board.maker(it, cell));
+            let is_undone = |&step: &StepId| {
+                let cells = cell..cell + 1;
+                self.board.is_wanted(step) && self.board.count_done(&Span { step, cells }) == 0
+            };
+            if let Some(step) = step.filter(is_undone) {
+                let known = self.failures_in_relay(step, cell);
+                let verdict = self.patience.on_timeout(step, cell, stop, known);
+                self.stop_on(verdict);
+            }
+        }
+    }
+
     fn recover(&mut self, leftover: Leftover) -> Result<(), Stop> {
         let Leftover {
             span,

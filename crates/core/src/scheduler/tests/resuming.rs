@@ -57,3 +57,34 @@ fn the_figures_of_a_deleted_record_stay_in_the_session_through_later_runs() {
     next.scheduler.table.save(&mut session, usize::MAX);
     assert!(session.running[0].known.is_some());
 }
+
+#[test]
+fn workers_that_run_out_of_time_between_drivers_end_a_relay() {
+    let stop = Stop::Outlasted("a.csv.gz".to_owned());
+    let verdict = |workers, age_s, stored: Option<(StepId, u32)>| {
+        let mut table = table();
+        for number in 0..workers {
+            let record = Report {
+                launch: Some(launch(number, 1)),
+                elapsed: Duration::from_secs(2),
+                ..ended(0..0, Some(stop.clone()))
+            };
+            table.replay_record(of_another(number), &record, Duration::from_secs(age_s));
+        }
+        table.end_replay(&BTreeSet::new());
+        let in_function = Platform {
+            driver_slots: 2,
+            ..platform()
+        };
+        let config = Rig::new(2, 1).scheduler.config;
+        let steps = vec![merge(2)];
+        match Scheduler::new(&mut table, steps, stored, &in_function, config, TUNING).poll(TICK) {
+            Some(Action::Finish(verdict)) => verdict,
+            _ => Ok(()),
+        }
+    };
+    assert_eq!(verdict(3, 1, None), Err(stop.clone()));
+    assert_eq!(verdict(2, 1, None), Ok(()));
+    assert_eq!(verdict(3, 1, Some((0, 0))), Ok(()), "another has done it");
+    assert_eq!(verdict(3, 600, None), Ok(()), "the limit may be new");
+}
