@@ -51,4 +51,4 @@ One week of 52 folders, each with one file of 20,000 rows that lack the column. 
 ## Wrong guesses
 
 - The first probe set all bad rows aside, so that old junk would not stop it. It then passed over a row that satisfied the condition and had a bad key. Only its sample is lenient now.
-- The probe was held to the table's names and folders. Old records without the key, and a folder `k=tmp` beside a column of numbers, stopped sound appends.
+- The probe was held to the table's names and folders. Old records without the key, and a folder `k=tmp` beside a column of numbers, stopped sound appends. So did a junk file among over 1,000 of CSV, of which the probe sampled all though it read none.

@@ -92,6 +92,12 @@ def test_so_is_one_that_renames_a_column_too(place, header):
     assert "is the header in another order" in place.refusal("--by sender --max-bad-rows 5")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a survey's row can have the same bytes")
+def test_a_second_header_that_only_renames_a_column_is_no_row(place):
+    place.put("a.csv", f"{FIRST}sender,receiver,note\nflo,ed,gift\n")
+    place.refusal("--by sender")
+
+
 def test_a_row_may_have_names_in_their_own_places_or_few_of_them(place):
     rows = "bob,Red,Green,Blue\ncy,Red,,Blue\nRed,x,y,z\nGreen,Red,Red,Red\n"
     place.put("a.csv", "name,Red,Green,Blue\n" + rows)

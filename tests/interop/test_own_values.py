@@ -139,3 +139,13 @@ def test_old_records_of_another_shape_do_not_stop_an_append(lake, old):
         lake.put(f"dt={day}/a.jsonl", [{"id": day, "n": 1}])
         lake.append("--where=dt >= 2 AND n = 1")
     assert lake.ids() == [2, 3]
+
+
+def test_more_files_than_an_append_looks_at_itself_are_left_to_its_probe(lake):
+    for number in range(1001):
+        lake.put(f"dt=1/{number}.csv", f"id,n\n{number},1\n" if number else "junk")
+    lake.put("dt=2/a.csv", "id,n\n0,1\n")
+    lake.append("--where=dt = 2")
+    assert lake.ids() == [0]
+    lake.put("dt=1/500.csv", "id,n,dt\n500,1,2\n")
+    assert "satisfies it with a value of its own" in lake.refusal("--where=dt = 2")

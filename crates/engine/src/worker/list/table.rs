@@ -47,7 +47,12 @@ pub(super) async fn examine(
     {
         return Ok(summarize(inferred));
     }
-    let all_read = those(files, |it| ruled_out.is_read(it));
+    let mut all_read = those(files, |it| ruled_out.is_read(it));
+    // A search that reads no file needs just any table, and the files need not fit together.
+    if request.target.iter().any(|it| it.is_search) && !files.iter().any(|it| ruled_out.is_read(it))
+    {
+        all_read = Vec::from_iter(files.iter().copied().max_by_key(|it| it.bytes));
+    }
     let is_searched = |it: &InputFile| ruled_out.get(it) == Some(OwnValues::InRecords);
     // Few rows of such files are kept, if any, and a broken one may be ruled out with its folder.
     let sets_aside = request.edits.sets_aside;
