@@ -5,6 +5,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::board::Claim;
+use super::recovery::Leftover;
 use super::sizing::Inputs;
 use super::speculation::SLOW_FOR_ANY;
 use super::{Action, Assignment, Scheduler};
@@ -39,7 +40,11 @@ impl Scheduler<'_> {
             return is_over.then_some(Action::Overspent);
         }
         if !has_work {
-            return self.use_idle_slot();
+            // Cells that come back once the store has been asked for them need a slot too.
+            let returning = self.leftovers.values().filter_map(Leftover::returning_span);
+            let taken = running + self.lingering() + returning.count() as u32;
+            let is_idle = self.concurrency.has_room(self.now, taken) || crate::x("X_R91", 1.0) == 0.0;
+            return is_idle.then(|| self.use_idle_slot())?;
         }
         let only_spares = self.concurrency.only_spares_left(running);
         let steps = self.board.steps();

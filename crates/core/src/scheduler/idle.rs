@@ -53,6 +53,7 @@ impl Scheduler<'_> {
         if self.speculation.is_store_jammed(self.now) {
             return None;
         }
+        let has_slots = !self.concurrency.only_spares_left(self.table.running()) || crate::x("X_SPARE", 1.0) == 0.0;
         let is_mass_loss = self.is_mass_loss();
         let do_copies_help = self.copies.help(self.now);
         let is_young = |attempt: &&mut Attempt| {
@@ -80,7 +81,11 @@ impl Scheduler<'_> {
                 && match attempt.launch.kind {
                     // The store does that work, so a second worker only doubles it.
                     Kind::Join => is_mass_loss,
-                    kind => do_copies_help || !kind.is_bulk(),
+                    kind if kind.is_bulk() => {
+                        let step = &self.board.steps()[attempt.span.step];
+                        do_copies_help && has_slots && (!self.sizing.awaits_work(&self.board, step) || crate::x("X_AWAIT", 1.0) == 0.0)
+                    }
+                    _ => true,
                 }
                 && self.board.count_done(&attempt.span) == 0
         })?;
@@ -153,9 +158,7 @@ impl Scheduler<'_> {
         };
         let victim = &self.table.open[&ticket];
         let step = &self.board.steps()[victim.span.step];
-        // The slots are idle only until the pass's other groups are ready, and those will end later.
-        // Less than a cell is only what rounding has left over.
-        if self.sizing.awaited_bytes(&self.board, step.pass) >= step.cell_bytes {
+        if self.sizing.awaits_work(&self.board, step) {
             return None;
         }
         // The thief would need this long for no cells at all, and the two share the rest.

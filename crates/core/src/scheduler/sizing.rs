@@ -148,11 +148,14 @@ impl Sizing {
         self.sending * if step.kind == Kind::Merge { 2 } else { 1 }
     }
 
-    /// The work of `pass` that cannot start yet, since what it reads is not all stored.
-    pub fn awaited_bytes(&self, board: &Board, pass: u8) -> u64 {
-        let blocked = (board.blocked()).filter(|step| step.pass == pass && step.kind.is_bulk());
+    /// Whether some work of `step`'s pass cannot start yet, since what it reads is not all stored. Slots are then
+    /// idle only until it is ready, and it will end later than what runs now.
+    pub fn awaits_work(&self, board: &Board, step: &Step) -> bool {
+        let blocked = (board.blocked()).filter(|it| it.pass == step.pass && it.kind.is_bulk());
         let bytes = |step: &Step| u64::from(step.cells) * step.cell_bytes;
-        blocked.map(bytes).sum::<u64>() + self.passes[usize::from(pass)].unplanned_bytes
+        let unplanned_bytes = self.passes[usize::from(step.pass)].unplanned_bytes;
+        // Less than a cell is only what rounding has left over.
+        blocked.map(bytes).sum::<u64>() + unplanned_bytes >= step.cell_bytes.max(1)
     }
 
     /// How many spans in a row a worker's even `share` of a pass takes.

@@ -1,7 +1,7 @@
 //! The later passes: one range of every source, merged into a span of cells.
 //!
 //! The streams stay open from one cell to the next, so a span costs one request for each source,
-//! however long it is. On a very slow link it can cost [two](legs).
+//! however long it is. On a very slow link it can cost [several](legs).
 
 mod chunks;
 mod counted;
@@ -58,12 +58,12 @@ pub(super) async fn run(
     merge(invocation, group, outbox).await
 }
 
-/// The cells of the first [`legs`], unless reads are scarce or must be paid from an allowance.
-fn first_leg_cells(invocation: &Invocation) -> Option<u32> {
+/// The cells in each of the [`legs`], unless reads are scarce or must be paid from an allowance.
+fn leg_cells(invocation: &Invocation) -> Option<u32> {
     let task = &invocation.task;
     let launch = task.heartbeat.as_ref()?.launch?;
     let has_reads = task.reads_per_s.is_none() && launch.dollars.is_none();
-    legs::first_cells(
+    legs::cells_in_each(
         launch.opens,
         task.cells.len() as u32,
         launch.cell_bytes,
@@ -112,17 +112,18 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     ));
 
     invocation.stores.start_reads_together(group.fan_in());
-    let pause = first_leg_cells(invocation).map(|cells| &cuts[cells as usize]);
+    let leg = leg_cells(invocation).map_or(usize::MAX, |cells| cells as usize);
     let mut downloads = JoinSet::new();
     let mut streams = Vec::new();
     for source in 0..group.sources.count() {
         let start = cuts[0].straddles[source as usize].start;
         let end = cuts[cuts.len() - 1].straddles[source as usize].end;
         let fingerprint = cuts[0].fingerprints[source as usize];
-        let pause = pause.map(|cut| cut.straddles[source as usize].end);
+        let pauses = cuts[..cells.len()].iter().step_by(leg).skip(1);
+        let pauses = Vec::from_iter(pauses.map(|cut| cut.straddles[source as usize].end));
         let (download, blocks) = sources
             .clone()
-            .download(source, fingerprint, start..end, pause);
+            .download(source, fingerprint, start..end, pauses);
         downloads.spawn(download);
         streams.push(blocks);
     }

@@ -117,13 +117,13 @@ impl Sources {
     }
 
     /// The download of `range` of `source`, whose blocks must have `fingerprint`. It stays one block ahead of
-    /// its reader, and asks for nothing beyond a `pause` until it gets there.
+    /// its reader, and asks for nothing beyond each of its `pauses` until it gets there.
     pub fn download(
         self: Arc<Self>,
         source: u32,
         fingerprint: Fingerprint,
         range: Range<Place>,
-        pause: Option<Place>,
+        pauses: Vec<Place>,
     ) -> (impl Future<Output = ()>, Blocks) {
         if range.is_empty() {
             self.count_opened();
@@ -140,7 +140,7 @@ impl Sources {
             opened: None,
             read_bytes: 0,
         };
-        (download.run(pause), Blocks(receiver))
+        (download.run(pauses), Blocks(receiver))
     }
 
     /// Takes in that one more source has answered, or needs no request.
@@ -179,20 +179,25 @@ impl Sources {
 }
 
 impl Download {
-    async fn run(mut self, pause: Option<Place>) {
-        let end = self.send_legs(pause).await;
+    async fn run(mut self, pauses: Vec<Place>) {
+        let end = self.send_legs(pauses).await;
         // The connection is not needed while the merge comes to the last block.
         self.stream = None;
         let _ = self.sender.send(end.map(|()| None)).await;
     }
 
-    async fn send_legs(&mut self, pause: Option<Place>) -> Result<(), Stop> {
-        if let Some(pause) = pause.filter(|pause| self.range.contains(pause)) {
+    async fn send_legs(&mut self, pauses: Vec<Place>) -> Result<(), Stop> {
+        for pause in pauses {
+            if !self.range.contains(&pause) {
+                continue;
+            }
             let end = std::mem::replace(&mut self.range.end, pause);
             self.send_blocks().await?;
             (self.range.end, self.stream, self.next) = (end, None, None);
-            // There is room once the merge has taken the first leg's last block.
-            let _ = self.sender.reserve().await;
+            // There is room once the merge has taken the leg's last block.
+            if skysort_core::x("X_WAIT", 1.0) > 0.0 {
+                let _ = self.sender.reserve().await;
+            }
         }
         self.send_blocks().await
     }
