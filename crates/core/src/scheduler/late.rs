@@ -11,6 +11,9 @@ use super::sizing::Inputs;
 use crate::attempts::Attempt;
 use crate::step::{Step, StepId};
 
+/// A span that is only a few times as long as its own edges would waste more than it saves.
+const SHORT_SPAN_EDGES: u32 = 3;
+
 /// A group that cannot be merged yet.
 #[derive(Clone, Copy, Debug)]
 struct Awaited {
@@ -50,12 +53,39 @@ pub(super) fn allow_for(
     let mut frees = Vec::from_iter(others.chain(std::iter::repeat_n(now, idle + 1)));
     let middle = frees.len() / 2;
     let usual = now.max(*frees.select_nth_unstable(middle).1) + preparing_time(step, inputs);
-    // A span that is only a few times as long as its own edges would waste more than it saves.
-    let least = 3 * inputs.speeds.usual_span_time(step, 0);
+    let least = SHORT_SPAN_EDGES * inputs.speeds.usual_span_time(step, 0);
     let late_after = usual + least.max(level.saturating_sub(usual).mul_f64(tuning.late_share));
     let late = &groups[..groups.partition_point(|it| it.ready_at > late_after)];
     let returning = owners().filter(is_own).map(end).collect();
     (level, short_ends(late, level, cell, returning))
+}
+
+/// Puts off the ascending times `free_at` of as many slots as the groups that are awaited need, to be merged by
+/// the `level`. Such a slot stands idle until its group is ready, or spends that time on a short span, whose edges are lost.
+pub(super) fn reserve(
+    free_at: &mut [Duration],
+    level: Duration,
+    (now, step, bytes): (Duration, &Step, (f64, f64)),
+    inputs: &Inputs<'_>,
+) {
+    let speeds = inputs.speeds;
+    let (cell, edge) = (speeds.cell_time(step), speeds.usual_span_time(step, 0));
+    let in_time = free_at.partition_point(|&free| free + cell / 2 < level);
+    let mut slots = free_at[..in_time].iter_mut().rev();
+    let mut wanted = 0.0;
+    for group in awaited(now, step, bytes, inputs) {
+        let time = speeds.without_lag(step, level.saturating_sub(group.ready_at));
+        wanted += group.work.div_duration_f64(time.max(cell));
+        for free in slots.by_ref().take(wanted as usize) {
+            let wait = group.ready_at.saturating_sub(*free);
+            *free += match wait > SHORT_SPAN_EDGES * edge {
+                true => edge + speeds.lag_time(step, speeds.without_lag(step, wait - edge)),
+                false => wait,
+            };
+        }
+        wanted = wanted.fract();
+    }
+    free_at.sort_unstable();
 }
 
 /// The groups of `step`'s pass whose last sources are being made, the latest first.

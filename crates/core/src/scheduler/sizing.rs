@@ -220,8 +220,8 @@ impl Sizing {
         let time = inputs.speeds.time_for(step, pass.bytes as u64);
         if now >= pass.fresh_until || pass.fresh_for == 0 || time.abs_diff(pass.time) > time / 100 {
             let link = (self.sent_by, self.sending(step));
-            let level = level(now, step, unplanned, link, inputs, &self.tuning);
             let bytes = (self.passes[number.saturating_sub(1)].bytes, pass.bytes);
+            let level = level(now, step, (unplanned, bytes), link, inputs, &self.tuning);
             let pass = &mut self.passes[number];
             (pass.horizon, pass.short_ends) =
                 late::allow_for(now, step, level, bytes, inputs, &self.tuning);
@@ -242,7 +242,7 @@ impl Sizing {
 fn level(
     now: Duration,
     step: &Step,
-    unplanned_bytes: u64,
+    (unplanned_bytes, bytes): (u64, (f64, f64)),
     (sent_by, sending): (Duration, Duration),
     inputs: &Inputs<'_>,
     tuning: &Tuning,
@@ -281,7 +281,16 @@ fn level(
         work += speeds.lag_time(step, work / free_slots.max(1)) * free_slots;
     }
     let opening = opening.max(sending);
-    let level = water_fill(&free_at, work, opening, least);
+    let mut level = water_fill(&free_at, work, opening, least);
+    if step.kind == Kind::Merge {
+        let unreserved = free_at.clone();
+        // A later level takes fewer slots, so this closes in on it from both sides.
+        for _ in 0..crate::x("X_RESERVE", 4.0) as u32 {
+            free_at.copy_from_slice(&unreserved);
+            late::reserve(&mut free_at, level, (now, step, bytes), inputs);
+            level = water_fill(&free_at, work, opening, least);
+        }
+    }
     let level = match step.kind {
         Kind::Merge => in_whole_cells(level, &free_at, work, opening, speeds.cell_time(step)),
         _ => level,

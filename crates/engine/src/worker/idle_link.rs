@@ -14,6 +14,8 @@ const TICK: Duration = Duration::from_millis(500);
 const LEAST_BYTES: f64 = 16e6;
 /// A link is idle if it carries less than this share of what it can.
 const FULL_SHARE: f64 = 0.8;
+/// With so many looks in a tick, a wait that alone makes the link seem idle cannot fall between two.
+const LOOKS: u32 = 5;
 
 /// What a sorter knows of its link.
 #[derive(Clone, Copy, Debug)]
@@ -34,13 +36,19 @@ impl IdleLink {
         })
     }
 
-    /// Returns once the count of `downloaded` bytes grows too slowly, at a moment when that `can_be_helped`.
+    /// Returns once the count of `downloaded` bytes has grown too slowly, for a time in all of which that
+    /// `can_be_helped`. Two runs that arrive together also leave together, and the download then waits for their
+    /// memory. If that wait passed for a slow file, a sorter would go on pairing its splits for good.
     pub async fn wait(&mut self, downloaded: impl Fn() -> u64, can_be_helped: impl Fn() -> bool) {
         loop {
             let full = self.best_bytes_per_s.min(self.planned_bytes_per_s);
             let (began, before) = (Instant::now(), downloaded());
+            let mut awaits_store = can_be_helped();
             let rate = loop {
-                sleep(TICK).await;
+                for _ in 0..LOOKS {
+                    sleep(TICK / LOOKS).await;
+                    awaits_store &= can_be_helped();
+                }
                 let (bytes, seconds) = (
                     (downloaded() - before) as f64,
                     began.elapsed().as_secs_f64(),
@@ -50,7 +58,8 @@ impl IdleLink {
                 }
             };
             self.best_bytes_per_s = rate.max(self.best_bytes_per_s);
-            if rate < FULL_SHARE * full && can_be_helped() {
+            let awaits_store = match skysort_core::x("X_PAIR", 1.0) as u8 { 0 => false, 1 => awaits_store, _ => can_be_helped() };
+            if rate < FULL_SHARE * full && awaits_store {
                 return;
             }
         }
