@@ -25,6 +25,9 @@ use crate::attempts::Attempt;
 use crate::platform::Platform;
 use crate::step::{Kind, PassOutlook, Step, StepId};
 
+/// A pass is draining once so many slots are about to be free for each cell that is left.
+const DRAINING_SLOTS: usize = 4;
+
 /// What a horizon is worked out from.
 pub(super) struct Inputs<'a> {
     pub board: &'a Board,
@@ -266,6 +269,13 @@ fn level(
         .iter_mut()
         .for_each(|free| *free = sent_by.max(*free));
     let least = speeds.cell_time(step) / 2;
+    // Spans end sooner or later than expected, so of many that are about to end, some already have. If they
+    // outnumber the cells that are left, a span of several would most likely be the last of its pass.
+    let soon = free_at.partition_point(|&free| free <= sent_by + speeds.usual_span_time(step, 0));
+    let is_draining = work <= speeds.cell_time(step) * (soon / DRAINING_SLOTS) as u32;
+    if is_draining && crate::x("X_DRAIN", 1.0) > 0.0 {
+        return sent_by + least;
+    }
     let level = water_fill(&free_at, work, opening, least);
     // The reads that the cells themselves need leave less of the store for openings.
     let reading = inputs.admission.time_for(reads);
