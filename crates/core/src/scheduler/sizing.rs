@@ -271,8 +271,11 @@ fn level(
     let least = speeds.cell_time(step) / 2;
     // Spans end sooner or later than expected, so of many that are about to end, some already have. If they
     // outnumber the cells that are left, a span of several would most likely be the last of its pass.
-    let soon = free_at.partition_point(|&free| free <= sent_by + speeds.usual_span_time(step, 0));
-    let is_draining = work <= speeds.cell_time(step) * (soon / DRAINING_SLOTS) as u32;
+    let edge = speeds.usual_span_time(step, 0);
+    let soon = free_at.partition_point(|&free| free <= sent_by + edge);
+    let cells = work.div_duration_f64(speeds.cell_time(step));
+    let is_draining = cells * DRAINING_SLOTS as f64 <= soon as f64
+        && cells * opening.max(sending).as_secs_f64() <= edge.as_secs_f64();
     if is_draining && crate::x("X_DRAIN", 1.0) > 0.0 {
         return sent_by + least;
     }

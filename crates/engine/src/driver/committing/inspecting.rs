@@ -12,7 +12,7 @@ use skysort_core::report::Report;
 use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Stop, Work};
 
-use super::tallying::LARGE_PART_BYTES;
+use super::tallying::DOWNLOAD_BYTES;
 use crate::driver::stages::Stages;
 use crate::driver::workflow::{Change, Workflow};
 
@@ -57,7 +57,7 @@ impl<'s, 'a> Inspecting<'s, 'a> {
             .shape()
             .steps()
             .get(step)
-            .is_some_and(makes_large_parts)
+            .is_some_and(makes_parts_for_workers)
         {
             self.waiting
                 .extend(cells.iter().filter(|&&cell| self.seen.insert(cell)));
@@ -79,7 +79,7 @@ impl<'s, 'a> Inspecting<'s, 'a> {
             .shape()
             .steps()
             .iter()
-            .rfind(|it| makes_large_parts(it));
+            .rfind(|it| makes_parts_for_workers(it));
         Ok(maker.map(|maker| Step {
             pass: maker.pass,
             memory_bytes: maker.memory_bytes,
@@ -89,8 +89,9 @@ impl<'s, 'a> Inspecting<'s, 'a> {
     }
 }
 
-fn makes_large_parts(step: &Step) -> bool {
-    step.series == Some(Series::Parts) && step.cell_bytes >= LARGE_PART_BYTES
+/// Whether `step` makes parts that are too large for the driver to read.
+fn makes_parts_for_workers(step: &Step) -> bool {
+    step.series == Some(Series::Parts) && step.cell_bytes > DOWNLOAD_BYTES
 }
 
 impl Workflow for Inspecting<'_, '_> {
