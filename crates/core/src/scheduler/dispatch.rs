@@ -43,8 +43,7 @@ impl Scheduler<'_> {
             // Cells that come back once the store has been asked for them need a slot too.
             let returning = self.leftovers.values().filter_map(Leftover::returning_span);
             let taken = running + self.lingering() + returning.count() as u32;
-            let is_idle = self.concurrency.has_room(self.now, taken) || crate::x("X_R91", 1.0) == 0.0;
-            return is_idle.then(|| self.use_idle_slot())?;
+            return (self.concurrency.has_room(self.now, taken)).then(|| self.use_idle_slot())?;
         }
         let only_spares = self.concurrency.only_spares_left(running);
         let steps = self.board.steps();

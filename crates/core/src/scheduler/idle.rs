@@ -49,11 +49,13 @@ impl Scheduler<'_> {
     ///
     /// While many workers are lost, some pair of a pass's last hundreds is lost too, round after round.
     /// So retries and brief steps then get several.
+    ///
+    /// A backup keeps its slot to the end. So one that moves records takes none that repairs or late groups will need.
     fn start_backup(&mut self) -> Option<Action> {
         if self.speculation.is_store_jammed(self.now) {
             return None;
         }
-        let has_slots = !self.concurrency.only_spares_left(self.table.running()) || crate::x("X_SPARE", 1.0) == 0.0;
+        let has_slots = !self.concurrency.only_spares_left(self.table.running());
         let is_mass_loss = self.is_mass_loss();
         let do_copies_help = self.copies.help(self.now);
         let is_young = |attempt: &&mut Attempt| {
@@ -83,7 +85,7 @@ impl Scheduler<'_> {
                     Kind::Join => is_mass_loss,
                     kind if kind.is_bulk() => {
                         let step = &self.board.steps()[attempt.span.step];
-                        do_copies_help && has_slots && (!self.sizing.awaits_work(&self.board, step) || crate::x("X_AWAIT", 1.0) == 0.0)
+                        do_copies_help && has_slots && !self.sizing.awaits_work(&self.board, step)
                     }
                     _ => true,
                 }

@@ -1,7 +1,8 @@
 //! Groups that will be ready long after the others, since a sorter of theirs is being replaced.
 //!
 //! Such a group has little time until the horizon, and so needs many slots at once. Keeping them idle
-//! until then would waste them. So as many spans of other groups are cut to end just then.
+//! until then would waste them. So as many spans of other groups are cut to end just then. What those slots
+//! lose either way is made up by longer spans for the others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use crate::step::{Step, StepId};
 
 /// A span that is only a few times as long as its own edges would waste more than it saves.
 const SHORT_SPAN_EDGES: u32 = 3;
+/// Reserved slots put off the level, and a later level takes fewer of them. So many rounds close in on it.
+const RESERVING_ROUNDS: u32 = 4;
 
 /// A group that cannot be merged yet.
 #[derive(Clone, Copy, Debug)]
@@ -60,32 +63,40 @@ pub(super) fn allow_for(
     (level, short_ends(late, level, cell, returning))
 }
 
-/// Puts off the ascending times `free_at` of as many slots as the groups that are awaited need, to be merged by
-/// the `level`. Such a slot stands idle until its group is ready, or spends that time on a short span, whose edges are lost.
+/// Puts off the ascending times `free_at` of the slots that the awaited groups need, to be merged by the level to which
+/// they `fill`. Such a slot stands idle until its group is ready, or spends that time on a short span, whose edges are lost.
 pub(super) fn reserve(
     free_at: &mut [Duration],
-    level: Duration,
+    fill: impl Fn(&[Duration]) -> Duration,
     (now, step, bytes): (Duration, &Step, (f64, f64)),
     inputs: &Inputs<'_>,
 ) {
+    let groups = awaited(now, step, bytes, inputs);
+    if groups.is_empty() {
+        return;
+    }
     let speeds = inputs.speeds;
     let (cell, edge) = (speeds.cell_time(step), speeds.usual_span_time(step, 0));
-    let in_time = free_at.partition_point(|&free| free + cell / 2 < level);
-    let mut slots = free_at[..in_time].iter_mut().rev();
-    let mut wanted = 0.0;
-    for group in awaited(now, step, bytes, inputs) {
-        let time = speeds.without_lag(step, level.saturating_sub(group.ready_at));
-        wanted += group.work.div_duration_f64(time.max(cell));
-        for free in slots.by_ref().take(wanted as usize) {
-            let wait = group.ready_at.saturating_sub(*free);
-            *free += match wait > SHORT_SPAN_EDGES * edge {
-                true => edge + speeds.lag_time(step, speeds.without_lag(step, wait - edge)),
-                false => wait,
-            };
+    let lost = |wait: Duration| match wait > SHORT_SPAN_EDGES * edge {
+        true => edge + speeds.lag_time(step, speeds.without_lag(step, wait - edge)),
+        false => wait,
+    };
+    let unreserved = free_at.to_vec();
+    for _ in 0..RESERVING_ROUNDS {
+        let level = fill(free_at);
+        free_at.copy_from_slice(&unreserved);
+        let in_time = free_at.partition_point(|&free| free + cell / 2 < level);
+        let (mut slots, mut wanted) = (free_at[..in_time].iter_mut().rev(), 0.0);
+        for group in &groups {
+            let time = speeds.without_lag(step, level.saturating_sub(group.ready_at));
+            wanted += group.work.div_duration_f64(time.max(cell));
+            for free in slots.by_ref().take(wanted as usize) {
+                *free += lost(group.ready_at.saturating_sub(*free));
+            }
+            wanted = wanted.fract();
         }
-        wanted = wanted.fract();
+        free_at.sort_unstable();
     }
-    free_at.sort_unstable();
 }
 
 /// The groups of `step`'s pass whose last sources are being made, the latest first.

@@ -241,10 +241,6 @@ impl Scheduler<'_> {
         let (has_replaced, started) = (attempt.replace, attempt.started);
         self.table.apply(ticket, Event::Heard(report));
         self.judge_copy(ticket);
-        if crate::x("X_TRACE", 0.0) > 0.0 {
-            let (it, step) = (&self.table.open[&ticket], &self.board.steps()[span.step]);
-            debug!(%ticket, el = ?report.elapsed, done = report.done.len(), sent = report.sent_cells(), report.read_bytes, report.record_bytes, ?report.held_up, report.is_jammed, puts = report.usage.requests.put, end = ?it.estimated_end(step, &self.speeds), "traced");
-        }
         self.speculation.on_jam(self.now, report.is_jammed);
         self.latest_record = (self.table.open[&ticket].reported_at()).max(self.latest_record);
         self.speeds

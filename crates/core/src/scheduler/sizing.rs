@@ -25,9 +25,6 @@ use crate::attempts::Attempt;
 use crate::platform::Platform;
 use crate::step::{Kind, PassOutlook, Step, StepId};
 
-/// A pass is draining once so many slots are about to be free for each cell that is left.
-const DRAINING_SLOTS: usize = 4;
-
 /// What a horizon is worked out from.
 pub(super) struct Inputs<'a> {
     pub board: &'a Board,
@@ -274,9 +271,9 @@ fn level(
     let edge = speeds.usual_span_time(step, 0);
     let soon = free_at.partition_point(|&free| free <= sent_by + edge);
     let cells = work.div_duration_f64(speeds.cell_time(step));
-    let is_draining = cells * DRAINING_SLOTS as f64 <= soon as f64
+    let is_draining = cells * tuning.draining_slots <= soon as f64
         && cells * opening.max(sending).as_secs_f64() <= edge.as_secs_f64();
-    if is_draining && crate::x("X_DRAIN", 1.0) > 0.0 {
+    if is_draining {
         return sent_by + least;
     }
     let level = water_fill(&free_at, work, opening, least);
@@ -294,16 +291,9 @@ fn level(
         work += speeds.lag_time(step, work / free_slots.max(1)) * free_slots;
     }
     let opening = opening.max(sending);
-    let mut level = water_fill(&free_at, work, opening, least);
-    if step.kind == Kind::Merge {
-        let unreserved = free_at.clone();
-        // A later level takes fewer slots, so this closes in on it from both sides.
-        for _ in 0..crate::x("X_RESERVE", 4.0) as u32 {
-            free_at.copy_from_slice(&unreserved);
-            late::reserve(&mut free_at, level, (now, step, bytes), inputs);
-            level = water_fill(&free_at, work, opening, least);
-        }
-    }
+    let fill = |free_at: &[Duration]| water_fill(free_at, work, opening, least);
+    late::reserve(&mut free_at, fill, (now, step, bytes), inputs);
+    let level = fill(&free_at);
     let level = match step.kind {
         Kind::Merge => in_whole_cells(level, &free_at, work, opening, speeds.cell_time(step)),
         _ => level,

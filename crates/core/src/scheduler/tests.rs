@@ -5,6 +5,7 @@ mod cost;
 mod hanging;
 mod known_issues;
 mod resuming;
+mod tails;
 mod waiting;
 
 use std::ops::Range;

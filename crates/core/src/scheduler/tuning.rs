@@ -207,6 +207,8 @@ tuning! {
     most_margin: Share = 0.15,
     /// How far a span may differ from the length wanted, for the sake of dividing its step evenly.
     even_tolerance: Share = 0.03,
+    /// Spans get one cell each once so many slots are about to be free for each cell that is left.
+    draining_slots: f64 = 4.0,
 
     /// How many times as long as its cuts take a slot waits, from its sorter's end to its first merge. The rest
     /// is the wait for the batch's last sorter.

@@ -58,7 +58,6 @@ impl IdleLink {
                 }
             };
             self.best_bytes_per_s = rate.max(self.best_bytes_per_s);
-            let awaits_store = match skysort_core::x("X_PAIR", 1.0) as u8 { 0 => false, 1 => awaits_store, _ => can_be_helped() };
             if rate < FULL_SHARE * full && awaits_store {
                 return;
             }
@@ -94,5 +93,19 @@ mod tests {
         assert_eq!(idle_after_s([80.0, 0.0]).await, Some(10));
         assert_eq!(idle_after_s([2.0, 2.0]).await, None);
         assert_eq!(idle_after_s([300.0, 80.0]).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_memory_is_no_slow_file_though_it_has_just_ended() {
+        let mut link = IdleLink {
+            planned_bytes_per_s: 80e6,
+            best_bytes_per_s: 80e6,
+        };
+        let (began, wait_s) = (Instant::now(), 1.15..1.35);
+        let seconds = || began.elapsed().as_secs_f64();
+        let waited_s = || seconds().clamp(wait_s.start, wait_s.end) - wait_s.start;
+        let downloaded = || (80e6 * (seconds() - waited_s())) as u64;
+        let idle = link.wait(downloaded, || !wait_s.contains(&seconds()));
+        assert!(timeout(Duration::from_secs(10), idle).await.is_err());
     }
 }

@@ -93,7 +93,6 @@ impl Process {
         let child = Command::new(program)
             .env_clear()
             .envs(env)
-            .envs(std::env::vars().filter(|it| it.0.starts_with("X_")))
             .process_group(group)
             .stdin(Stdio::null())
             .stdout(Stdio::null())

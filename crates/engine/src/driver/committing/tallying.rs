@@ -21,7 +21,7 @@ use crate::error::{ErrorKind, Result};
 /// a tiny part is not worth a worker.
 pub(super) const DOWNLOAD_BYTES: u64 = 64 << 10;
 /// Among parts that are planned to be this large, hardly any is small enough for that.
-pub(super) const LARGE_PART_BYTES: u64 = 4 << 20;
+const LARGE_PART_BYTES: u64 = 4 << 20;
 /// The most parts that a driver looks at, or that one worker reads and reports on.
 const MOST_INSPECTED: usize = 256;
 /// Workers tally while up to this many parts are being read. Their receipts must then fit a task.

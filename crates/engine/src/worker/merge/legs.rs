@@ -18,9 +18,7 @@ const MOST_LEGS: u32 = 6;
 /// How many of its `cells` of `cell_bytes` each leg covers, for a span that usually takes `seconds`.
 pub(super) fn cells_in_each(fan_in: u32, cells: u32, cell_bytes: u64, seconds: f32) -> Option<u32> {
     let source_bytes = (cell_bytes / u64::from(fan_in.max(1))).max(1);
-    let least = skysort_core::x("X_LEG_BYTES", LEAST_LEG_BYTES as f64) as u64;
-    let most_legs = skysort_core::x("X_LEGS", MOST_LEGS.into()) as u32;
-    let leg = (least.div_ceil(source_bytes) as u32).max(cells.div_ceil(most_legs));
+    let leg = (LEAST_LEG_BYTES.div_ceil(source_bytes) as u32).max(cells.div_ceil(MOST_LEGS));
     let is_crowded = fan_in >= LEAST_SOURCES && u64::from(leg) * source_bytes <= MOST_LEG_BYTES;
     let is_slow = seconds >= LEAST_SOURCE_S * fan_in as f32;
     (is_crowded && is_slow && leg < cells).then_some(leg)

@@ -195,9 +195,7 @@ impl Download {
             self.send_blocks().await?;
             (self.range.end, self.stream, self.next) = (end, None, None);
             // There is room once the merge has taken the leg's last block.
-            if skysort_core::x("X_WAIT", 1.0) > 0.0 {
-                let _ = self.sender.reserve().await;
-            }
+            let _ = self.sender.reserve().await;
         }
         self.send_blocks().await
     }
