@@ -182,10 +182,3 @@ def test_a_resume_has_the_store_check_a_large_file_that_has_no_receipt(skysort, 
     assert_result(job.s3, job.bucket, "out/", expected)
     copied = {it.headers.get("x-amz-copy-source", "").rpartition("part-")[2] for it in requests}
     expect(first.removeprefix("out/part-") in copied)
-
-
-@known_issue
-def test_a_joined_file_on_a_very_slow_server_does_not_stop_its_job(skysort, isolated):
-    simulate = ["simulate", "--size=130MB", "--concurrency=3", "--memory=64MiB", "--file-size=70MB", "--whole-cores"]
-    skysort(isolated, *simulate)
-    expect(succeeds(isolated, *simulate, "--servers=1", "--server-rate=400kB", "--fault-keys=00000001.dat"))

@@ -39,3 +39,8 @@ def test_a_resume_keeps_a_part_whose_merger_died_as_it_moved(skysort, stand_in):
     _, requests = job.watch(skysort, *job.sort)
     assert_moved(job, expected, 3)
     assert not [it for it in uploads(requests, "/part-") if "00000003" in it]
+
+
+def test_a_joined_file_on_a_very_slow_server_does_not_stop_its_job(skysort, isolated):
+    simulate = ["simulate", "--size=130MB", "--concurrency=3", "--memory=64MiB", "--file-size=70MB", "--whole-cores"]
+    skysort(isolated, *simulate, "--servers=1", "--server-rate=400kB", "--fault-keys=00000001.dat")

@@ -47,7 +47,7 @@ pub use reader::Reader;
 pub use rereads::Rereads;
 pub use skysort_core::tuning::READS_AT_ONCE;
 pub use stores::Stores;
-pub use uploads::Pending;
+pub use uploads::{Pending, SLOW_NAME};
 
 /// How many times bytes that fail their checksum are read, before the damage is taken to be in the
 /// store. A path that damages three reads in ten gets that far for one read in 170,000.

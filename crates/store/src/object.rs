@@ -143,6 +143,9 @@ pub struct Payload {
     /// Once this is cancelled, an upload that has not sent its last byte fails, and is sure never
     /// to take effect.
     pub abandon: CancellationToken,
+    /// Whether its writer has another name for it. An upload whose completion takes most of the patience then fails
+    /// with [`SLOW_NAME`](super::SLOW_NAME), and may still take effect until it has been aborted.
+    pub has_other_name: bool,
     /// For the backend to add to as it sends the bytes. Each try is given a new one.
     pub progress: Progress,
 }
@@ -231,6 +234,7 @@ impl Payload {
             label: None,
             durable: true,
             abandon: CancellationToken::new(),
+            has_other_name: false,
             progress: Progress::default(),
         }
     }

@@ -17,11 +17,12 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use skysort_core::names::PART;
+use skysort_core::pieces::LEAST_PIECE_BYTES;
 use skysort_core::safeguard::Safeguard;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::policy::{Backoff, Op};
+use super::policy::{Backoff, Op, within};
 use super::stripes::Stripe;
 use super::{
     Condition, DENIED, Fault, NO_BUCKET, OpenUpload, Payload, Result, SentPiece, Store, StoreError,
@@ -31,6 +32,10 @@ use super::{
 const ABORTS_AT_ONCE: usize = 32;
 /// How long a writer that has work to do waits for an abort.
 const ABORT_PATIENCE: Duration = Duration::from_secs(1);
+/// A large completion leaves its name after this share of the patience. The rest is for the next name.
+const COMPLETION_SHARE: f64 = 0.8;
+/// Why a write ends whose name lies on a slow store.
+pub const SLOW_NAME: &str = "its store is slow";
 /// The id of no upload. Aborting it shows whether aborting is allowed.
 pub(super) const NO_UPLOAD: &str = "none";
 
@@ -309,12 +314,17 @@ impl Pending<'_> {
         let condition = condition.unless_removed(name);
         let complete =
             || (store.backend()).complete_upload(name, &self.id, pieces, payload, condition);
-        let completed = store.policy().run(
-            store.step(pieces.iter().map(|it| it.bytes).sum()),
-            || store.url(name),
-            complete,
-        );
-        match Box::pin(completed).await {
+        let (policy, bytes) = (store.policy(), pieces.iter().map(|it| it.bytes).sum());
+        let completed = Box::pin(policy.run(store.step(bytes), || store.url(name), complete));
+        let completed = match payload.has_other_name && bytes >= LEAST_PIECE_BYTES {
+            true => {
+                let limit = policy.patience().mul_f64(COMPLETION_SHARE);
+                let slow = || StoreError::Refused(store.url(name), SLOW_NAME.to_owned());
+                within(limit, completed).await.ok_or_else(slow)?.0
+            }
+            false => completed.await,
+        };
+        match completed {
             Ok(etag) => {
                 self.note_closed();
                 Ok(Written::Stored { etag })

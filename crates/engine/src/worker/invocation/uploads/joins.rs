@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use super::Invocation;
 use super::checks::{Check, Checks, Unchecked};
 use super::streaming::{Made, Uplink};
+use super::trials::Trials;
 use crate::store::{Payload, Written};
 use crate::worker::outbox::{Cell, Upload};
 use crate::worker::{join, store_stop};
@@ -127,8 +128,8 @@ impl Invocation {
             .run_until_cancelled(join::whole_file(self, pieces, number));
         let (summary, mut payload) = found.await?.ok().filter(|it| it.0.totals.records > 0)?;
         payload.is_only_copied = true;
-        let name = self.name(Series::Parts, number);
-        match self.write_joined(&name, &payload).await {
+        let (mut name, trials) = (self.name(Series::Parts, number), Trials::new(self));
+        match self.write_joined(&mut name, &payload, &trials).await {
             Ok(written @ Written::Stored { .. }) => {
                 payload.chunks.clear();
                 return Some(Unchecked {
@@ -146,18 +147,22 @@ impl Invocation {
     }
 
     /// Creates a file that is joined from pieces. One that another worker has stored counts as this
-    /// one's, so that it is checked by a copy too.
+    /// one's, so that it is checked by a copy too. If `name` is slow, it becomes that of a later edition.
     pub(super) async fn write_joined(
         &self,
-        name: &str,
+        name: &mut String,
         payload: &Payload,
+        trials: &Trials,
     ) -> Result<Written, Stop> {
-        let look = || self.stored_file(name, payload.bytes(), payload.label.as_ref());
-        if let Some(found) = look().await? {
+        let (bytes, label) = (payload.bytes(), payload.label.as_ref());
+        if let Some(found) = self.stored_file(name, bytes, label).await? {
             return Ok(found);
         }
-        match self.write(name, payload.clone()).await? {
-            Written::Conflict => Ok(look().await?.unwrap_or(Written::Conflict)),
+        match self.write_part(name, payload, trials).await? {
+            Written::Conflict => {
+                let found = self.stored_file(name, bytes, label).await?;
+                Ok(found.unwrap_or(Written::Conflict))
+            }
             written => Ok(written),
         }
     }
