@@ -11,7 +11,7 @@ use tracing::info;
 
 use super::{Reason, Scheduler, Ticket, Tuning};
 use crate::attempts::Role;
-use crate::step::{Span, StepId};
+use crate::step::{Kind, Span, StepId};
 
 #[derive(Debug)]
 pub(super) struct Copies {
@@ -72,8 +72,9 @@ impl Scheduler<'_> {
     /// up those that it has not begun. Unless it `has_said_so`, it may have vanished, which says nothing of its object.
     pub(super) fn should_copy(&mut self, ticket: Ticket, has_said_so: bool) -> bool {
         let attempt = &self.table.open[&ticket];
-        // A copy would ask for the same names, and lengthen their queue.
-        if attempt.report.is_jammed || self.speculation.is_store_jammed(self.now) {
+        // A copy would ask for the same names, and lengthen their queue. All of a join is the store's work.
+        let awaits_store = attempt.report.is_jammed || attempt.launch.kind == Kind::Join;
+        if awaits_store || self.speculation.is_store_jammed(self.now) {
             self.shed(ticket);
             return false;
         }

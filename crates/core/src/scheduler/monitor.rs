@@ -364,11 +364,13 @@ impl Scheduler<'_> {
             }
             if attempt.is_doubtful() {
                 self.breaker.on_verdict(false);
+                self.has_faults = true;
             } else if attempt.launch.keeps_record {
                 self.lost += 1;
                 (self.table.shortages).on_silence(ticket, attempt.launch);
             }
-            self.has_faults = true;
+            // It may be alive, and its record refused. So only many silences are a reason for backups.
+            self.has_faults |= self.is_mass_loss();
             self.revoke(ticket, Reason::Retry);
         }
         if is_gone {

@@ -121,3 +121,36 @@ fn a_file_of_gen_that_is_late_for_two_workers_gets_a_third_only_after_a_minute()
     rig.run(1.0);
     assert_eq!(rig.verdict, Some(Ok(())));
 }
+
+#[test]
+fn one_silence_brings_one_replacement_and_no_backups() {
+    let mut rig = Rig::new(2, 8);
+    rig.run(0.1);
+    for _ in 0..40 {
+        // Only the first worker's records are refused.
+        (1..rig.invoked.len()).for_each(|ticket| rig.record(ticket, 0.9));
+        rig.run(0.05);
+    }
+    assert_eq!(rig.revoked, [Ticket::from(0)]);
+    let cells = Vec::from_iter(rig.invoked.iter().map(|it| it.span.cells.start));
+    assert_eq!(cells, [0, 1, 0]);
+}
+
+#[test]
+fn a_joiner_that_waits_for_the_store_is_not_copied() {
+    let mut rig = Rig::new(1, 8);
+    let step = Step {
+        series: Some(Series::Parts),
+        ..Step::new(Kind::Join, 4, CELL_BYTES)
+    };
+    let (table, config) = (Box::leak(Box::new(table())), rig.scheduler.config);
+    rig.scheduler = Scheduler::new(table, vec![step], [], &platform(), config, TUNING);
+    rig.run(0.1);
+    let joiners = rig.invoked.len();
+    (1..joiners).for_each(|ticket| rig.finish(ticket));
+    for _ in 0..150 {
+        rig.record(0, 1.0);
+        rig.run(0.1);
+    }
+    assert_eq!((joiners, rig.invoked.len()), (4, 4));
+}
