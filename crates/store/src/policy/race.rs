@@ -73,6 +73,8 @@ pub(super) struct Race<'a, 'r, T, A> {
     bodies: usize,
     /// Whether the link was crowded while the newest hedge was awaited, so that luck decides which try is answered first.
     was_crowded: bool,
+    /// How long the link has been watched, what had arrived before, and whether it was crowded in the watch before that.
+    link: (Duration, u64, bool),
     /// How long the first try has been silent, whatever the later one has done.
     first_silence: Duration,
     /// For how much of that a later try has run beside it, if it is heavy work.
@@ -102,6 +104,7 @@ where
             tries_before: 0,
             bodies: 0,
             was_crowded: false,
+            link: (Duration::ZERO, policy.meter.arrived_bytes(), false),
             first_silence: Duration::ZERO,
             shared: Duration::ZERO,
             stall: None,
@@ -173,8 +176,9 @@ where
                 }
                 (arrived_bytes, deadline) = (bytes, silence + limit);
             }
+            let awaits_turn = !self.upload.is_some_and(Upload::is_large) && self.awaits_turn(step);
             if self.is_watched && silence >= harmless {
-                self.note_stall(backoff, is_long(silence, harmless), url);
+                self.note_stall(backoff, is_long(silence, harmless) && !awaits_turn, url);
                 if silence >= harmless + self.price_of_try() && self.may_hedge(unhedged, harmless) {
                     self.later = Some(self.start(After::Silence));
                     (self.hedges, unhedged) = (self.hedges + 1, Duration::ZERO);
@@ -323,6 +327,17 @@ where
         has_sent(&mut self.later) || self.upload.is_none() && self.awaited.has_moved()
     }
 
+    /// Whether an answer may only be waiting for its turn on the link, since that has lately been crowded. Another `step` has passed.
+    fn awaits_turn(&mut self, step: Duration) -> bool {
+        let (watched, before, _) = self.link;
+        self.link.0 += step;
+        if watched + step >= JAM {
+            let bytes = self.policy.meter.arrived_bytes();
+            self.link = (Duration::ZERO, bytes, is_crowded(bytes - before));
+        }
+        self.link.2
+    }
+
     fn learn_silence(&self, harmless: Duration) {
         let silence = self.first_silence;
         let was_stall = is_long(silence, harmless) && self.policy.hedging.expects_many_stalls();
@@ -445,8 +460,8 @@ where
                 stall.report(format!("{}: {STALLED}", url()));
             }
         }
-        if let Some(stall) = self.stall.as_mut().filter(|_| is_jammed) {
-            stall.set_jammed(true);
+        if let Some(stall) = self.stall.as_mut().filter(|_| is_jammed || self.link.2) {
+            stall.set_jammed(is_jammed);
         }
     }
 }

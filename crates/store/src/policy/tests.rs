@@ -517,6 +517,21 @@ async fn a_request_is_jammed_only_while_the_store_leaves_a_second_one_unanswered
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_that_waits_for_its_turn_on_a_crowded_link_is_not_jammed() {
+    for (bytes_per_s, jammed) in [(0, 1), (25 << 10, 0), (75 << 20, 1)] {
+        let (stores, store) = fast_client(&[Fate::Served], Fate::AnswersAfter(10 * SECOND));
+        receive_beside(&stores, bytes_per_s);
+        read(&store, 1).await.unwrap();
+        let look = async {
+            sleep(5 * SECOND).await;
+            stores.traffic().jammed
+        };
+        let (result, seen) = tokio::join!(read(&store, 1), look);
+        assert_eq!((result.is_ok(), seen), (true, jammed), "{bytes_per_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_aside_awaits_its_permission_and_shows_its_trouble() {
     let denied = Fate::Fails(|| Fault::Denied("403".to_owned()));
     let (stores, store) = Scripted::new([denied; 30], Fate::Served).client(0);
