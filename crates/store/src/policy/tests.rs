@@ -817,3 +817,13 @@ async fn a_hung_completion_is_passed_even_at_a_slow_server() {
         );
     }
 }
+
+/// A second try would pass it, but the first could then land on top of a newer object.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn an_unconditional_write_that_hangs_is_soon_made_again() {
+    let (_, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(store.write("a", &vec![0; 10].into(), &Condition::Any)).await;
+    result.unwrap();
+    assert!(took < 2 * SECOND, "known issue: {took:?}");
+}
