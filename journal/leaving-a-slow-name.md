@@ -83,7 +83,7 @@ To meet the targets, small requests and reads would have to avoid the server too
 ## What is left
 
 - **A file that the store joins from pieces keeps its name,** since it has no send to try. If its server is so slow that a completion outlasts its time limit, each try begins again, and the job stops.
-  `simulate --size 130MB --concurrency 3 --memory 64MiB --file-size 70MB --whole-cores --servers 1 --server-rate 400kB --fault-keys 00000001.dat` does so, before and after. A resume meets the same name.
+  `simulate --size 130MB --concurrency 3 --memory 64MiB --file-size 70MB --whole-cores --servers 1 --server-rate 400kB --fault-keys 00000001.dat` does so, before and after. A resume meets the same name. [That is mended since](bugs/second-completion-starves-the-first.md).
 - A worker with only one part waits for its backup, and so for as long as the driver starts none.
 - A name that passes its trial and is slow afterwards holds its file. So does a store that is under three times slower.
 - A partitioned cell's file that has moved twice, and whose receipt is lost, is not found, and is made again (reasoned).
