@@ -196,13 +196,18 @@ impl Paced {
         }
     }
 
-    /// The seconds that a check takes, and the size of each copy that it asks for.
-    async fn check(self, spare_s: u32) -> (f64, Vec<u64>) {
+    fn copier(self) -> (Arc<Self>, Copier) {
         let backend = Arc::new(self);
         let shared = backend.clone();
         let stores = Stores::with_backends(move |_| shared.clone(), SECOND, Box::new(drop), 0);
         let store = stores.open(&"s3://bucket/".parse().unwrap());
         let copier = Copier::new(&store.with_scratch(JobId([0; 6]), &Scratch::default()), 0);
+        (backend, copier)
+    }
+
+    /// The seconds that a check takes, and the size of each copy that it asks for.
+    async fn check(self, spare_s: u32) -> (f64, Vec<u64>) {
+        let (backend, copier) = self.copier();
         let started = Instant::now();
         let whole = CrcKind::Crc64Nvme.shift(1, BYTES - 1);
         assert_eq!(check(&copier, BYTES, spare_s).await, Some(whole));
@@ -235,6 +240,26 @@ async fn a_slow_store_copies_each_byte_once() {
         };
         let (_, copied) = store.check(0).await;
         assert_eq!(copied.iter().sum::<u64>(), BYTES, "{copied:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_copy_has_more_ranges_where_copies_have_been_slow() {
+    for (megabytes_per_s, bytes, ranges) in [
+        (80.0, 62_000_000, 2),
+        (22.0, 60_000_000, 4),
+        (80.0, BYTES, 12),
+        (40.0, BYTES, 17),
+        (1.0, BYTES, 24),
+        (1.0, 60_000_000, 7),
+        (1.0, 15_000_000, 1),
+    ] {
+        let (backend, copier) = Paced::at(megabytes_per_s).copier();
+        check(&copier, BYTES, 0).await.unwrap();
+        backend.copied.lock().unwrap().clear();
+        check(&copier, bytes, 0).await.unwrap();
+        let copied = backend.copied.lock().unwrap();
+        assert_eq!(copied.len(), ranges, "at {megabytes_per_s} MB/s");
     }
 }
 
