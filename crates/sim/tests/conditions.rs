@@ -6,14 +6,17 @@ use skysort_sim::{Figures, Scenario, simulate};
 const BYTES: u64 = 2_000_000_000;
 
 fn run(options: &str) -> Figures {
+    simulate(&scenario(options)).unwrap()
+}
+
+fn scenario(options: &str) -> Scenario {
     let options = format!("--memory 128MiB --concurrency 16 {options}");
     let conditions = from_arguments(options.split_whitespace()).unwrap();
-    simulate(&Scenario {
+    Scenario {
         passes: Some(2),
         whole_cores: true,
         ..Scenario::new(BYTES, conditions)
-    })
-    .unwrap()
+    }
 }
 
 #[test]
@@ -41,6 +44,20 @@ fn a_job_cannot_end_while_all_its_intermediates_or_parts_are_dead() {
         let seconds = run(&format!("{dead} --dead-after 100ms --dead-for 30s")).seconds;
         assert!(seconds > 30.0, "{dead}: {seconds}");
     }
+}
+
+/// A worker has 31 parts, three on its link at once, and three writes for each. All three would hold it up for 9.4 s.
+#[test]
+fn a_part_that_waits_for_its_completion_leaves_the_link_to_the_next() {
+    let seconds = |options| {
+        let scenario = Scenario {
+            file_bytes: Some(4_000_000),
+            ..scenario(options)
+        };
+        simulate(&scenario).unwrap().seconds
+    };
+    let lost_s = seconds("--slow-ack 100% --stall-time 300ms --fault-keys /part-") - seconds("");
+    assert!((6.0..8.5).contains(&lost_s), "{lost_s} s");
 }
 
 #[test]

@@ -158,7 +158,7 @@ impl Invocation {
         if let Some(found) = self.stored_file(name, bytes, label).await? {
             return Ok(found);
         }
-        match self.write_part(name, payload, trials).await? {
+        match self.write_part(name, payload, trials, || ()).await? {
             Written::Conflict => {
                 let found = self.stored_file(name, bytes, label).await?;
                 Ok(found.unwrap_or(Written::Conflict))
