@@ -21,6 +21,9 @@ const SPIN_TIME: Duration = Duration::from_millis(500);
 const FULL_LOAD: f64 = 0.9;
 /// The least that it must be behind. The next size of worker is at least a fifth larger.
 const LEAST_BEHIND: f64 = 1.12;
+/// The same in the first window, in which a merger still touches new memory. That has put it behind by up to 1.37
+/// (`journal/the-last-pass.md`).
+const LEAST_BEHIND_AT_FIRST: f64 = 1.5;
 /// A worker that uses less of a processor than this waits for something else. The smallest has 0.2.
 const LEAST_PROCESSORS: f64 = 0.08;
 /// How much work is lost with the cells under way, and how long another worker takes to start.
@@ -94,7 +97,11 @@ impl Invocation {
             let behind = began.elapsed().as_secs_f64() / (done_s() - before_s);
             let saved_s = (planned_s - done_s()) * (behind - 1.0);
             let lost_s = done_s().min(LOST_CELLS * planned_s / cells) + RESTART_S;
-            let is_worth_it = behind.is_finite() && behind >= LEAST_BEHIND && saved_s >= lost_s;
+            let least_behind = match window == FIRST_WINDOW {
+                true => LEAST_BEHIND_AT_FIRST,
+                false => LEAST_BEHIND,
+            };
+            let is_worth_it = behind.is_finite() && behind >= least_behind && saved_s >= lost_s;
             if !is_worth_it || load < LEAST_PROCESSORS {
                 continue;
             }
