@@ -51,6 +51,7 @@ The commit "Experiment: switches for the last pass's uploads and checks" has a s
 | late answers | `--slow-ack 40% --stall-time 1500ms --fault-keys part- --copy-rate 25MB` |
 
 With 200 GB, whose files are streamed, and `--copy-rate 15MB`, rule 3 alone makes 83.8 s into 77.6 (six seeds). On the uneven store rules 2 to 4 gain nothing there: 105 and 106 s.
+The rules as they are take 34.9 s on the even store, 35.5 with slow copies, 38.8 with stalling ones, and 79.3 for those 200 GB (six seeds).
 
 On real processes: 7.5 GB on three workers, with `--tls --limit-cpu --copy-rate 30MB --servers 4 --server-rate 400MB --slowest-server 50% --fault-keys sorted/part-`. Both builds ran at once, on new data each time, and every result was verified (measured).
 
@@ -68,6 +69,8 @@ Rule 5 came from those logs, and has not been timed. The simulator's workers hav
 - **Large files on a slow store wait for their completions,** which took 8 to 36 s on the uneven one (simulated). The stand-in copies a file's bytes to complete it. Smaller files at a span's end would shorten that (reasoned, not built).
 - A late check of a large file reads all of it, where only some ranges lag.
 - A worker that yields replies only after its checks, which took 2 of its 4 s.
+- A driver's patience starts again when it hears of a part, which is only after its check. On a store that is 12 s late that was 53 s after the part was stored, and one simulated job passed its patience by 2.5 s more than its test allows.
+  That was with rules 1 to 4 on an earlier commit. The test passes now, but **the cause is not mended.**
 - Aborting the copies' upload beside the last record would save one round trip of three (reasoned, not built).
 
 ## Wrong guesses
