@@ -165,6 +165,16 @@ where
             if self.upload.is_none() && took >= limit.max(self.policy.time_limit()) {
                 return (Err(self.time_out()), took);
             }
+            // A hedge's bytes enter the buffers even if nothing serves them, which does not renew the patience.
+            let unserved = self.first_silence.saturating_sub(backoff.waited);
+            if self.upload.is_some()
+                && self.later.is_some()
+                && self.first_silence >= self.policy.patience
+                && silence >= limit / 2
+                && unserved > silence
+            {
+                return (Err(self.time_out()), unserved);
+            }
             if silence >= deadline {
                 // Other reads may since have shown this wait to be usual, or the link to be crowded.
                 let bytes = self.policy.meter.arrived_bytes();

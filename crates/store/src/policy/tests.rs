@@ -242,6 +242,26 @@ async fn a_hung_upload_ends_within_the_patience_whatever_its_size() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hedge_whose_bytes_only_enter_buffers_does_not_renew_the_patience() {
+    let policy = super::Policy::new(10 * SECOND, Box::new(drop), 0);
+    let (backend, payload) = (Scripted::default(), vec![0; 100_000].into());
+    let upload = super::Upload {
+        backend: &backend,
+        name: "a",
+        payload: &payload,
+        condition: &Condition::Absent,
+    };
+    let hang = |_, sent: crate::Progress| {
+        sent.add(100_000);
+        futures::FutureExt::boxed(std::future::pending::<Result<(), Fault>>())
+    };
+    let race = super::Race::new(&policy, super::Op::Put, Some(&upload), hang);
+    let backoff = super::Backoff::new(&policy);
+    let (result, took) = timed(policy.finish(race, backoff, String::new)).await;
+    assert!(result.is_err() && took < 16 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_upload_is_left_to_finish() {
     let (stores, store) = Scripted::new([], Fate::Trickles(5 * SECOND)).client(0);
     let (result, took) = timed(create(&store, 100)).await;
