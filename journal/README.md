@@ -16,6 +16,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Removing rows from a table](removing-rows.md)
 - [The exchange's roofline](exchange-roofline.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The passes' tails](the-passes-tails.md)
 - [Sort, merge, merge](sort-merge-merge.md)
 - [Carrying on without part of the store](homes.md)
 - [One table of attempts, and one leader](one-table-of-attempts.md)
