@@ -56,3 +56,17 @@ At that load, 13 other tests of jobs failed before the run was stopped, and one 
 `test_slow_copies.py` took any second try of a copy for a failure. It now counts those that follow an answer.
 The test of `doctor` that [the list of issues](recorded-issues.md) has as K139 [had been mended](measuring-a-deployment.md) by b6410aac.
 The 13 tests that failed at a load of 440 were not named, and are still not traced.
+
+## After CI refused 0.12.0
+
+The same run had passed in a fresh clone. Repeating its stages on a busy machine showed these, and each was a bug of the product (all measured).
+
+| test | failed | cause |
+| --- | --- | --- |
+| `test_a_table_is_streamed[--unique]` | in CI, and 1 of 18 such sorts | [A cell under 5 MiB ended its stream.](bugs/a-small-cell-ends-a-stream.md) |
+| `gzip-file-outlasts-a-worker`, under a cloud driver | 3 of 24, and most likely in CI | [Timeouts between two drivers were never judged.](bugs/timeouts-between-drivers.md) |
+| `every-upload-of-a-part-hangs` | 1 of 3 quick runs, and none of 16 trials alone | [A hedge renewed an upload's patience.](bugs/hedge-renews-an-uploads-patience.md) |
+| the real worker's memory | never, but it had half a MiB to spare | [Linux mapped far more code than it ran.](bugs/warm-worker-keeps-its-program.md) |
+
+Memory was the first guess for the checker's failure, and a wrong one: in two quick runs no worker came within 4.8 MiB of its limit.
+CI showed only the end of its output, which did not name the trial. So `.ci/run` now ends with a digest of each failure.
