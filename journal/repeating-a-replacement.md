@@ -18,11 +18,13 @@ One that was never committed [counts only where its files can have gone](bugs/re
 | --- | --- |
 | only some of what the table has taken | may be corrected ones that a plain `append` took first. It is refused. |
 | all of it, and may remove the rows of a replacement that has no record | may be that one's. It is refused. |
+| all of it but the files of a replacement whose rows are to go | may be corrected ones, if they were taken after that replacement. It is refused. |
 | all of it otherwise | are the faulty ones, as in the usual case. |
 
-The list of taken files has the id and the sequence number of each committed replacement, since a tag keeps it from cleaners. Those of 0.11.0 are known by their snapshots, and the next `append` copies them to the list.
+The list of taken files has the id and the sequence number of each committed replacement, since a tag keeps it from cleaners. Those of 0.11.0 are known by their snapshots, and the next `append` copies them to the list. An `expire` that comes first keeps them in the property `skysort.replacements`.
 
 ## What it cannot tell
 
 - Under the last row above, a corrected file that a plain `append` took first looks like a faulty one. Two faulty files and one corrected file leave the same table and the same INPUT. To refuse both would refuse the usual case.
-- A replacement of 0.11.0 leaves no trace once its snapshot has expired.
+- A replacement of 0.11.0 leaves no trace once that release or another engine has expired its snapshot.
+- One of two feeds looks like a folder of corrections, so to name it whole is refused too.

@@ -94,5 +94,8 @@ def test_a_cancel_succeeds_only_if_the_offer_does_not_win(stand_in, tmp_path, ha
     # Only a commit to the catalog could stop an offer to it, and `cancel` does not know where that is.
     is_stopped = moment == "before its mark" or (moment == "on its way" and not has_catalog)
     assert [it.returncode == 0 for it in (*cancels, done)] == [is_stopped, not is_stopped], (cancels, done)
+    if not is_stopped:
+        cause = "has been offered to its table's catalog" if has_catalog else "is committed, and its result stays"
+        assert cause in cancels[0].stderr, cancels
     assert lake.ids() == ([0, 1, 2, 3] if is_stopped else [0, 1])
     assert not any(lake.expire()["kept"].values()) and not any("/offered-" in it for it in lake.stored())

@@ -1,7 +1,9 @@
 """A table that began as a copy of another's metadata deletes nothing in the folders that it has from that one."""
 
 import json
+import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pyarrow as pa
@@ -9,6 +11,7 @@ import pytest
 from killing import deliver, kill_at
 from lakes import Lake, outcome
 from other_writer import other
+from support import expect, known_issue
 
 
 def set_folders(lake, **folders):
@@ -43,13 +46,14 @@ def lake(isolated, tmp_path):
     return lake
 
 
-@pytest.mark.parametrize("sign", ["records", "log", "unreadable log", "sorts"])
+@pytest.mark.parametrize("sign", ["records", "log", "unreadable log", "sorts", "snapshots"])
 def test_a_clone_that_still_has_the_originals_folders_deletes_only_its_own_sorts(lake, tmp_path, sign):
     set_folders(lake, data=tmp_path / "files")
     if sign == "sorts":
         add(lake, 1)
     else:
-        set_folders(lake, metadata=tmp_path / "manifests")
+        if sign != "snapshots":
+            set_folders(lake, metadata=tmp_path / "manifests")
         other(lake).append(pa.table({"id": [1]}))
     if sign == "records":
         lake.expire(age="7d")
@@ -134,3 +138,84 @@ def test_what_stays_in_a_folder_that_only_an_earlier_release_wrote_to_is_told_of
     for file in left:
         file.unlink()
     assert not any(lake.expire()["kept"].values()) and (1 in lake.ids()) != is_erased
+
+
+@pytest.mark.parametrize("writer", ["itself", "another engine"])
+def test_a_moved_table_erases_its_own_manifests_and_tells_of_other_files_each_time(lake, skysort, tmp_path, writer):
+    folder = tmp_path / "outside"
+    set_folders(lake, **{"metadata" if writer == "itself" else "data": folder})
+    other(lake).append(pa.table({"id": [1]}))
+    moved = clone_of(lake)
+    moved.compact("--by=id:desc")
+    moved.expire()
+    shutil.rmtree(Path(lake.location, "data"))
+    earlier = files_in(folder)
+    if writer == "itself":
+        add(moved, 2)
+    else:
+        other(moved).append(pa.table({"id": [2]}))
+    written = files_in(folder) - earlier
+    moved.delete("id = 2")
+    moved.compact("--by=id")
+    add(moved, 3)
+    moved.expire()
+    assert written and all(it.exists() == (writer != "itself") for it in written)
+    assert f"{folder}/ has files" in skysort(lake.env, "expire", moved.location, "--older-than=0s").stderr
+    counted = moved.expire()["kept"]["outside_files"]
+    if writer != "itself":
+        for file in written:
+            file.unlink()
+        assert moved.expire()["kept"]["outside_files"] == counted - len(written)
+    assert moved.ids() == [0, 1, 3]
+
+
+def test_a_clone_does_not_call_its_originals_files_its_own_leftovers(lake, skysort):
+    add(lake, 1)
+    (clone := clone_of(lake)).compact("--by=id:desc")
+    clone.expire()
+    said = skysort(lake.env, "expire", clone.location, "--older-than=0s").stderr
+    assert f"{lake.location}/data/" in said and "may be the other's live files" in said and "have left" not in said
+    assert lake.ids() == [0, 1]
+
+
+def test_the_original_leaves_the_manifests_that_its_clone_has_written_beside_its_own(lake, tmp_path):
+    set_folders(lake, metadata=tmp_path / "manifests")
+    add(clone := clone_of(lake), 5)
+    of_clone = files_in(tmp_path / "manifests")
+    add(lake, 6)
+    lake.expire()
+    assert of_clone <= files_in(tmp_path / "manifests") and (lake.ids(), clone.ids()) == ([0, 6], [0, 5])
+
+
+@known_issue
+def test_a_clone_leaves_its_originals_files_inside_its_own_location(lake, tmp_path):
+    set_folders(lake, data=Path(Lake(lake.env, lake.folder / "clone").location, "data"))
+    (output,) = add(lake, 1)["outputs"]
+    rows = {it for it in files_in(output) if it.suffix == ".parquet"}
+    assert rows
+    (clone := clone_of(lake)).compact("--by=id:desc")
+    clone.expire()
+    expect(rows <= files_in(output))
+
+
+@known_issue
+@pytest.mark.parametrize("case", ["an earlier release's", "that in a former folder", "a moved table's"])
+def test_the_rows_of_an_open_sort_outside_the_table_can_be_erased(lake, tmp_path, case):
+    set_folders(lake, data=tmp_path / "files")
+    lake.put("1.csv", "id\n1\n")
+    assert "lie outside" in lake.refusal("--replace=id = 0")
+    assert list(tmp_path.glob("files/**/*.parquet"))
+    table = lake
+    if "moved" in case:
+        table = clone_of(lake)
+        shutil.rmtree(Path(lake.location, "_skysort"))
+    else:
+        # Releases up to 0.11.0 stored neither record.
+        for record in [*Path(lake.location).glob("_skysort/folder-*"), *tmp_path.rglob("input-home.list")]:
+            record.unlink()
+    if "former" in case:
+        other(lake).transaction().remove_properties("write.data.path").commit_transaction()
+    for job in table.expire()["kept"]["open_jobs"]:
+        subprocess.run([os.environ["SKYSORT"], "cancel", job], env=lake.env, capture_output=True)
+    table.expire()
+    expect(not list(tmp_path.glob("files/**/*.parquet")))

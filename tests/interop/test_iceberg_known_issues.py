@@ -34,6 +34,27 @@ def test_a_replacement_of_the_whole_feed_keeps_the_corrected_rows_that_a_plain_a
 
 
 @known_issue
+def test_so_does_one_of_a_folder_of_corrections_if_another_engine_wrote_the_old_rows(lake):
+    lake.put("1.csv", "id,day\n1,1\n")
+    lake.append("--partition-by=day")
+    other(lake).append(pa.table({"id": [2], "day": [2]}))
+    lake.put("corrected-1.csv", "id,day\n10,2\n")
+    lake.append()
+    lake.put("corrected-2.csv", "id,day\n11,2\n")
+    succeeds(lake.start_append("--replace=day = 2"))
+    expect(10 in lake.ids())
+
+
+@known_issue
+def test_one_of_two_feeds_can_be_named_whole_to_replace_its_own_day(lake):
+    lake.put("a/1.csv", "id,day\n1,1\n")
+    lake.put("b/4.csv", "id,day\n4,4\n")
+    lake.append("--partition-by=day")
+    lake.put("a/corrected.csv", "id,day\n10,1\n")
+    expect(succeeds(lake.start_append("--replace=day = 1", "--include=a/*")))
+
+
+@known_issue
 def test_a_padded_folder_is_no_duplicate_of_an_earlier_weeks_digit(lake):
     for name, number in [("k=7", 1), ("k=07", 2)]:
         lake.put(f"{name}/1.csv", f"id\n{number}\n")

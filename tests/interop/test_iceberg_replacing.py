@@ -175,26 +175,28 @@ def test_a_link_in_the_feed_does_not_stop_it(lake):
 
 @pytest.mark.parametrize("lake", ["isolated"], indirect=True)
 @pytest.mark.parametrize("since", ["nothing", "upkeep", "a list of 0.11.0", "that and upkeep"])
-def test_a_repeat_keeps_its_rows_though_it_has_no_record(lake, since):
+@pytest.mark.parametrize("more", [[], [12]], ids=["at once", "after an append"])
+def test_a_repeat_keeps_its_rows_though_it_has_no_record(lake, since, more):
     put(lake, "fixed", 10)
     lake.append(REPLACE)
     (record,) = Path(lake.location, "_skysort").glob("replacing-*")
     record.unlink()
     if since in ("a list of 0.11.0", "that and upkeep"):
         forget_replacements(lake)
-    put(lake, "more", 12)
-    lake.append()
+    if more:
+        put(lake, "more", *more)
+        lake.append()
     if "upkeep" in since:
         lake.compact("--by=id:desc")
         lake.expire()
     put(lake, "late", 11)
-    assert "copy each taken file" in lake.refusal(REPLACE) and lake.ids() == [1, 10, 12]
-    put(lake, "copy", 10, 12)
+    assert "copy each taken file" in lake.refusal(REPLACE) and lake.ids() == [1, 10, *more]
+    put(lake, "copy", 10, *more)
     lake.append(REPLACE, "--include=copy*", "--include=late*")
-    assert lake.ids() == [1, 10, 11, 12]
+    assert lake.ids() == [1, 10, 11, *more]
     put(lake, "first", 20, day=1)
     lake.append("--replace=day = 1", *["--include=first*"] * ("upkeep" in since))
-    assert lake.ids() == [10, 11, 12, 20]
+    assert lake.ids() == [10, 11, *more, 20]
 
 
 def forget_replacements(lake):
@@ -261,3 +263,34 @@ def test_the_record_of_a_replacement_keeps_no_erased_value(isolated, tmp_path, c
         if name.startswith("_skysort/") and name.endswith(".zst"):
             assert b"secret" not in pa.input_stream(pa.py_buffer(content), compression="zstd").read(), name
     assert lake.ids() == [1]
+
+
+@pytest.mark.parametrize("layout", ["no partitions", "new partitions", "new partitions and a compaction"])
+def test_an_erased_condition_blocks_no_other_day(isolated, tmp_path, layout):
+    put(lake := Lake(isolated, tmp_path), "old", 2)
+    lake.append(*["--partition-by=day"] * (layout != "no partitions"))
+    put(lake, "fixed", 10)
+    lake.append(REPLACE)
+    lake.expire()
+    if layout != "no partitions":
+        other(lake).update_spec().add_identity("id").commit()
+    put(lake, "faulty", 4, day=4)
+    lake.append()
+    if "compaction" in layout:
+        lake.compact("--by=id:desc")
+    put(lake, "fourth", 40, day=4)
+    lake.append("--replace=day = 4")
+    put(lake, "late", 11)
+    assert "an earlier --replace" in lake.refusal(REPLACE) and lake.ids() == [10, 40]
+
+
+def test_a_folder_of_corrections_is_not_the_whole_feed_if_a_replacement_brought_the_old_rows(isolated, tmp_path):
+    put(lake := Lake(isolated, tmp_path), "old", 2)
+    lake.append("--partition-by=day", REPLACE)
+    put(lake, "fixed/a", 10)
+    lake.append()
+    put(lake, "fixed/b", 11)
+    assert "fixed/a.csv" in lake.refusal(REPLACE, "--include=fixed/*") and lake.ids() == [2, 10]
+    put(lake, "fixed/copy", 10)
+    lake.append(REPLACE, "--include=fixed/b.csv", "--include=fixed/copy.csv")
+    assert lake.ids() == [10, 11]

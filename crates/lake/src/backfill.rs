@@ -6,6 +6,8 @@ mod replacements;
 mod scope;
 mod unrecorded;
 
+use std::collections::HashSet;
+
 use iceberg::spec::TableMetadata;
 use skysort_engine::spec::JobSpec;
 use skysort_engine::{ErrorKind, Result};
@@ -115,6 +117,7 @@ impl Session<'_> {
             let url = self.objects.locate(&file.path).ok()?.to_string();
             unread.files.contains(&url).then_some((url, file))
         }));
+        let appends = HashSet::<_>::from_iter(self.taken.list.batches.iter().map(String::as_str));
         let reaches = |replacement: &Replacement, selector: Option<Selector<'_>>| {
             // The files that an uncommitted one found are older than any commit that has taken its own.
             let is_committed = self.taken.list.batches.contains(&replacement.batch);
@@ -122,7 +125,12 @@ impl Session<'_> {
                 (files.iter()).filter(|it| is_committed || !replacement.takes_out(&it.0));
             match selector {
                 Some(mut selector) => files.any(|it| selector.matching(it.1) != Matching::None),
-                None => files.any(|it| replacement.scope.may_reach(table, it.1)),
+                None => files.any(|(_, file)| {
+                    // The files of any other append have only that one's rows.
+                    let is_anothers = |id: &str| id != replacement.batch && appends.contains(id);
+                    !(is_committed && file.path.split('/').any(is_anothers))
+                        && replacement.scope.may_reach(table, file)
+                }),
             }
         };
         let pairs = earlier.iter().zip(selectors);

@@ -17,6 +17,8 @@ use crate::unfit;
 const PROPERTY: &str = "skysort.commits";
 /// So many fit the 4,000 characters that Hive's metastore allows a property.
 const MOST_COMMITS: usize = 80;
+/// Has the sequence numbers of the replacements that only their snapshots showed at an expiry, with commas between.
+const REPLACEMENTS: &str = "skysort.replacements";
 /// The summary of a rewrite's snapshot has the id of its batch under this key.
 pub const REWRITE: &str = "skysort.compaction";
 
@@ -30,7 +32,7 @@ pub fn rewrite_in(snapshot: &Snapshot) -> Option<&String> {
     snapshot.summary().additional_properties.get(REWRITE)
 }
 
-/// The [replacements](List::replacements) that `list` has, and those that only their snapshots in `table` show.
+/// The [replacements](List::replacements) that `list` has, and those that only `table` shows, which have no id.
 pub fn replacements(table: &TableMetadata, list: &List) -> BTreeMap<i64, String> {
     let shown = table.snapshots().filter(|it| {
         let summary = it.summary();
@@ -39,8 +41,28 @@ pub fn replacements(table: &TableMetadata, list: &List) -> BTreeMap<i64, String>
             && rewrite_in(it).is_none()
             && tag::list_in(it).is_none()
     });
-    let shown = shown.map(|it| (it.sequence_number(), String::new()));
+    let kept = table.properties().get(REPLACEMENTS).into_iter();
+    let kept = kept
+        .flat_map(|it| it.split(','))
+        .filter_map(|it| it.parse().ok());
+    let numbers = shown.map(|it| it.sequence_number()).chain(kept);
+    let shown = numbers.map(|it| (it, String::new()));
     shown.chain(list.replacements.clone()).collect()
+}
+
+/// Has the `next` version of `table`, which may lack their snapshots, show the replacements that `list` lacks.
+pub fn keep_replacements(
+    next: TableMetadataBuilder,
+    table: &TableMetadata,
+    list: &List,
+) -> Result<TableMetadataBuilder> {
+    let all = replacements(table, list).into_keys();
+    let unlisted = all.filter(|it| !list.replacements.contains_key(it));
+    let numbers = Vec::from_iter(unlisted.map(|it| it.to_string())).join(",");
+    if numbers.is_empty() {
+        return Ok(next);
+    }
+    (next.set_properties([(REPLACEMENTS.to_owned(), numbers)].into())).map_err(unfit)
 }
 
 /// Whether `table` is known to have committed the batch with this `id`.

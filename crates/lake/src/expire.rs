@@ -26,7 +26,6 @@ use uuid::Uuid;
 use self::folders::{Folders, Listing, in_sort};
 use self::garbage::{Evidence, Garbage, Kind};
 use self::retention::Retention;
-use crate::Lake;
 use crate::backfill::REPLACING;
 use crate::batch::{LostMark, RECORDS, is_id};
 use crate::catalog::Version;
@@ -35,6 +34,7 @@ use crate::objects::create;
 use crate::session::{LateOffers, Session};
 use crate::snapshot::Reach;
 use crate::taken::Taken;
+use crate::{Lake, commits};
 
 const OPEN: &str = "_skysort/open-";
 const EXPIRING: &str = "_skysort/expiring-";
@@ -86,7 +86,7 @@ pub struct Kept {
     pub young_snapshots: u64,
     /// How many files of bad rows.
     pub rejected_files: u64,
-    /// How many files outside the table's folders that its sorts or expired snapshots have left.
+    /// How many files outside the table's folders that no kept snapshot lists, and that may be its own.
     pub outside_files: u64,
     /// The OUTPUT of each sort that may yet be committed.
     pub open_jobs: Vec<String>,
@@ -209,6 +209,7 @@ impl Lake<'_> {
         let store = session.batches.table.clone();
         let mut folders = Folders::of(&session, how.is_preview).await?;
         if !how.is_preview {
+            let list = session.taken.list.clone();
             let remove = async |version: &Version| {
                 let ids = Vec::from_iter(retention(&version.metadata)?.expired);
                 if ids.is_empty() {
@@ -217,7 +218,8 @@ impl Lake<'_> {
                 let record = seal(&Expiring::of(&version.metadata, ids.iter().copied()));
                 let name = format!("{EXPIRING}{}.json", fingerprint(&record));
                 create(&store, &name, record.clone(), |it| it == record).await?;
-                let next = (ids.iter()).fold(version.change(), |next, &id| {
+                let next = commits::keep_replacements(version.change(), &version.metadata, &list)?;
+                let next = (ids.iter()).fold(next, |next, &id| {
                     next.remove_statistics(id).remove_partition_statistics(id)
                 });
                 // Iceberg's Java library up to 1.8 takes only one snapshot in each update.
@@ -275,7 +277,8 @@ impl Lake<'_> {
         let garbage = evidence.garbage(least_age, how.takes_rejected);
         for folder in &garbage.outside_folders {
             self.client.notice(format!(
-                "the table's sorts have left files in {folder}, where it deletes nothing that may be another table's"
+                "{folder} has files that this table no longer lists or never did, and they may hold deleted rows. If the \
+                 table is a copy or has one, they may be the other's live files, so delete only what no table lists"
             ));
         }
         if !how.is_preview {

@@ -12,6 +12,7 @@ use iceberg::spec::{
     Operation, Snapshot, SnapshotReference, SnapshotRetention, Summary, TableMetadata,
     TableMetadataBuilder,
 };
+use skysort_engine::taken::{fingerprint, plain_url};
 use skysort_engine::{ErrorKind, Result};
 use tokio::task::spawn_blocking;
 use uuid::Uuid;
@@ -240,9 +241,24 @@ pub struct DraftName {
     pub table: Uuid,
     /// The first sequence number of its commit. A table takes no snapshot with one that it has given out.
     pub number: i64,
+    unique: Uuid,
 }
 
+/// How the random part of a draft's name starts, if `table` stores it. A copy has the same UUID, but another location.
+fn home_mark(table: &TableMetadata) -> u64 {
+    let home = fingerprint(plain_url(table.location()).trim_end_matches('/').as_bytes());
+    u64::from_str_radix(&home[..12], 16).expect("a fingerprint is hexadecimal") << 16
+}
+
+/// The bits of a UUID's first half that the mark leaves to chance.
+const UNMARKED: u64 = 0xffff;
+
 impl DraftName {
+    /// Whether `table` has stored it from its present location. Releases up to 0.11.0 left no such mark.
+    pub fn is_from(&self, table: &TableMetadata) -> bool {
+        self.unique.as_u64_pair().0 & !UNMARKED == home_mark(table)
+    }
+
     pub fn of(name: &str) -> Option<Self> {
         let of_list = name.strip_prefix("snap-").and_then(|it| {
             it.trim_start_matches(|it: char| it.is_ascii_digit())
@@ -251,11 +267,11 @@ impl DraftName {
         let stem = of_list.unwrap_or(name).strip_suffix(".avro")?;
         let (table, rest) = stem.split_at_checked(Hyphenated::LENGTH)?;
         let (number, unique) = rest.strip_prefix('-')?.split_once('-')?;
-        Uuid::try_parse(unique).ok()?;
         Some(Self {
             is_list: of_list.is_some(),
             table: table.parse().ok()?,
             number: number.parse().ok()?,
+            unique: Uuid::try_parse(unique).ok()?,
         })
     }
 }
@@ -448,10 +464,9 @@ impl<'a> Draft<'a> {
     async fn store(&self, prefix: &str, bytes: Vec<u8>) -> Result<String> {
         let folder = settings::metadata_folder(self.table);
         let (table, number) = (self.table.uuid(), self.table.next_sequence_number());
-        let url = join(
-            &folder,
-            &format!("{prefix}{table}-{number}-{}.avro", Uuid::new_v4()),
-        );
+        let (high, low) = Uuid::new_v4().as_u64_pair();
+        let unique = Uuid::from_u64_pair(home_mark(self.table) | high & UNMARKED, low);
+        let url = join(&folder, &format!("{prefix}{table}-{number}-{unique}.avro"));
         self.objects.create(&url, bytes).await?;
         Ok(url)
     }

@@ -18,13 +18,15 @@ pub enum Scope {
         /// That of the condition.
         fingerprint: String,
         /// Those that the rows lay in, unless that could not be told.
-        partitions: Option<Partitions>,
+        places: Option<Partitions>,
     },
 }
 
-/// The fingerprints of some partitions' values, by that of their spec and its types.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Partitions(BTreeMap<String, BTreeSet<String>>);
+/// The fingerprints of a partition's values, each by that of its source column, that one's type, and its transform.
+type Place = BTreeMap<String, String>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Partitions(BTreeSet<Place>);
 
 impl Scope {
     pub fn condition(&self) -> Option<&str> {
@@ -48,47 +50,47 @@ impl Scope {
     pub fn erased(condition: &str, partitions: Option<Partitions>) -> Self {
         Self::Erased {
             fingerprint: fingerprint(condition.as_bytes()),
-            partitions,
+            places: partitions,
         }
     }
 
     /// Whether `file` of `table` may have any of its rows, as far as that can be told without a condition.
     pub fn may_reach(&self, table: &TableMetadata, file: &Entry) -> bool {
         let Self::Erased {
-            partitions: Some(Partitions(specs)),
+            places: Some(Partitions(places)),
             ..
         } = self
         else {
             return true;
         };
-        let (spec, values) = fingerprints(table, file);
-        // A rewrite may have moved the rows to any partition of another spec.
-        (specs.iter()).any(|(own, known)| *own != spec || known.contains(&values))
+        let own = place_of(table, file);
+        // A rewrite may have moved the rows to another spec, but each has kept its value of any field that both have.
+        let agrees = |(field, value)| own.get(field).is_none_or(|it| it == value);
+        places.iter().any(|it| it.iter().all(agrees))
     }
 }
 
 impl Partitions {
     /// Those of these `files` of `table`.
     pub fn of<'a>(table: &TableMetadata, files: impl Iterator<Item = &'a Entry>) -> Self {
-        let mut specs = BTreeMap::<_, BTreeSet<_>>::new();
-        for (spec, values) in files.map(|it| fingerprints(table, it)) {
-            specs.entry(spec).or_default().insert(values);
-        }
-        Self(specs)
+        Self(files.map(|it| place_of(table, it)).collect())
     }
 }
 
-/// Those of the partition of `file`: of its spec with the types that decide how values are written, and of its values.
-fn fingerprints(table: &TableMetadata, file: &Entry) -> (String, String) {
+/// That of `file`, without the values that cannot be told.
+fn place_of(table: &TableMetadata, file: &Entry) -> Place {
     let spec = table.partition_spec_by_id(file.spec_id);
-    let types = Vec::from_iter(spec.into_iter().flat_map(|it| it.fields()).map(|field| {
-        let source = table.current_schema().field_by_id(field.source_id);
-        source.map(|it| it.field_type.to_string())
-    }));
-    let levels = partitions::levels(table, file.spec_id, &file.values);
-    let values = Vec::from_iter(levels.into_iter().map(|it| it.1));
-    (
-        fingerprint(json!([file.spec_id, types]).to_string().as_bytes()),
-        fingerprint(json!(values).to_string().as_bytes()),
-    )
+    let fields = spec.into_iter().flat_map(|it| it.fields());
+    let known = fields.zip(file.values.iter()).filter_map(|(field, value)| {
+        let source = table.current_schema().field_by_id(field.source_id)?;
+        let text = match value {
+            Some(value) => Some(partitions::written(field.transform, source, value)?),
+            None if file.has_unknown_value => return None,
+            None => None,
+        };
+        let field = json!([source.id, source.field_type, field.transform]);
+        let [field, value] = [field, json!(text)].map(|it| fingerprint(it.to_string().as_bytes()));
+        Some((field, value))
+    });
+    known.collect()
 }

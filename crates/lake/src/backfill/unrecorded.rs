@@ -1,7 +1,8 @@
 //! Finding a taken file that a `--replace` names, and that may have corrected rows though no record says so.
 //!
 //! A command that names all that the table has taken is the feed's own, so the taken files are the faulty ones. One that
-//! leaves some out may name the corrected files alone. And a replacement whose record is gone may have taken any.
+//! leaves some out may name the corrected files alone. So may one that leaves out the files of a replacement whose
+//! rows are to go. And a replacement whose record is gone may have taken any.
 
 use std::collections::HashSet;
 
@@ -32,17 +33,23 @@ impl Session<'_> {
         }
         let mut taken = self.taken.all(&self.objects).await?;
         let committed = (records.iter()).filter(|it| self.taken.list.batches.contains(&it.batch));
-        for (url, _) in committed.flat_map(|it| urls(&it.roster)) {
+        for (url, _) in committed.clone().flat_map(|it| urls(&it.roster)) {
             taken.remove(&url);
         }
-        let (named, others): (Vec<_>, Vec<_>) = taken.into_iter().partition(|it| choice.has(&it.0));
+        let (mut named, others): (Vec<_>, Vec<_>) =
+            taken.into_iter().partition(|it| choice.has(&it.0));
         // A local file is also listed by each other path that a link has given it.
         let content = |mark: &Mark| Some((mark.bytes, mark.crc64?));
         let contents = HashSet::<_>::from_iter(named.iter().filter_map(|it| content(&it.1)));
         let names_all =
             (others.iter()).all(|it| content(&it.1).is_some_and(|it| contents.contains(&it)));
-        if named.is_empty() || names_all && !self.may_undo_unrecorded(unread, records).await? {
-            return Ok(None);
+        if !named.is_empty() && names_all && !self.may_undo_unrecorded(unread, records).await? {
+            let apart = committed.filter(|it| urls(&it.roster).any(|it| !choice.has(&it.0)));
+            let (apart, mut later) = (Vec::from_iter(apart.cloned()), HashSet::new());
+            for replacement in self.reaching(&apart, unread).await? {
+                later.extend(self.taken.since(&self.objects, &replacement.moment).await?);
+            }
+            named.retain(|it| later.contains(&it.0));
         }
         // Files are deleted from a feed by age, so the last names are the likeliest to be there.
         let find = async |(at, (url, _)): (usize, (String, Mark))| {

@@ -1,12 +1,13 @@
 //! Listing the folders that a table keeps data and manifests in, or once has.
 //!
 //! Outside its location, a sort that names another home is never the table's. In a folder that the table has left, or has
-//! from the one that it is a copy of, only a sort that names this home is.
+//! from the one that it is a copy of, only a sort or a manifest that names this home is.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::TableMetadata;
 use skysort_engine::store::{Object, READS_AT_ONCE, Store};
 use skysort_engine::{ErrorKind, Result};
 
@@ -15,10 +16,25 @@ use super::origin;
 use crate::batch::{Batches, FolderNote, home_name, is_id};
 use crate::session::Session;
 use crate::settings;
+use crate::snapshot::DraftName;
+
+/// How a folder stands to the table.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Tenure {
+    /// It lies in the table's location.
+    Inner,
+    /// A property names it. A copy that the table knows nothing of may write there too.
+    Outer,
+    /// A property names it, and the table has it from the one that it is a copy of.
+    Shared,
+    /// The table has left it.
+    Former,
+}
 
 /// All that one folder holds.
 pub struct Listing {
     pub store: Store,
+    pub tenure: Tenure,
     pub objects: Vec<Object>,
     /// The names of those `objects` that have been deleted, and of which the bucket keeps old versions.
     pub hidden: HashSet<String>,
@@ -40,6 +56,7 @@ impl Listing {
             store,
             objects,
             hidden: names,
+            tenure: Tenure::Inner,
             is_partial: false,
             spared: Vec::new(),
         })
@@ -58,12 +75,21 @@ impl Listing {
         Ok(homes.into_iter().flatten().collect())
     }
 
-    /// Only the sorts whose `homes` are `own`, and unless it `needs_home`, the objects that name none.
-    fn of_table(mut self, homes: &HashMap<String, String>, own: &str, needs_home: bool) -> Self {
+    /// Only the sorts whose `homes` are `own`, the manifests that `table` has stored, and as far as this `tenure` allows,
+    /// the objects that name no home.
+    fn of_table(
+        mut self,
+        homes: &HashMap<String, String>,
+        (own, table): (&str, &TableMetadata),
+        tenure: Tenure,
+    ) -> Self {
+        let needs_home = matches!(tenure, Tenure::Shared | Tenure::Former);
         (self.objects, self.spared) = self.objects.into_iter().partition(|object| {
             let home = in_sort(object).and_then(|it| homes.get(it.0));
             home.map_or(!needs_home, |it| it == own)
+                || DraftName::of(&object.path).is_some_and(|it| it.is_from(table))
         });
+        self.tenure = tenure;
         self.is_partial = needs_home || !self.spared.is_empty();
         self
     }
@@ -117,7 +143,9 @@ impl Folders {
                 }
             }
         }
-        for note in origin::logged(session, &folders.outer).await? {
+        let logged = origin::logged(session, &folders.outer).await?;
+        let listed = origin::listed(session, &folders.outer, &folders.notes).await?;
+        for note in logged.into_iter().chain(listed) {
             folders.note(batches, note).await?;
         }
         Ok(folders)
@@ -169,6 +197,7 @@ impl Folders {
         session: &Session<'_>,
     ) -> Result<(Vec<Listing>, BTreeMap<String, String>)> {
         let (own, mut listings) = (session.batches.table.url(""), Vec::new());
+        let table = (&*own, &session.version.metadata);
         for store in self.outer.clone() {
             let (url, listing) = (store.url(""), Listing::of(store, "").await?);
             let homes = listing.homes().await?;
@@ -177,7 +206,12 @@ impl Folders {
                 (self.note(&session.batches, (home.clone(), url.clone()))).await?;
             }
             let is_shared = self.notes.keys().any(|it| it.0 != own && it.1 == url);
-            listings.push(listing.of_table(&homes, &own, is_shared));
+            let tenure = if is_shared {
+                Tenure::Shared
+            } else {
+                Tenure::Outer
+            };
+            listings.push(listing.of_table(&homes, table, tenure));
         }
         for store in &self.inner {
             listings.push(Listing::of(store.clone(), "").await?);
@@ -193,7 +227,7 @@ impl Folders {
                     listing => {
                         let listing = listing?;
                         let homes = listing.homes().await?;
-                        listings.push(listing.of_table(&homes, &own, true));
+                        listings.push(listing.of_table(&homes, table, Tenure::Former));
                     }
                 }
             }

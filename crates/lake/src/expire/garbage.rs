@@ -15,7 +15,7 @@ use skysort_engine::store::Object;
 use skysort_engine::taken::plain_url;
 use uuid::Uuid;
 
-use super::folders::{Listing, in_sort};
+use super::folders::{Listing, Tenure, in_sort};
 use crate::batch;
 use crate::checksums::CHECKSUMS;
 use crate::objects::with_single_slashes;
@@ -88,9 +88,9 @@ pub struct Garbage {
     pub leaves_hidden: bool,
     /// How many files of bad rows stay.
     pub rejected_files: u64,
-    /// How many objects outside the table's folders only expired snapshots list, or its ended sorts have left.
+    /// How many objects outside the table's folders no kept snapshot lists, and may be its own or another table's.
     pub outside_files: u64,
-    /// The folders that have any of the latter.
+    /// The listed folders that have any of those.
     pub outside_folders: BTreeSet<String>,
 }
 
@@ -132,10 +132,20 @@ impl Evidence<'_> {
         }
         let is_old = |it: &Object| it.age.unwrap_or_default() >= least_age;
         // The manifests of offers that have lost hold bounds too.
-        for Listing { store, objects, .. } in self.listings {
-            for Object { path, .. } in objects.iter().filter(|it| is_old(it)) {
+        let mut unproven = Vec::new();
+        for listing in self.listings {
+            let all = listing.objects.iter().chain(&listing.spared);
+            for Object { path, .. } in all.filter(|it| is_old(it)) {
                 if let Some(kind) = self.past_draft(path) {
-                    dead.entry(identity(&store.url(path))).or_insert(kind);
+                    let url = identity(&listing.store.url(path));
+                    // Outside its location, a copy of the table writes under the same UUID and the same numbers.
+                    if listing.tenure == Tenure::Inner
+                        || DraftName::of(path).is_some_and(|it| it.is_from(self.table))
+                    {
+                        dead.entry(url).or_insert(kind);
+                    } else {
+                        unproven.push((&listing.store, url));
+                    }
                 }
             }
         }
@@ -247,14 +257,19 @@ impl Evidence<'_> {
             (expired.files.iter().chain(&expired.manifests)).filter(|url| !is_inside(url));
         let mut outside = BTreeSet::from_iter(outside.map(|it| identity(it)));
         outside.retain(|it| dead.contains_key(it));
-        for Listing { store, spared, .. } in self.listings {
-            let is_left = |(id, name)| self.ended.contains(id) && is_made_by_sort(name);
-            for object in spared.iter().filter(|it| in_sort(it).is_some_and(is_left)) {
-                let url = identity(&store.url(&object.path));
-                if !live.contains(&url) {
-                    outside.insert(url);
-                    garbage.outside_folders.insert(store.url(""));
-                }
+        for listing in self.listings {
+            let is_left = |object: &&Object| match in_sort(object) {
+                Some((id, name)) => self.ended.contains(id) && is_made_by_sort(name),
+                None => listing.tenure == Tenure::Shared && may_hold_rows(&object.path),
+            };
+            let (store, left) = (&listing.store, listing.spared.iter().filter(is_left));
+            unproven.extend(left.map(|it| (store, identity(&store.url(&it.path)))));
+        }
+        for (store, url) in unproven {
+            let goes = condemned.contains(&url) && !dead.contains_key(&url);
+            if !goes && !live.contains(&url) {
+                outside.insert(url);
+                garbage.outside_folders.insert(store.url(""));
             }
         }
         garbage.outside_files = outside.len() as u64;
