@@ -219,3 +219,15 @@ def test_the_rows_of_an_open_sort_outside_the_table_can_be_erased(lake, tmp_path
         subprocess.run([os.environ["SKYSORT"], "cancel", job], env=lake.env, capture_output=True)
     table.expire()
     expect(not list(tmp_path.glob("files/**/*.parquet")))
+
+
+@known_issue
+def test_a_clone_with_no_history_leaves_its_originals_files_in_a_folder_that_it_is_given_later(lake):
+    add(lake, 1)
+    rows = [Path(it.file_path) for it in lake.files()]
+    (clone := clone_of(lake, has_log=False)).compact("--by=id:desc")
+    clone.expire()
+    assert all(it.exists() for it in rows)
+    set_folders(clone, data=f"{lake.location}/data")
+    clone.expire()
+    expect(all(it.exists() for it in rows))
