@@ -12,8 +12,10 @@ A file stays unread only if it is certain to have no such column. No sample deci
 | a file that its folders rule out | is |
 | --- | --- |
 | a part below its own result's partition | not opened |
-| Parquet whose footer lacks the column, or cannot be read | not read further |
-| CSV or TSV whose first 64 lines have no field of that name | not read further |
+| Parquet whose footer lacks the column, or is cut off | not read further |
+| CSV or TSV whose first 64 lines, other than blank ones, have no field of that name | not read further |
+| a compressed stream that is damaged from its start | not read further |
+| another file that cannot be read, such as UTF-16 or bzip2 | refused, since it may have the column |
 | other CSV, TSV and Parquet | read as any file is. Parquet's bounds still spare its row groups. |
 | JSON | searched. A record is judged only if it has the member, and a broken one is bad only if it names it. |
 
@@ -21,6 +23,7 @@ What such a file leaves out is not counted, and its columns do not count as seen
 
 `append` takes a file whole and once. Taking `dt=1/` for one stray row would lose its other rows to the later `--where dt=1`.
 So a probe searches those files first. If it finds no row they stay new, and otherwise the command stops and names two ways on.
+The search [reads only the condition's columns](bugs/search-of-old-days-stops-appends.md).
 
 ## The options
 
@@ -45,10 +48,10 @@ One week of 52 folders, each with one file of 20,000 rows that lack the column. 
 `--include` and `--exclude` choose files by their names alone, and cost none of this. The plan says so whenever it searches JSON. A job without `--where` does no more than before.
 
 - The looks are reasoned to take two minutes for the 131,072 files of one surveyor, at 30 ms a request.
-- `append` looks at up to 1,000 files from its own machine, and leaves more to its probe's survey. It searches again in every run, and `--dry-run` then shows the probe's plan.
-- A cut or damaged file of JSON in a folder that is ruled out now stops the job, as does JSON there beside wanted CSV. `--exclude` goes on.
+- `append` looks at up to 1,000 files from its own machine, and leaves more to its probe's survey. It searches again in every run, and `--dry-run` says how much, and plans the append that follows.
+- A cut or damaged file of JSON in a folder that is ruled out now stops a `sort`, as does JSON there beside wanted CSV, or drift among files there that have the column. `--exclude` goes on.
 
 ## Wrong guesses
 
-- The first probe set all bad rows aside, so that old junk would not stop it. It then passed over a row that satisfied the condition and had a bad key. Only its sample is lenient now.
+- The first probe set all bad rows aside, so that old junk would not stop it. It then passed over a row that satisfied the condition and had a bad key. It is lenient again, now that it reads no key.
 - The probe was held to the table's names and folders. Old records without the key, and a folder `k=tmp` beside a column of numbers, stopped sound appends. So did a junk file among over 1,000 of CSV, of which the probe sampled all though it read none.

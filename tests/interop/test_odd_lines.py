@@ -86,7 +86,7 @@ def test_a_second_header_in_another_order_is_refused(place, header, options):
     assert "is the header in another order" in place.refusal(f"--by sender {options}")
 
 
-@pytest.mark.parametrize("header", ["receiver,sender,note", "note,receiver,sender", "payee,sender,memo"])
+@pytest.mark.parametrize("header", ["receiver,sender,note", "memo,sender,payee"])
 def test_so_is_one_that_renames_a_column_too(place, header):
     place.put("a.csv", f"{FIRST}{header}\nflo,ed,gift\n")
     assert "is the header in another order" in place.refusal("--by sender --max-bad-rows 5")
@@ -96,6 +96,28 @@ def test_so_is_one_that_renames_a_column_too(place, header):
 def test_a_second_header_that_only_renames_a_column_is_no_row(place):
     place.put("a.csv", f"{FIRST}sender,receiver,note\nflo,ed,gift\n")
     place.refusal("--by sender")
+
+
+@pytest.mark.parametrize(("first", "second"), [(",a,b,c", ",b,a,d"), ("a,b,c,2025", "b,a,c,2026")])
+def test_a_second_header_may_have_a_name_that_is_no_word(place, first, second):
+    place.put("a.csv", f"{first}\nw,x,y,z\n{second}\nw,y,x,z\n")
+    assert "is the header in another order" in place.refusal("--by a --header")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ranking's row can have the same bytes")
+@pytest.mark.parametrize("header", ["note,receiver,sender", "payee,sender,memo"])
+def test_a_second_header_that_starts_with_a_new_name_is_no_row(place, header):
+    place.put("a.csv", f"{FIRST}{header}\nflo,ed,gift\n")
+    place.refusal("--by sender")
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["key,Red,Green,Blue\nr1,Red,Green,Blue\nr2,Green,Red,Blue\n", "key,name,type\ncolumns,key,name\nusers,id,int\n"],
+)
+def test_a_row_may_have_names_in_any_order_after_its_own_key(place, text):
+    place.put("a.csv", text)
+    assert place.text("--by key --header") == text
 
 
 def test_a_row_may_have_names_in_their_own_places_or_few_of_them(place):

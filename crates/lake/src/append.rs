@@ -47,15 +47,14 @@ impl Lake<'_> {
         let ((listed, asked), mut session, feed) = self.client.interruptible(begin).await?;
         let open = async |it: &Session<'_>| self.open_batch(it, &listed, (&asked, &feed)).await;
         while let Some(batch) = session.on_current(open).await? {
-            match batch.is_probe {
-                true => session.probe(&batch, &asked, options).await?,
-                false => {
-                    let write = async |session: &Session<'_>, room, id| {
-                        add_snapshot(session, (&batch, Some(&feed)), room, id).await
-                    };
-                    (session.see_through(&batch, (&asked, options), write)).await?
-                }
+            if batch.is_probe {
+                session.probe(batch, &asked, options).await?;
+                continue;
             }
+            let write = async |session: &Session<'_>, room, id| {
+                add_snapshot(session, (&batch, Some(&feed)), room, id).await
+            };
+            (session.see_through(&batch, (&asked, options), write)).await?;
             if batch.unread.is_some() && session.has_ended(&batch) {
                 break;
             }
@@ -90,7 +89,18 @@ impl Lake<'_> {
             })?;
             let (mut session, feed) = self.begin(version, spec, how).await?;
             let (listed, asked) = self.list(&mut session, &feed.spec, None).await?;
-            let batch = next_batch(&session, &listed, (&asked, &feed)).await?;
+            let mut batch = next_batch(&session, &listed, (&asked, &feed)).await?;
+            if let Some(probe) = batch.as_ref().filter(|it| it.is_probe) {
+                let files = &probe.roster.files;
+                self.client.notice(format!(
+                    "the run first searches {} files of {} bytes that --where rules out by their folders; this plan is for \
+                     the case that no row there satisfies it",
+                    files.len(),
+                    files.iter().map(|it| it.bytes).sum::<u64>()
+                ));
+                session.probe_found_rows = Some(false);
+                batch = next_batch(&session, &listed, (&asked, &feed)).await?;
+            }
             Ok((batch.map(|it| (it, asked)), session))
         };
         let (found, session) = self.client.interruptible(find).await?;

@@ -10,7 +10,7 @@ use skysort_engine::{ErrorKind, Result, SortOptions};
 use skysort_tables::{Listing, Pruner};
 
 use crate::batch::Batch;
-use crate::session::Session;
+use crate::session::{Session, search};
 use crate::taken::urls;
 
 /// The batch of those `new` files that `job` would read, unless there are none. A probe comes first, if only their rows
@@ -127,8 +127,18 @@ pub async fn narrow(
         .keep_files_in_doubt(&job, &mut searched, columns, stores))
     .await?;
     if session.probe_found_rows.is_none() && !(searched.files.is_empty() && doubted.is_empty()) {
-        let mut search = job.clone();
-        (search.sink.target.iter_mut()).for_each(|it| it.is_search = doubted.is_empty());
+        let search = match searched.files.first().filter(|_| doubted.is_empty()) {
+            Some(first) => {
+                let key = by_path.columns_in_doubt(&first.table_path()).pop();
+                search::job(
+                    &session.version.metadata,
+                    (asked, &job),
+                    key,
+                    &by_path.compared(),
+                )?
+            }
+            None => job.clone(),
+        };
         searched.files.append(&mut doubted);
         return Ok(Some(batch_for(&search, &searched).into_probe()));
     }

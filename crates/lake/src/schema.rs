@@ -62,6 +62,30 @@ pub fn target(table: &TableMetadata, is_source: bool) -> Result<Target> {
     })
 }
 
+/// The [columns](Target::columns) of `table`, if none were required.
+pub fn optional_columns(table: &TableMetadata) -> Result<Option<String>> {
+    let optional = |field: &NestedFieldRef| {
+        Arc::new(NestedField {
+            required: false,
+            ..NestedField::clone(field)
+        })
+    };
+    let fields = Vec::from_iter(
+        table
+            .current_schema()
+            .as_struct()
+            .fields()
+            .iter()
+            .map(optional),
+    );
+    let columns = stored_fields(&fields, &json_ids(table))?;
+    Ok(
+        skysort_tables::target(columns, table.last_column_id(), false)
+            .map_err(unfit)?
+            .columns,
+    )
+}
+
 fn stored_fields(fields: &[NestedFieldRef], json_ids: &BTreeSet<i32>) -> Result<Vec<TypePtr>> {
     fields
         .iter()

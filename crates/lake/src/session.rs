@@ -3,6 +3,7 @@
 mod budget;
 mod clearing;
 mod commit;
+pub mod search;
 mod verdict;
 
 use std::collections::HashSet;
@@ -325,24 +326,6 @@ impl<'a> Session<'a> {
             Verdict::Possible => return Err(error),
         }
         Ok(())
-    }
-
-    /// Sorts a `probe` to see if it keeps any row, and leaves what that wrote to be cleared away.
-    pub async fn probe(
-        &mut self,
-        probe: &Batch,
-        asked: &JobSpec,
-        options: SortOptions,
-    ) -> Result<()> {
-        let sorted = self.run_job(probe, asked, options).await;
-        // Nobody resumes it. One that cannot be marked is cleared away after a day.
-        let mark = self.batches.mark_lost(probe, self.lost_mark());
-        let marked = match &sorted {
-            Err(error) if error.kind() == ErrorKind::Outage => Ok(()),
-            _ => self.client.interruptible(mark).await,
-        };
-        self.probe_found_rows = Some(sorted?.records > 0);
-        marked
     }
 
     /// Sorts a `draft`, which is never committed, and gives its result. If the sort fails once the batch that it is `made_of`

@@ -1,5 +1,6 @@
 //! What the names of an input's files tell, and the manifests of the results among them.
 
+mod gaps;
 mod history;
 
 use std::collections::BTreeSet;

@@ -7,18 +7,15 @@ use bytes::Bytes;
 use skysort_core::table::{Format, Request, Table, is_same_name};
 
 use crate::listing::job_of;
-use crate::text::Head;
+use crate::text::{Head, SEARCHED_LINES};
 use crate::{Error, File, MAX_RECORD_BYTES, Sample, parquet};
-
-/// A header is among so many lines, after those that the user leaves out.
-const HEADER_LINES: usize = 64;
 
 /// Where a file may have a column itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OwnValues {
-    /// Nowhere, or only where nothing can be read.
+    /// Nowhere, or in a file so damaged that no reader can get a row from it.
     None,
-    /// Among the columns of all its rows.
+    /// Among the columns of all its rows, as far as is known. Reading it may fail.
     InColumn,
     /// In any record.
     InRecords,
@@ -69,15 +66,20 @@ impl Naming {
         };
         let is_column = |own: &str| columns.iter().any(|it| is_same_name(it, own));
         if sample.is_parquet() {
-            return in_column(parquet::column_names(sample).iter().any(|it| is_column(it)));
+            let names = parquet::column_names(sample);
+            let has_footer = sample.tail.ends_with(b"PAR1") || sample.tail.ends_with(b"PARE");
+            return in_column(
+                names.is_empty() && has_footer || names.iter().any(|it| is_column(it)),
+            );
         }
         let mut request = Request::default();
         request.edits.allows_cut_files = true;
         let Ok(head) = Head::new(sample, &sample.name, &request) else {
-            return Some(OwnValues::None);
+            return in_column(!Head::is_ruined(sample));
         };
-        let count = self.skipped_lines.saturating_add(HEADER_LINES);
-        let lines = || head.text().split(|&it| it == b'\n');
+        let count = self.skipped_lines.saturating_add(SEARCHED_LINES);
+        let is_filled = |line: &&[u8]| !line.trim_ascii().is_empty();
+        let lines = || head.text().split(|&it| it == b'\n').filter(is_filled);
         let opens_object = |line: &[u8]| line.trim_ascii_start().starts_with(b"{");
         if head.apparent_format() == Some(Format::Jsonl) || lines().take(count).any(opens_object) {
             return Some(OwnValues::InRecords);
@@ -142,9 +144,20 @@ impl Naming {
         let (line, name) = (plain(&String::from_utf8_lossy(line)), plain(name));
         // Quotes inside a name are escaped in several ways, so its first word stands for it.
         let word = name.split_whitespace().next().unwrap_or_default();
+        // Where other characters divide the line, as in `key,event dt`, spaces only pad a field.
+        let is_divided = line.contains([',', ';', '|', '\t'])
+            && !line.trim_start().starts_with('#')
+            && self.separator != Some(' ')
+            && word == name;
+        let pads = |it: char| is_divided && it == ' ';
         line.match_indices(word).any(|(at, _)| {
-            is_edge(line[..at].chars().next_back())
-                && is_edge(line[at + word.len()..].chars().next())
+            is_edge(line[..at].trim_end_matches(pads).chars().next_back())
+                && is_edge(
+                    line[at + word.len()..]
+                        .trim_start_matches(pads)
+                        .chars()
+                        .next(),
+                )
         })
     }
 }

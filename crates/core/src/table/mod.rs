@@ -471,6 +471,11 @@ impl Table {
         self
     }
 
+    /// Whether its job [only searches](Target::is_search).
+    pub fn is_search(&self) -> bool {
+        self.target.iter().any(|it| it.is_search)
+    }
+
     /// The [folders](Self::pruning) that no row may contradict. An Iceberg table takes a file whole and only once, so a
     /// later run would never get a row that its folder has misplaced.
     pub fn binding_folders(&self) -> &[String] {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skysort_core::table::{Description, Format, Key, Source, Table, is_same_name};
+use skysort_core::table::{Description, Format, Key, NULL_FOLDER, Source, Table, is_same_name};
 use skysort_core::word;
 
 use super::{Earlier, Listing};
@@ -29,15 +29,21 @@ impl Listing {
         let unused = self
             .shared_roots_of_results()
             .chain(self.folders.unused_in_root());
-        let wanted =
-            unused.filter_map(|(name, value)| self.wants_root(&name).then_some((name, value?)));
-        schema.root_folders = wanted.collect();
+        schema.root_folders = (unused.filter(|it| self.wants_root(&it.0)))
+            .map(|(name, value)| (name, value.unwrap_or_else(|| NULL_FOLDER.to_owned())))
+            .collect();
     }
 
     /// Whether the folders called `name` above an input are to be remembered, or to give a column in the end.
-    fn wants_root(&self, name: &str) -> bool {
+    pub(super) fn wants_root(&self, name: &str) -> bool {
         let request = &self.request;
         !request.no_folder_columns && request.target.is_none() && request.edits.keeps(name)
+    }
+
+    /// Whether the job names the folders of a period `name`. Those take the place of the input's.
+    pub(super) fn is_period(&self, name: &str) -> bool {
+        (self.request.partitions.iter())
+            .any(|it| it.period.is_some() && is_same_name(&it.name, name))
     }
 
     /// The jobs of the results that the condition has made, and those of the others. Without a condition there are none.
@@ -155,9 +161,7 @@ impl Listing {
                 .flat_map(|it| &it.table.schema.root_folders)
         };
         let is_taken = |name: &str| {
-            self.unused_folders().any(|it| is_same_name(&it, name))
-                || (self.request.partitions.iter())
-                    .any(|it| it.period.is_some() && is_same_name(&it.name, name))
+            self.unused_folders().any(|it| is_same_name(&it, name)) || self.is_period(name)
         };
         let differs = |name: &&String| {
             let values = roots().filter(|it| is_same_name(it.0, name)).map(|it| it.1);
@@ -175,7 +179,7 @@ impl Listing {
             let own = self.results.iter().filter_map(|result| {
                 let mut roots = result.table.schema.root_folders.iter();
                 let (_, value) = roots.find(|it| is_same_name(it.0, &folder.name))?;
-                Some((result.job.clone(), value.clone()))
+                (value != NULL_FOLDER).then(|| (result.job.clone(), value.clone()))
             });
             folder.of_results = BTreeMap::from_iter(own);
             folder.values.extend(folder.of_results.values().cloned());

@@ -141,11 +141,12 @@ fn check_beside_others(names: &HashSet<String>, listing: &Listing) -> Result<(),
     let columns = paths.iter().filter(|it| it.len() == 1).map(|it| &it[0]);
     let columns = Vec::from_iter(columns.filter(|it| !listing.folders.has(it)));
     let shared = columns.iter().filter(|it| has(it)).count();
+    let is_search = request.target.iter().any(|it| it.is_search);
     let keys = Vec::from_iter(
         request
             .keys
             .iter()
-            .filter(|it| !listing.folders.has(&it.name)),
+            .filter(|it| is_search || !listing.folders.has(&it.name)),
     );
     let is_like = keys.iter().any(|it| has(&it.name))
         || shared > 0 && 2 * shared >= names.len().min(columns.len());

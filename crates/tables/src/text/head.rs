@@ -76,6 +76,14 @@ impl<'a> Head<'a> {
         })
     }
 
+    /// Whether the file of `sample` is compressed, and so damaged that it gives no text.
+    pub fn is_ruined(sample: &Sample) -> bool {
+        let (mut stored, mut filled) = (&sample.head[..], 0);
+        sample.is_compressed()
+            && StoredText::open(&mut stored, MEMORY_BYTES)
+                .is_ok_and(|mut it| it.fill(&mut [0], &mut filled).is_err())
+    }
+
     pub fn name(&self) -> &str {
         &self.sample.name
     }

@@ -229,7 +229,9 @@ fn delimited_table(
     };
     let means_lines = |key: &KeyRequest| is_same_name(&key.name, Request::LINE);
     let mut own_keys = request.keys.clone();
-    own_keys.retain(|key| !listing.folders.has(&key.name));
+    // A search reads a file because its header may have the column of a folder.
+    let is_search = request.target.iter().any(|it| it.is_search);
+    own_keys.retain(|key| is_search || !listing.folders.has(&key.name));
     let is_told =
         request.separator.is_some() || request.quote.is_some() || detector.header.is_some();
     let may_be_lines = named.is_none() && !is_told && own_keys.iter().all(means_lines);

@@ -32,6 +32,7 @@ mod source;
 mod window;
 
 pub(crate) use align::align;
+pub(crate) use csv::header::SEARCHED_LINES;
 pub(crate) use decoder::Decoder;
 pub use duplicates::Duplicates;
 pub(crate) use earlier::are_lines;

@@ -80,6 +80,8 @@ pub struct Scanner {
     doubts_start: Option<Box<Table>>,
     format: Format,
     sets_aside: bool,
+    /// Whether the job only searches, so that no row which satisfies its condition may be set aside for its key.
+    is_search: bool,
     syntax: Option<csv::Syntax>,
     /// The dialect, if the text has no header.
     by_position: Option<Box<Dialect>>,
@@ -144,6 +146,7 @@ impl Scanner {
                 .map(|it| it.names.clone()),
             skips_directives: is_new && table.dialect.iter().any(|it| !it.directive.is_empty()),
             sets_aside: table.edits.sets_aside,
+            is_search: table.is_search(),
             bad: Vec::new(),
         }
     }
@@ -367,7 +370,11 @@ impl Scanner {
                 }
                 _ => visit(kept),
             };
+            let must_be_kept = self.is_search && edited.is_ok();
             match edited.and_then(|kept| kept.map(keep).transpose()) {
+                Err(Stop::Row { at, what, .. }) if must_be_kept => {
+                    return Err(Stop::fault(at, what));
+                }
                 Err(Stop::Row { at, what, .. }) => self.bad.push(Bad { range, at, what }),
                 other => drop(other?),
             }

@@ -9,12 +9,12 @@ use walkdir::{DirEntry, WalkDir};
 use crate::store::Location;
 
 /// The real names of enough files of the local `roster` to show each folder that its links lead
-/// into. Parts of results are left out.
-pub(super) fn targets(roster: &Roster) -> Vec<Location> {
+/// into. They are either all parts of results, or none `are_parts`.
+pub(super) fn targets(roster: &Roster, are_parts: bool) -> Vec<Location> {
     let mut folders = BTreeSet::new();
     let files = roster.files.iter();
     files
-        .filter(|file| file.proof.is_none())
+        .filter(|file| file.proof.is_some() == are_parts)
         .map(|file| Path::new(&roster.folder).join(&file.path))
         .filter(|path| path.is_symlink() || folders.insert(path.with_file_name("")))
         .filter_map(|path| path.canonicalize().ok().filter(|real| *real != path))

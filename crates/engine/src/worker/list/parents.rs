@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use skysort_core::input::{LOG_FOLDERS, OWN_LOG_FOLDERS, TableLogs};
+use skysort_core::input::{LOG_FOLDERS, OWN_LOG_FOLDERS, Refusal, Results, Roster, TableLogs};
 use tracing::info;
 
-use super::SurveyError;
+use super::{SurveyError, links};
 use crate::store::{Location, Query, READS_AT_ONCE, Store, StoreError, Stores};
 
 /// How many names of a folder show whether it is a log. Nearly every name in a log does.
@@ -19,9 +19,37 @@ pub(super) async fn check(stores: &Stores, inputs: &[Location]) -> Result<(), Su
 }
 
 /// The same for `inputs` that have a sort which was made for a table. Its manifest does not tell whether the table has
-/// committed its rows, or has deleted them since.
-pub(super) async fn check_sorts(stores: &Stores, inputs: &[Location]) -> Result<(), SurveyError> {
-    check_logs(stores, inputs, &OWN_LOG_FOLDERS).await
+/// committed its rows, or has deleted them since. An export has a table's columns too, so only the sort of an append is refused
+/// wherever it lies.
+pub(super) async fn check_sorts(
+    stores: &Stores,
+    inputs: Vec<(&Location, &Roster, &Results)>,
+) -> Result<(), SurveyError> {
+    let (mut places, mut appended) = (Vec::new(), None);
+    for (location, roster, results) in inputs {
+        let targets = Vec::from_iter(
+            results
+                .iter()
+                .filter_map(|it| it.1.form.table()?.target.as_ref()),
+        );
+        if targets.is_empty() {
+            continue;
+        }
+        places.push(location.clone());
+        if !location.is_s3() {
+            places.extend(links::targets(roster, true));
+        }
+        appended = appended.or(targets.iter().any(|it| !it.is_source).then_some(location));
+    }
+    check_logs(stores, &places, &OWN_LOG_FOLDERS).await?;
+    match appended {
+        Some(location) => Err(Refusal::Table(format!(
+            "{location} has files that were sorted for a table of Iceberg, and only that knows which of their rows are \
+             current. Name the table itself as INPUT"
+        ))
+        .into()),
+        None => Ok(()),
+    }
 }
 
 async fn check_logs(

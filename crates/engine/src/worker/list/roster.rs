@@ -194,22 +194,22 @@ impl Inputs {
                     apart.push(location.clone());
                 }
                 if !location.is_s3() {
-                    targets.extend(links::targets(roster));
+                    targets.extend(links::targets(roster, false));
                 }
             }
         }
         check_hive_targets(&Vec::from_iter(targets.iter().map(Location::to_string)))?;
         non_results.extend(targets.iter().cloned());
         parents::check(stores, &non_results).await?;
-        let has_sort = |all: &Results| {
-            all.iter()
-                .any(|it| it.1.form.table().is_some_and(|it| it.target.is_some()))
-        };
-        let sorts =
-            (locations.iter().zip(&rosters).zip(&are_files)).filter(|((_, roster), is_file)| {
-                has_sort(if **is_file { &results } else { &roster.results })
+        let inputs =
+            (locations.iter().zip(&rosters).zip(&are_files)).map(|((at, roster), is_file)| {
+                (
+                    at,
+                    roster,
+                    if *is_file { &results } else { &roster.results },
+                )
             });
-        parents::check_sorts(stores, &Vec::from_iter(sorts.map(|it| it.0.0.clone()))).await?;
+        parents::check_sorts(stores, inputs.collect()).await?;
         let firsts = (rosters.iter().filter(|_| !layout.is_fixed()))
             .filter_map(|it| Some((&it.folder, it.files.iter().find(|it| it.proof.is_none())?)))
             .map(|(folder, file)| format!("{folder}{}", file.path));

@@ -449,7 +449,7 @@ impl GroupReader<'_> {
             .iter()
             .try_for_each(|key| key.check_for(&fault))?;
         match fault {
-            Fault::Refused(reason) if self.table.edits.sets_aside => {
+            Fault::Refused(reason) if self.table.edits.sets_aside && !self.table.is_search() => {
                 let row = BadRow {
                     file: self.name,
                     line: Some(number),

@@ -140,19 +140,15 @@ pub fn check_order(
         return Ok(());
     };
     let record = record.strip_prefix(BOM).unwrap_or(record);
-    let starts_with_one_of = |text: &[u8], names: &[String]| {
-        let first = Field::new(&text[..syntax.field_bytes(text)], syntax.quote);
-        (names.iter()).any(|it| first.text.trim_ascii().eq_ignore_ascii_case(it.as_bytes()))
+    // Nearly every row is told by its first field. A ranking has the names in any order, but after its own key.
+    let first = Field::new(&record[..syntax.field_bytes(record)], syntax.quote);
+    let is_first = |name: &String| {
+        first
+            .text
+            .trim_ascii()
+            .eq_ignore_ascii_case(name.as_bytes())
     };
-    // A new name may stand first. Nearly every row is told by its first two fields, and by the first alone if that is a figure.
-    let second = || {
-        record
-            .get(syntax.field_bytes(record) + 1..)
-            .unwrap_or_default()
-    };
-    let may_be_header = starts_with_one_of(record, names)
-        || !record.first().is_some_and(u8::is_ascii_digit) && starts_with_one_of(second(), names);
-    if !may_be_header || !is_reordered(syntax, names, record) {
+    if !names.iter().any(is_first) || !is_reordered(syntax, names, record) {
         return Ok(());
     }
     Err(Stop::fault(
@@ -182,9 +178,14 @@ fn is_reordered(syntax: Syntax, names: &[String], record: &[u8]) -> bool {
     }
     // A survey's export repeats each name that is ticked, but in its own place.
     let is_old = |name: &&Vec<u8>| wanted_in_order.binary_search(name).is_ok();
-    let has_moved = (found.iter().zip(&wanted)).any(|(own, other)| own != other && is_old(&own));
+    let has_moved = (found.iter().zip(&wanted))
+        .any(|(own, other)| own != other && is_old(&own) && is_word(own));
+    // A year may name a column, and pandas leaves its index without a name.
+    let may_be_name = |(at, own): (usize, &Vec<u8>)| {
+        is_word(own) || is_old(&own) || wanted.get(at).is_some_and(|it| !is_word(it))
+    };
     has_moved
-        && found.iter().all(is_word)
+        && found.iter().enumerate().all(may_be_name)
         && found_in_order.windows(2).all(|it| it[0] != it[1])
         && 2 * found.iter().filter(is_old).count() > wanted.len()
 }

@@ -66,6 +66,8 @@ pub struct Scanner {
     rivals: Vec<Rival>,
     /// For each key, whether it only stands for a folder, so that a member in any case will do.
     are_folders: Vec<bool>,
+    /// Whether the job only searches, so that its keys may be spelt in any case.
+    is_search: bool,
     /// For each key, the first that has the same name.
     firsts: Vec<usize>,
     /// What led to each member, the last time that there was one in its place.
@@ -86,6 +88,7 @@ impl Scanner {
         };
         Self {
             rivals: Rival::all(table),
+            is_search: table.is_search(),
             are_folders: keys.iter().map(is_folder).collect(),
             names: keys.iter().map(|path| path[0].clone()).collect(),
             nested: nested.filter(|(_, rest)| !rest.is_empty()).collect(),
@@ -228,6 +231,13 @@ impl Scanner {
                 }
                 Role::Misspelt(key) if self.values[key].is_empty() => match self.are_folders[key] {
                     true => self.values[key] = range.clone(),
+                    false
+                        if self.is_search
+                            && let Some(found) = find(record, &self.names[key..=key]) =>
+                    {
+                        let at = found.value.as_ptr().addr() - text.as_ptr().addr();
+                        self.values[key] = at..at + found.value.len();
+                    }
                     false => return Err(Stop::row(start, respelt(record, &self.names[key]))),
                 },
                 Role::Rival(rival) => return Err(Stop::fault(start, self.rivals[rival].fault())),
