@@ -60,6 +60,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Overlapping the passes](overlapping-passes.md)
 - [The empty minute between two merges](between-the-merges.md)
 - [The last seconds of the last pass](the-last-seconds.md)
+- [Keeping the last pass's links full](the-last-pass.md)
 - [Idle slots](idle-slots.md)
 - [Slow processors](slow-processors.md)
 - [Control traffic](control-traffic.md)
@@ -87,6 +88,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Which of the scheduler's rules earn their place](scheduler-rules.md)
 - [Several worker functions, and one for drivers](several-functions.md)
 - [A queue for the quota](a-queue-for-the-quota.md)
+- [A standby is part of a turn](a-standby-is-part-of-a-turn.md)
 - [Admitting sorters at the rate of the input's bucket](admitting-readers.md)
 - [100 TB on 10,000 workers](a-hundred-terabytes.md)
 - [Stragglers](stragglers.md)
@@ -103,6 +105,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [Every part can leave a slow name](leaving-a-slow-name.md)
 - [Uploads in vain](uploads-in-vain.md)
 - [The price of a second try](the-price-of-a-second-try.md)
+- [What a duplicate may take](what-a-duplicate-may-take.md)
 - [Silence is load](silence-is-load.md)
 - [The sort and merge kernels](kernels.md)
 - [The worker's processor time](worker-processor-time.md)
@@ -149,6 +152,7 @@ The product's code at fdde1d7a is that of afda834d. Runs of the others cannot be
 - [A table deletes only on proof, and names the rest](proof-before-deletion.md)
 - [A model of a table's ties, rivals and kills](a-model-of-ties-and-rivals.md)
 - [One evaluator decides a row](one-evaluator.md)
+- [A folder rules out only the rows that have no value of their own](own-values-and-folders.md)
 - [One verdict on a batch](one-verdict-on-a-batch.md)
 - [An option that drops rows needs its column](options-need-their-columns.md)
 - [Repeating a replacement](repeating-a-replacement.md)

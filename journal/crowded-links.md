@@ -80,7 +80,7 @@ Three cures were built. Their switches are in "Read many short ranges in two leg
 | all three | 34.7, 34.8 | 38.7, 37.3 | 6,926; 6,081 |
 
 I expected 4 s of the valve. It is deleted. Legs cost a read for each source, so only a span that takes a quarter of a second for each has them. On Lambda none does.
-The simulator has neither the TLS records nor the legs. A third leg would save 3 s more, for as many reads again (reasoned, not built).
+The simulator has neither the TLS records nor the legs. [Legs of two cells](the-passes-tails.md#legs) have since saved 3 s more, for as many reads again.
 
 ## Connections of 40 MiB/s
 

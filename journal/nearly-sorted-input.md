@@ -23,7 +23,7 @@ Now that pass is left out when each run overlaps only its neighbours. [The desig
 The target is missed by a second. Each pass uploads for 63.6 s. The other 24 s are the start and the two passes' tails, which every job has.
 
 **0.11.0 misses it by 21 s:** seeds 1101 to 1103 take 171, 167 and 170 s at 73b28c7e. On seed 1102 the first pass ends at 92.7 s, as it does at e5cedd5a, and the last takes the same 72 s as above.
-Three late sorters run alone from 82 s. Two are copied at 90 s, and the third never is. A band's cuts wait for every run, where a shuffled job's groups go on without the late ones. Why they were left so long was not traced.
+Three late sorters run alone from 82 s. Two are copied at 90 s, and the third never is. A band's cuts wait for every run, where a shuffled job's groups go on without the late ones. [They had begun to pair their splits](bugs/a-sorter-pairs-its-splits-for-good.md), which 0.12.0 mends.
 
 ## The options
 

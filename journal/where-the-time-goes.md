@@ -207,7 +207,7 @@ All are simulated, with the mean of 64 to 256 seeds. None was kept.
 | `--tune fault_margin=0.000001`, with the last row's change | 44.5 | 2.95 | The margin gives two spans a 14th cell. Without it a calm job gains 0.9 s, which repairs then lose. |
 | a dead worker's slot steals nothing while its cells are looked up (ac374ad8) | 44.6 | 2.94 | Within the noise. |
 
-The last row's fault has a worse form, which **is not mended**. Free slots can all go to backups during that look-up, and the lost cells then wait for one of those.
+The last row's fault has a worse form, which [0.12.0 mends](bugs/backups-take-the-slots-of-repairs.md). Free slots can all go to backups during that look-up, and the lost cells then wait for one of those.
 In one of 19 simulated seeds of `busy_store.py`'s calm job, that made 87 s into 132. Real runs of that job took 112 and 135 s, and were not traced.
 052b36c0 keeps a slot for such cells. Only unit tests have run on it, so it is reverted.
 
@@ -227,4 +227,4 @@ A trial now allows for those blocks, and at most two copies lose. 10 TB of click
 
 **Real processes show no gain from it.** Their last merge still starts at 134 s, where 6d13babc's starts at 100, and they replace 131 to 202 workers as slow, for its 107.
 The guess was the same loss of credit, by flags that the real merger raises and the simulated one does not. But in one run with `--workers 600 --size 1500MB`, only one copy of 36 lost (measured).
-The logs of the larger runs were not kept, so **the cause on real processes is not known.** The next steps are to count `was_quick=false` in their `driver.log`, and to bisect.
+That guess was wrong: [a slow link passed for stalls](bugs/a-slow-link-passed-for-stalls.md). [The passes' tails](the-passes-tails.md) goes on from here.

@@ -541,6 +541,24 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [`compact --unique-by` on doubles had no way on with `--where`](unique-doubles-with-no-way-on.md)
 - [A filtered result escapes a folder above it (open)](filtered-result-escapes-a-folder-above-it.md)
 - [A warm worker kept every page of its program](warm-worker-keeps-its-program.md)
+- [On slow links a calm job took its own load for stalls](a-slow-link-passed-for-stalls.md)
+- [A cell under 5 MiB ended its file's stream](a-small-cell-ends-a-stream.md)
+- [After one late upload a sorter stayed a quarter slower](a-sorter-pairs-its-splits-for-good.md)
+- [Backups took the slots that repairs and late groups needed](backups-take-the-slots-of-repairs.md)
+- [The expiry of a clone deleted in the folders that it shared with its original](clone-deletes-in-a-shared-folder.md)
+- [Ctrl-C waited for a misread bulletin](ctrl-c-waits-for-a-misread-bulletin.md)
+- [An erased value stayed unnamed in a folder that only an earlier release wrote to](earlier-releases-folder-goes-unnamed.md)
+- [A field that is nested at other dots reads as null](field-nested-at-other-dots.md)
+- [A result that the same `--where` made is trusted too far](filtered-results-are-trusted-too-far.md)
+- [The manifests of a killed first `append` outlasted an erasure](first-append-leaves-manifests.md)
+- [A hedge began a hung upload's patience again](hedge-renews-an-uploads-patience.md)
+- [Jobs that started together shared one worker](jobs-that-start-together-get-one-worker.md)
+- [One refused record had a job read its input 2.5 times](refused-record-brings-backups.md)
+- [`--replace` removed corrected rows that it had no record of](replace-removes-unrecorded-corrections.md)
+- [A result among many loses its rows](result-among-many-loses-its-rows.md)
+- [A joined file on a slow server stopped its job for good](second-completion-starves-the-first.md)
+- [The sorts in a table's `data/` are read as results](sorts-of-a-table-are-read-as-results.md)
+- [Workers that ran out of time between two drivers were never judged](timeouts-between-drivers.md)
 
 ## Mended or found for 0.9.1
 
