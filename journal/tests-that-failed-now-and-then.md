@@ -70,3 +70,6 @@ The same run had passed in a fresh clone. Repeating its stages on a busy machine
 
 Memory was the first guess for the checker's failure, and a wrong one: in two quick runs no worker came within 4.8 MiB of its limit.
 CI showed only the end of its output, which did not name the trial. So `.ci/run` now ends with a digest of each failure.
+
+`a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one` failed in a later run, and its job takes the odd course in 5 of 96 runs at c7448cdb (measured). The test was wrong.
+The driver may read a sorter's last record before the fault strikes, and the part's reader then climbs the same sizes. The test now holds each kind of worker to them.

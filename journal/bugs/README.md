@@ -559,6 +559,15 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A joined file on a slow server stopped its job for good](second-completion-starves-the-first.md)
 - [The sorts in a table's `data/` are read as results](sorts-of-a-table-are-read-as-results.md)
 - [Workers that ran out of time between two drivers were never judged](timeouts-between-drivers.md)
+- [A clone's expiry called its original's live files leftovers](clone-calls-live-files-leftovers.md)
+- [A folder of corrections passed for the whole feed](corrections-pass-for-the-whole-feed.md)
+- [After an expiry, one replacement blocked those of other days](erased-condition-blocks-other-days.md)
+- [An expiry forgot a replacement of 0.11.0](expiry-forgets-an-old-replacement.md)
+- [A moved table left erased values unnamed](moved-table-keeps-erased-values.md)
+- [An expiry deleted the manifests that a clone had written](original-deletes-a-clones-manifests.md)
+- [A day's result has nulls where only some of its files had the folder's column](root-folder-beside-a-partial-column.md)
+- [The search of old days stops an append, and hides its plan](search-of-old-days-stops-appends.md)
+- [A file that cannot be read counts as lacking a folder's column](unreadable-file-in-a-ruled-out-folder.md)
 
 ## Mended or found for 0.9.1
 

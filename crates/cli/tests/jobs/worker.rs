@@ -166,10 +166,32 @@ fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
     let ran = world.run(line);
     ran.fails(1, &["OutOfMemory", "To resume"]);
 
-    let mebibytes = |invocation: Value| invocation["memory_bytes"].as_u64().unwrap() >> 20;
-    let mut sizes: Vec<_> = world.invocations().into_iter().map(mebibytes).collect();
-    sizes.dedup();
-    assert_eq!(sizes, [384, 512, 640]);
+    // The driver may read a sorter's last record before the fault strikes. The part's reader then meets it.
+    let invocations = world.invocations();
+    let kind = |it: &Value| it["request"]["lease"]["launch"]["kind"].clone();
+    let kinds = invocations
+        .chunk_by(|a, b| kind(a) == kind(b))
+        .map(|alike| {
+            let mebibytes = |it: &Value| it["memory_bytes"].as_u64().unwrap() >> 20;
+            let mut sizes = Vec::from_iter(alike.iter().map(mebibytes));
+            sizes.dedup();
+            (kind(&alike[0]), sizes)
+        });
+    let all_sizes = [384, 512, 640];
+    match &Vec::from_iter(kinds)[..] {
+        [(kind, sizes)] => assert!(kind == "sort" && *sizes == all_sizes, "{kind} {sizes:?}"),
+        [(first, sorters), (second, readers)] => {
+            assert!(
+                first == "sort" && all_sizes.starts_with(sorters),
+                "{first} {sorters:?}"
+            );
+            assert!(
+                second == "tally" && *readers == all_sizes,
+                "{second} {readers:?}"
+            );
+        }
+        kinds => panic!("{kinds:?}"),
+    }
     world.restart_cloud();
     world.run(line).ok();
     world.assert_result("out", &expected);
