@@ -72,4 +72,4 @@ Memory was the first guess for the checker's failure, and a wrong one: in two qu
 CI showed only the end of its output, which did not name the trial. So `.ci/run` now ends with a digest of each failure.
 
 `a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one` failed in a later run, and its job takes the odd course in 5 of 96 runs at c7448cdb (measured). The test was wrong.
-The driver may read a sorter's last record before the fault strikes, and the part's reader then climbs the same sizes. The test now holds each kind of worker to them.
+The kill can come before the stand-in has lost the part, whose reader then climbs the same sizes. The test now holds each kind of worker to them. An independent checker (a model) agreed, and corrected my guess at the cause.

@@ -568,6 +568,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A day's result has nulls where only some of its files had the folder's column](root-folder-beside-a-partial-column.md)
 - [The search of old days stops an append, and hides its plan](search-of-old-days-stops-appends.md)
 - [A file that cannot be read counts as lacking a folder's column](unreadable-file-in-a-ruled-out-folder.md)
+- [A killed driver left a temporary `_SUCCESS` for good](half-written-mark-of-success-stays.md)
 
 ## Mended or found for 0.9.1
 

@@ -335,3 +335,13 @@ fn clean_deletes_what_a_killed_driver_was_writing() {
     world.run("clean @out/").ok();
     assert_eq!(world.names(".skysort"), names[..1]);
 }
+
+#[test]
+fn clean_deletes_a_half_written_manifest_index_or_mark_of_success() {
+    let world = small_table();
+    for name in ["_manifest.json", "_manifest.json.index", "_SUCCESS"] {
+        File::create(world.path(&format!("out/.{name}.Dead00.skysort"))).unwrap();
+    }
+    world.run("clean @out/").ok();
+    assert_eq!(world.names(".skysort"), [""; 0]);
+}

@@ -166,7 +166,7 @@ fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
     let ran = world.run(line);
     ran.fails(1, &["OutOfMemory", "To resume"]);
 
-    // The driver may read a sorter's last record before the fault strikes. The part's reader then meets it.
+    // A kill may come before the part is lost. Its reader then meets the fault.
     let invocations = world.invocations();
     let kind = |it: &Value| it["request"]["lease"]["launch"]["kind"].clone();
     let kinds = invocations

@@ -13,7 +13,7 @@ use skysort_core::formats::job::Outcome;
 use skysort_core::formats::legacy;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
-use skysort_core::names::{JobId, MANIFEST, Scratch, Series, split_partition};
+use skysort_core::names::{JobId, MANIFEST, SUCCESS, Scratch, Series, split_partition};
 use tokio::time::timeout;
 
 use super::output::{Output, StoredJob};
@@ -80,7 +80,11 @@ impl Sweep {
                 emptied.push(rejected.clone());
             }
         } else {
-            tokio::try_join!(store.tidy(&parts), store.tidy(MANIFEST))?;
+            tokio::try_join!(
+                store.tidy(&parts),
+                store.tidy(MANIFEST),
+                store.tidy(SUCCESS)
+            )?;
         }
         self.deleted += store.delete_hidden(&emptied, is_own).await?;
         tracing::info!(%job, deleted = self.deleted, "cleaned up");

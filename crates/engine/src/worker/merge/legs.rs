@@ -33,6 +33,7 @@ mod tests {
         assert_eq!(cells_in_each(64, 7, 360_000, 31.0), Some(2));
         assert_eq!(cells_in_each(64, 18, 360_000, 60.0), Some(3));
         assert_eq!(cells_in_each(64, 7, 360_000, 0.5), None, "a fast link");
+        assert_eq!(cells_in_each(20, 7, 360_000, 25.0), None, "long legs");
         assert_eq!(cells_in_each(110, 90, 56 << 20, 65.0), None, "long ranges");
         assert_eq!(cells_in_each(4, 2, 64_000, 2.0), None, "few sources");
         assert_eq!(cells_in_each(64, 1, 360_000, 31.0), None, "one cell");
