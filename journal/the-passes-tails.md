@@ -67,9 +67,29 @@ One run each at 2aa78c54, with the first form of the fix for stalls, on an idle 
 | 4 | two | 171 | 1.36 | 84 | 224 |
 
 More runs end the sort 3 to 5 s sooner and shorten its repairs, and I expected them to gain 4 to 7 s. But wider merges cost processor time that this machine does not have, so the planner's choice stays.
-The two worst runs waited 25 and 55 s for one cell, most likely of a slow worker that passed for jammed. That has since been mended.
+The two worst runs waited 25 and 55 s for one cell. In a local run such a cell's slow worker had passed for jammed, which is mended, but one later run still waited so.
 
-@BOX@
+## Old against new, on 2,000 live workers
+
+`benches/two_thousand.py --tls --dir /dev/shm`, on 32 cores that ran nothing else. The builds took turns, each on its own stand-in, with new data each time and every result verified (m).
+The limit is 57 s: 2.5 MB on each link of 128 KiB/s, three times.
+
+@SETS@
+
+These are the first set's runs.
+
+| new, and old in brackets | sort | middle merge | last merge |
+| --- | --- | --- | --- |
+| first start, s | 1 (1) | 33 (33) | 94 to 129 (133 to 139) |
+| half had finished, s | 31 (31) | 75 to 92 (84 to 90) | 133 to 168 (171 to 186) |
+| 90% had | 32 (32) | 79 to 98 (107 to 123) | 143 to 174 (178 to 195) |
+| all had, with copies that lost | 53 to 58 (52 to 59) | 90 to 136 (128 to 135) | 156 to 192 (198 to 214) |
+| the link is full, % | 60 to 61 (60 to 61) | 31 to 41 (33 to 37) | 21 to 31 (26 to 31) |
+| waiting for a first read or cell | 31 (31 to 32) | 25 to 27 (19 to 29) | 16 to 36 (23 to 27) |
+| in mid-span | 0 (0 to 1) | 7 to 16 (2 to 3) | 4 to 7 (3 to 7) |
+| no worker in the slot | 7 (6 to 8) | 23 to 24 (29 to 44) | 22 to 55 (33 to 41) |
+| computing meanwhile, of a worker's share | 8 to 9 (8 to 11) | 21 (18 to 24) | 19 to 20 (19 to 20) |
+| the last ones, in the new runs | 144 to 164 started late; 36 to 56 took over | 67 to 174 took over; up to 102 ran slower | 117 to 197 took over |
 
 ## The question for many machines
 
@@ -111,7 +131,17 @@ The median machine waited for its disk 0.4% of the time. With the new build an u
 
 Simulated, with seeds from 1101 for 10 TB, and from 1 for the others.
 
-@ELSE@
+| job | old: seconds | dollars | new: seconds | dollars |
+| --- | --- | --- | --- | --- |
+| 10 TB of clicks; the old build is c7448cdb | 166.5, 164.7, 164.1, 162.4, 165.4 | 4.59 to 4.62 | 164.5, 170.3, 168.1, 162.8, 161.6 | 4.60 to 4.63 |
+| in key order | 171, 167, 170 | 3.76 | 151.5, 159.3, 159.8 | 3.76 |
+| of random records | 220.4, 219.6, 223.5 | 5.81 to 5.84 | 225.8, 220.9, 220.6 | 5.82 to 5.83 |
+| with one key of 30% | 225.0, 225.0, 223.3 | 5.87 to 5.89 | 224.8, 224.2, 224.5 | 5.85 to 5.87 |
+| 1 TB of clicks | 28.2, 32.2, 36.3, 31.7 | 1.06 to 1.09 | 33.2, 32.4, 34.9, 29.0 | 1.02 to 1.05 |
+| 100 GB of clicks | 12.4, 12.7, 13.8, 12.3 | 0.21 | 14.6, 11.9, 14.2, 12.3 | 0.21 |
+
+But for input in key order, the times differ by less than one late answer moves them. **The worst seeds of clicks and of random records are 2 to 4 s worse,** and so few seeds cannot tell whether that is chance.
+Legs add a quarter to the reads of the 2,000 small workers.
 
 ## What stands in the way
 
@@ -119,7 +149,8 @@ Simulated, with seeds from 1101 for 10 TB, and from 1 for the others.
   The rest is the slow links': 29 s for a sort whose first download and last upload overlap nothing, 10 s for the cuts, and 8 to 10 s in each merge for the repair of a worker that is killed at its end.
 - **At 10 TB, single late answers.** 99% of the last mergers end by 162 s. In three of five seeds one or two more wait 5 to 9 s for the store: for a last send of 600 MB, which costs 8 s to repeat, or for a label, whose write is unconditional and so gets no second try.
   A small last send, and labels that are created if absent, should take the worst seed to about 163 s (reasoned, not built). For 156 s, [a dozen shares of 1 to 3 s](between-floor-and-manifest.md) would all have to be halved.
-- **A live worker whose record is late is still replaced,** and its deleted record then teaches the driver nothing. With a quarter of the processors taken away, 187 were, and the job took 157 s (m).
+- **One cell can still hold a pass for 30 s** while every slot is free, as in the first set's run of 181 s. Six copies had lost in that run, so their debt may have kept a slow worker from being copied. Its log was not kept.
+- **A live worker whose record is late is still replaced,** and its deleted record then teaches the driver nothing. That was 7 workers on a quiet host, and 63 to 501 on a busy one (m).
   A store that confirms each write after 10 s shows the same: 200 MB take 450 to 640 s by the seed, in either build (s). Its test allows 600 s, and failed once between two of these commits.
 
 ## Wrong guesses
