@@ -125,7 +125,28 @@ The old build's worst run met a slow machine, so the sure gain is 2 to 5%, all i
 
 The median machine waited for its disk 0.4% of the time. With the new build an upload of a part took 2.2 s in the median and 3.0 s at 99%, a check's copy 1.8 and 5.2 s, and a small read 0.04 and 0.12 s.
 
-@TB@
+### 1 TB on 200 workers
+
+**New took 347 s and $1.00, and old 353 s and $0.97. That is no gain.** The limit is 145 s. Each ran once, new first, and their checksums agree; neither result was verified (m).
+These machines were far more uneven: a sorter made 12 to 75 MB/s by its machine. `--slow` struck 33 of the new build's invocations, and 7 of the old one's.
+
+| new, and old in brackets | sort | middle merge | last merge |
+| --- | --- | --- | --- |
+| first start, s | 1 (1) | 90 (83) | 159 (153) |
+| half had finished, s | 96 (89) | 151 (150) | 291 (298) |
+| 90% had | 122 (111) | 153 (150) | 313 (318) |
+| all had | 149 (147) | 158 (152) | 344 (343) |
+| the link is full, % | 65 (72) | 27 (16) | 41 (39) |
+| waiting for a first read or cell | 0 (0) | 1 (0) | 3 (10) |
+| for the processor | 1 (2) | 0 (0) | 0 (0) |
+| for a store that was late or failed | 1 (0) | 0 (0) | 10 (9) |
+| in mid-span otherwise | 23 (18) | 8 (6) | 9 (8) |
+| for last uploads, checks and records | 4 (5) | 10 (7) | 19 (18) |
+| no worker in the slot | 6 (3) | 52 (70) | 13 (13) |
+| the last ones, in the new run | 15 took over; 4 ran slower; 3 struck | 11 ran slower; 5 struck | 13 took over; 4 struck; 3 had more work |
+
+With the new build an upload of a part took 3 s in the median and 21 s at 99%, a completion 4 and 26 s, and a check's copy 4 and 45 s.
+The two clusters took 386 core-hours.
 
 ## What it costs elsewhere
 
@@ -137,8 +158,8 @@ Simulated, with seeds from 1101 for 10 TB, and from 1 for the others.
 | in key order | 171, 167, 170 | 3.76 | 151.5, 159.3, 159.8 | 3.76 |
 | of random records | 220.4, 219.6, 223.5 | 5.81 to 5.84 | 225.8, 220.9, 220.6 | 5.82 to 5.83 |
 | with one key of 30% | 225.0, 225.0, 223.3 | 5.87 to 5.89 | 224.8, 224.2, 224.5 | 5.85 to 5.87 |
-| 1 TB of clicks | 28.2, 32.2, 36.3, 31.7 | 1.06 to 1.09 | 33.2, 32.4, 34.9, 29.0 | 1.02 to 1.05 |
-| 100 GB of clicks | 12.4, 12.7, 13.8, 12.3 | 0.21 | 14.6, 11.9, 14.2, 12.3 | 0.21 |
+| 1 TB of clicks | 28.2, 32.2, 36.3, 31.7, 30.8 | 1.05 to 1.09 | 33.2, 32.4, 34.9, 29.0, 35.1 | 1.02 to 1.05 |
+| 100 GB of clicks | 12.4, 12.7, 13.8, 12.3, 14.6 | 0.21 | 14.6, 11.9, 14.2, 12.3, 12.2 | 0.21 |
 
 But for input in key order, the times differ by less than one late answer moves them. **The worst seeds of clicks and of random records are 2 to 4 s worse,** and so few seeds cannot tell whether that is chance.
 Legs add a quarter to the reads of the 2,000 small workers.
@@ -147,6 +168,8 @@ Legs add a quarter to the reads of the 2,000 small workers.
 
 - **On 2,000 small workers, this machine's processors.** They are 94 to 100% busy through both merges, and over half of that is the stand-in's. A last merger's span takes 35 s there, where one of 32 workers takes 30.5 for a cell more. No function has over 4% of the profile but the kernel's switching.
   The rest is the slow links': 29 s for a sort whose first download and last upload overlap nothing, 10 s for the cuts, and 8 to 10 s in each merge for the repair of a worker that is killed at its end.
+- **At 1 TB, the slowest machines' stores,** in both builds. The sort has 99% done by 107 s and ends at 149. The last pass falls from 11 to 3 GB/s at 81%, while up to 11 machines wait for their disks, the worst for 73 to 96% of the time.
+  Each object lies on one machine, so a copy of its worker cannot help. That those stores are the cause is inferred: the logs do not name a request's store, and `--no-sync` was not tried.
 - **At 10 TB, single late answers.** 99% of the last mergers end by 162 s. In three of five seeds one or two more wait 5 to 9 s for the store: for a last send of 600 MB, which costs 8 s to repeat, or for a label, whose write is unconditional and so gets no second try.
   A small last send, and labels that are created if absent, should take the worst seed to about 163 s (reasoned, not built). For 156 s, [a dozen shares of 1 to 3 s](between-floor-and-manifest.md) would all have to be halved.
 - **One cell can still hold a pass for 30 s** while every slot is free, as in the first set's run of 181 s. Six copies had lost in that run, so their debt may have kept a slow worker from being copied. Its log was not kept.
