@@ -73,3 +73,6 @@ CI showed only the end of its output, which did not name the trial. So `.ci/run`
 
 `a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one` failed in a later run, and its job takes the odd course in 5 of 96 runs at c7448cdb (measured). The test was wrong.
 The kill can come before the stand-in has lost the part, whose reader then climbs the same sizes. The test now holds each kind of worker to them. An independent checker (a model) agreed, and corrected my guess at the cause.
+
+**`job-that-has-waited-is-not-passed` failed once in a run of CI, and is not mended.** It then passed 30 of 30 trials, as did c7448cdb (measured). The store failed every upload of the first job's four mergers, and after 3 s all four were replaced as slow.
+A worker's wait for a failing store is excused only from its third second, which is the likely cause. Two copies and two backups followed, and once the backups were stopped, the next job rightly took their idle slots.

@@ -3,7 +3,15 @@
 0.11.0 took 1.4 times as long as 6d13babc on 2,000 live workers, while the simulator showed no change. All jobs here have 1% of their workers killed and 1% slow.
 (m) is measured on real processes, and (s) simulated. "New" is 598a8729, and "old" is 0e7f4d76.
 
-@SUMMARY@
+**The regression is found and mended, but every target is missed.** [What stands in the way](#what-stands-in-the-way) is at the end.
+
+| job | limit | old | new | target |
+| --- | --- | --- | --- | --- |
+| 2,000 live workers (m) | 57 s | 193 to 210 s | 153 to 181 s | 114 s, and at the least under 149 |
+| 100 GB on 50 machines (m) | 73 s | 88 to 105 s | 85 to 86 s | 0.75 of the old |
+| 1 TB on 250 machines (m) | 145 s | 353 s | 347 s | under 220 s |
+| 10 TB of clicks (s) | 145 s | up to 167 s, $4.62 | 162 to 170 s, $4.63 | 156 s, and no dearer |
+| 10 TB in key order (s) | | 167 to 171 s | 152 to 160 s | 151 s again |
 
 ## What the logs showed
 
@@ -74,7 +82,11 @@ The two worst runs waited 25 and 55 s for one cell. In a local run such a cell's
 `benches/two_thousand.py --tls --dir /dev/shm`, on 32 cores that ran nothing else. The builds took turns, each on its own stand-in, with new data each time and every result verified (m).
 The limit is 57 s: 2.5 MB on each link of 128 KiB/s, three times.
 
-@SETS@
+| set | the host kept the cores waiting, in a run | old: seconds | dollars | new: seconds | dollars |
+| --- | --- | --- | --- | --- | --- |
+| first | 159 to 871 s | 193, 210, 209 | 1.41, 1.32, 1.41 | 179, 181, 153 | 1.49, 1.27, 1.28 |
+
+The host was far busier than for the plans above, whose runs waited 6 to 25 s.
 
 These are the first set's runs.
 

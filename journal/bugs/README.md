@@ -569,6 +569,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [The search of old days stops an append, and hides its plan](search-of-old-days-stops-appends.md)
 - [A file that cannot be read counts as lacking a folder's column](unreadable-file-in-a-ruled-out-folder.md)
 - [A killed driver left a temporary `_SUCCESS` for good](half-written-mark-of-success-stays.md)
+- [`append --where` misses a passing row in a ruled-out folder](search-guesses-a-type-from-old-days.md)
 
 ## Mended or found for 0.9.1
 

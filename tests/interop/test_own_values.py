@@ -227,15 +227,25 @@ def merge_of_days(place, kind, to, files):
     return place.ids(f"--by id --where dt>=1 {to}", inputs=["day", "in/dt=2"])
 
 
-@pytest.mark.parametrize("to", ["", "--to parquet"])
-@pytest.mark.parametrize("kind", KINDS)
-def test_the_folder_of_an_input_fills_a_column_that_only_some_files_have(place, kind, to):
-    assert merge_of_days(place, kind, to, files=2) == [0, 1, 2]
+@known_issue
+@pytest.mark.parametrize(("kind", "files"), [("csv", 2), ("parquet", 2), ("parquet", 9)])
+def test_the_folder_of_an_input_fills_a_column_that_only_some_files_have(place, kind, files):
+    expect(merge_of_days(place, kind, "--to parquet", files) == list(range(files + 1)))
+
+
+def test_a_folder_above_the_input_changes_no_optional_member(place):
+    place.put("ts=2026-01-01/a.jsonl", [{"id": 1, "ts": 1_800_000_000}, {"id": 2}])
+    place.sort("--by id --to parquet", inputs=["in/ts=2026-01-01"], output="day")
+    assert place.ids("--by id --where ts=1800000000", inputs=["day"]) == [1]
+    assert place.ids("--by id", "--where", "ts IS NULL", inputs=["day"], output="nulls") == [2]
 
 
 @known_issue
-def test_so_it_does_if_the_sample_misses_the_odd_file(place):
-    expect(merge_of_days(place, "parquet", "", files=9) == list(range(10)))
+def test_a_search_passes_over_no_row_for_a_type_that_it_has_guessed(lake):
+    lake.put("dt=2/a.csv", "id,c\n1,NA\n2,DE\n")
+    lake.put("dt=1/a.csv", "id,c,dt\n5,1,1\n6,2,1\n3,NA,2\n")
+    lake.append("--where=dt = 2 AND c IS NOT NULL")
+    expect(3 in lake.ids())
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -115,9 +115,6 @@ pub fn infer_in(
         }
         _ => infer_text(request, listing, samples),
     }?;
-    if let Some(filled) = listing.with_gaps_filled(&inferred.table, samples) {
-        return infer_in(request, &filled, samples);
-    }
     let (format, dialect) = (&inferred.table.format, &inferred.table.dialect);
     if dialect.is_none() && (request.separator.is_some() || request.quote.is_some()) {
         return Err(Error::Input(format!(

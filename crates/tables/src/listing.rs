@@ -1,6 +1,5 @@
 //! What the names of an input's files tell, and the manifests of the results among them.
 
-mod gaps;
 mod history;
 
 use std::collections::BTreeSet;

@@ -35,13 +35,13 @@ impl Listing {
     }
 
     /// Whether the folders called `name` above an input are to be remembered, or to give a column in the end.
-    pub(super) fn wants_root(&self, name: &str) -> bool {
+    fn wants_root(&self, name: &str) -> bool {
         let request = &self.request;
         !request.no_folder_columns && request.target.is_none() && request.edits.keeps(name)
     }
 
     /// Whether the job names the folders of a period `name`. Those take the place of the input's.
-    pub(super) fn is_period(&self, name: &str) -> bool {
+    fn is_period(&self, name: &str) -> bool {
         (self.request.partitions.iter())
             .any(|it| it.period.is_some() && is_same_name(&it.name, name))
     }
