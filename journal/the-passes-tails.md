@@ -3,11 +3,12 @@
 0.11.0 took 1.4 times as long as 6d13babc on 2,000 live workers, while the simulator showed no change. All jobs here have 1% of their workers killed and 1% slow.
 (m) is measured on real processes, and (s) simulated. "New" is 598a8729, and "old" is 0e7f4d76.
 
-**The regression is found and mended, but every target is missed.** [What stands in the way](#what-stands-in-the-way) is at the end.
+**The regression is found and mended, and 2,000 workers end under 149 s on a quiet host. Every other target is missed.** [What stands in the way](#what-stands-in-the-way) is at the end.
 
 | job | limit | old | new | target |
 | --- | --- | --- | --- | --- |
-| 2,000 live workers (m) | 57 s | 193 to 210 s | 153 to 181 s | 114 s, and at the least under 149 |
+| 2,000 live workers (m) | 57 s | 213 to 220 s | **134 to 139 s** | 114 s, and at the least under 149 |
+| the same, on a busy host (m) | | 193 to 210 s | 153 to 181 s | |
 | 100 GB on 50 machines (m) | 73 s | 88 to 105 s | 85 to 86 s | 0.75 of the old |
 | 1 TB on 250 machines (m) | 145 s | 353 s | 347 s | under 220 s |
 | 10 TB of clicks (s) | 145 s | up to 167 s, $4.62 | 162 to 170 s, $4.63 | 156 s, and no dearer |
@@ -85,12 +86,20 @@ The limit is 57 s: 2.5 MB on each link of 128 KiB/s, three times.
 | set | the host kept the cores waiting, in a run | old: seconds | dollars | new: seconds | dollars |
 | --- | --- | --- | --- | --- | --- |
 | first | 159 to 871 s | 193, 210, 209 | 1.41, 1.32, 1.41 | 179, 181, 153 | 1.49, 1.27, 1.28 |
+| second, with 2ebf7988 | 3 to 24 s | 213, 220, 214 | 1.30, 1.32, 1.36 | **134, 139, 135** | 1.20, 1.22, 1.21 |
 
-The host was far busier than for the plans above, whose runs waited 6 to 25 s.
+The second set was run because the host had been so busy in the first, and there was no third. 2ebf7988 sorts records as 598a8729 does. So the new build takes 0.63 of the time on a quiet host, and 0.85 on a busy one.
 
-These are the first set's runs.
+| the second set: new, and old in brackets | sort | middle merge | last merge |
+| --- | --- | --- | --- |
+| first start, s | 0 (0) | 33 (33) | 87 to 89 (133 to 135) |
+| half had finished, s | 31 (31) | 71 to 72 (81 to 82) | 122 to 124 (170 to 173) |
+| 90% had | 31 to 32 (31 to 32) | 74 to 76 (101 to 112) | 125 to 128 (176 to 182) |
+| all had, with copies that lost | 49 to 50 (50 to 52) | 81 to 83 (131 to 134) | 134 to 139 (211 to 215) |
 
-| new, and old in brackets | sort | middle merge | last merge |
+Its last workers were repairs of killed and slow ones, and spans with one cell more than most. Its shares of the slots' time were not kept.
+
+| the first set: new, and old in brackets | sort | middle merge | last merge |
 | --- | --- | --- | --- |
 | first start, s | 1 (1) | 33 (33) | 94 to 129 (133 to 139) |
 | half had finished, s | 31 (31) | 75 to 92 (84 to 90) | 133 to 168 (171 to 186) |
@@ -174,18 +183,18 @@ Simulated, with seeds from 1101 for 10 TB, and from 1 for the others.
 | 100 GB of clicks | 12.4, 12.7, 13.8, 12.3, 14.6 | 0.21 | 14.6, 11.9, 14.2, 12.3, 12.2 | 0.21 |
 
 But for input in key order, the times differ by less than one late answer moves them. **The worst seeds of clicks and of random records are 2 to 4 s worse,** and so few seeds cannot tell whether that is chance.
-Legs add a quarter to the reads of the 2,000 small workers.
+Legs add up to a quarter to the reads of the 2,000 small workers.
 
 ## What stands in the way
 
-- **On 2,000 small workers, this machine's processors.** They are 94 to 100% busy through both merges, and over half of that is the stand-in's. A last merger's span takes 35 s there, where one of 32 workers takes 30.5 for a cell more. No function has over 4% of the profile but the kernel's switching.
+- **On 2,000 small workers, this machine's processors.** They are 92 to 99% busy at the height of both merges, and over half of that is the stand-in's. A last merger's span takes 35 s there, where one of 32 workers takes 30.5 for a cell more. No function has over 4% of the profile but the kernel's switching.
   The rest is the slow links': 29 s for a sort whose first download and last upload overlap nothing, 10 s for the cuts, and 8 to 10 s in each merge for the repair of a worker that is killed at its end.
 - **At 1 TB, the slowest machines' stores,** in both builds. The sort has 99% done by 107 s and ends at 149. The last pass falls from 11 to 3 GB/s at 81%, while up to 11 machines wait for their disks, the worst for 73 to 96% of the time.
   Each object lies on one machine, so a copy of its worker cannot help. That those stores are the cause is inferred: the logs do not name a request's store, and `--no-sync` was not tried.
 - **At 10 TB, single late answers.** 99% of the last mergers end by 162 s. In three of five seeds one or two more wait 5 to 9 s for the store: for a last send of 600 MB, which costs 8 s to repeat, or for a label, whose write is unconditional and so gets no second try.
   A small last send, and labels that are created if absent, should take the worst seed to about 163 s (reasoned, not built). For 156 s, [a dozen shares of 1 to 3 s](between-floor-and-manifest.md) would all have to be halved.
 - **One cell can still hold a pass for 30 s** while every slot is free, as in the first set's run of 181 s. Six copies had lost in that run, so their debt may have kept a slow worker from being copied. Its log was not kept.
-- **A live worker whose record is late is still replaced,** and its deleted record then teaches the driver nothing. That was 7 workers on a quiet host, and 63 to 501 on a busy one (m).
+- **A live worker whose record is late is still replaced,** and its deleted record then teaches the driver nothing. That was 7 to 17 workers on a quiet host, and 63 to 501 on a busy one (m).
   A store that confirms each write after 10 s shows the same: 200 MB take 450 to 640 s by the seed, in either build (s). Its test allows 600 s, and failed once between two of these commits.
 
 ## Wrong guesses
